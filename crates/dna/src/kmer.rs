@@ -1,0 +1,113 @@
+//! A sequence of up to `32 * W` bases in `W` words. Its length is not stored: callers pass it.
+
+use std::cmp::Ordering;
+
+use crate::{LETTERS, base_of};
+
+/// A k-mer or a junction. Base `i` is bits `2i` and `2i + 1`, counting from the first word; unused bits are zero.
+///
+/// The order is that of the whole as one number. It picks the canonical strand, and never shows in any output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+pub struct Kmer<const W: usize>(pub [u64; W]);
+
+/// A bijection of words in which every bit of the result depends on every bit of the argument.
+#[inline]
+pub fn mix(word: u64) -> u64 {
+    let word = (word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    let word = (word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    word ^ word >> 32
+}
+
+impl<const W: usize> Kmer<W> {
+    /// Packs letters, or gives `None` if one is not of ACGT.
+    pub fn from_letters(letters: &[u8]) -> Option<Self> {
+        let mut words = [0; W];
+        for (at, &letter) in letters.iter().enumerate() {
+            words[at / 32] |= u64::from(base_of(letter)?) << (at % 32 * 2);
+        }
+        Some(Self(words))
+    }
+
+    /// Spells the first `len` bases.
+    pub fn letters(self, len: usize) -> Vec<u8> {
+        (0..len).map(|at| LETTERS[usize::from(self.base(at))]).collect()
+    }
+
+    /// The base at a position.
+    #[inline]
+    pub fn base(self, at: usize) -> u8 {
+        (self.0[at / 32] >> (at % 32 * 2)) as u8 & 3
+    }
+
+    /// The first `len` bases. Like every length here, `len` must reach into the last word.
+    #[inline]
+    pub fn prefix(mut self, len: usize) -> Self {
+        self.0[W - 1] &= u64::MAX >> (64 * W - 2 * len);
+        self
+    }
+
+    /// All but the first base.
+    #[inline]
+    pub fn suffix(self) -> Self {
+        self.shifted_down(2)
+    }
+
+    /// The k-mer that follows this one when the next base is `base`.
+    #[inline]
+    pub fn successor(self, base: u8, k: usize) -> Self {
+        let mut next = self.suffix();
+        next.0[W - 1] |= u64::from(base) << ((k - 1) % 32 * 2);
+        next
+    }
+
+    /// The k-mer that precedes this one when the previous base is `base`.
+    #[inline]
+    pub fn predecessor(self, base: u8, k: usize) -> Self {
+        Self(std::array::from_fn(|i| self.0[i] << 2 | if i == 0 { u64::from(base) } else { self.0[i - 1] >> 62 }))
+            .prefix(k)
+    }
+
+    /// The other strand.
+    #[inline]
+    pub fn reverse_complement(self, len: usize) -> Self {
+        let reversed = std::array::from_fn(|i| {
+            let word = (!self.0[W - 1 - i]).swap_bytes();
+            let word = (word & 0x0f0f_0f0f_0f0f_0f0f) << 4 | word >> 4 & 0x0f0f_0f0f_0f0f_0f0f;
+            (word & 0x3333_3333_3333_3333) << 2 | word >> 2 & 0x3333_3333_3333_3333
+        });
+        Self(reversed).shifted_down(64 * W - 2 * len)
+    }
+
+    /// The lesser of the two strands.
+    #[inline]
+    pub fn canonical(self, len: usize) -> Self {
+        self.min(self.reverse_complement(len))
+    }
+
+    /// A fixed hash of this strand. It orders the contigs, so changing it changes every output.
+    #[inline]
+    pub fn digest(self) -> u64 {
+        self.0.iter().fold(0x9e37_79b9_7f4a_7c15, |state, &word| mix(state ^ word))
+    }
+
+    /// Shifts by 1 to 63 bits.
+    #[inline]
+    fn shifted_down(self, bits: usize) -> Self {
+        Self(std::array::from_fn(|i| self.0[i] >> bits | if i + 1 < W { self.0[i + 1] << (64 - bits) } else { 0 }))
+    }
+}
+
+impl<const W: usize> Ord for Kmer<W> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.iter().rev().cmp(other.0.iter().rev())
+    }
+}
+
+impl<const W: usize> PartialOrd for Kmer<W> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,1 @@
+//! The one primitive by which the nodes of a team move data.

@@ -1,0 +1,1 @@
+//! From FASTQ and FASTA files to packed batches of reads.

@@ -1,0 +1,1 @@
+//! The single-machine assembler that defines the right answer.

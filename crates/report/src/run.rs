@@ -1,0 +1,127 @@
+//! The content of `run.json`.
+
+use serde::{Deserialize, Serialize};
+use thresh_rules::Options;
+
+/// What a finished job says of itself. The k-mer totals are those of the first round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// The version of `thresh`.
+    pub version: String,
+    /// The assembly options, as given.
+    pub options: Options,
+    /// The names of the files and streams that were read.
+    pub sources: Vec<String>,
+    /// Nodes that the job was started with.
+    pub nodes: usize,
+    /// Distinct hosts among them.
+    pub hosts: usize,
+    /// Copies kept of each batch of reads.
+    pub copies: usize,
+    /// Reads in the input.
+    pub reads: u64,
+    /// Letters in those reads, N included.
+    pub bases: u64,
+    /// K-mer occurrences.
+    pub kmers_total: u64,
+    /// Distinct k-mers.
+    pub kmers_distinct: u64,
+    /// Distinct k-mers that reach the threshold.
+    pub kmers_solid: u64,
+    /// One for each k.
+    pub rounds: Vec<Round>,
+    /// Contigs written.
+    pub contigs: u64,
+    /// Their total length.
+    pub contig_bases: u64,
+    /// A checksum of `contigs.fa`, or of the concatenation of its parts: its CRC-32.
+    pub contigs_crc32: u32,
+    /// N0, N1, ... N100: contigs of this length or more hold that percentage of `contig_bases`.
+    pub nx: Vec<u64>,
+    /// The most frequent k-mers with their counts, most frequent first.
+    pub hottest: Vec<(String, u64)>,
+    /// From the start of the job to its publication.
+    pub wall_seconds: f64,
+    /// In order. A phase appears again in each round, and when a fault makes it start again.
+    pub phases: Vec<PhaseTime>,
+    /// In order.
+    pub faults: Vec<Fault>,
+    /// The nodes that finished the job.
+    pub per_node: Vec<NodeLoad>,
+}
+
+/// The assembly at one k.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Round {
+    /// The k-mer length.
+    pub k: usize,
+    /// The threshold that was given or chosen.
+    pub min_count: u64,
+    /// Distinct k-mers that reach it.
+    pub kmers_solid: u64,
+    /// Batched rounds that the longest joining took.
+    pub join_rounds: u32,
+    /// Contigs that came of it.
+    pub contigs: u64,
+}
+
+/// One stretch of the job's time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PhaseTime {
+    /// `ingest`, `scatter`, `count`, `link`, `join`, `clean` or `publish`.
+    pub phase: String,
+    /// The round's k, or 0 before the first round.
+    pub k: usize,
+    /// Since the start of the job.
+    pub start_seconds: f64,
+    /// Its length.
+    pub seconds: f64,
+}
+
+/// Something that went wrong and was survived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// Since the start of the job.
+    pub at_seconds: f64,
+    /// The phase that it interrupted.
+    pub phase: String,
+    /// The node concerned, if it was one.
+    pub node: Option<usize>,
+    /// What happened, in words.
+    pub what: String,
+}
+
+/// What one node did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// Its number in the job.
+    pub node: usize,
+    /// The host that it ran on.
+    pub host: String,
+    /// Insert bytes received as owner: no replicas, no relayed traffic.
+    pub received_bytes: u64,
+    /// Its counting work: insertions into the tables of super-k-mers and of k-mers.
+    pub inserts: u64,
+    /// Messages of inserts that it sent or relayed.
+    pub insert_messages: u64,
+    /// Their total size.
+    pub insert_message_bytes: u64,
+    /// Messages of all exchanges that it sent or relayed.
+    pub messages: u64,
+    /// Connections that its exchange kept open.
+    pub connections: usize,
+    /// Messages that it handled as the leader.
+    pub leader_messages: u64,
+    /// The time of a barrier at which no node is late.
+    pub barrier_seconds: f64,
+    /// The most memory that it had resident.
+    pub peak_rss_bytes: u64,
+    /// The most that its send buffers held.
+    pub peak_send_buffer_bytes: u64,
+    /// What it moved to disk to stay within its memory.
+    pub spilled_bytes: u64,
+    /// User and system time.
+    pub cpu_seconds: f64,
+    /// For each phase, the time that it spent on its own work rather than waiting at barriers.
+    pub busy_seconds: std::collections::BTreeMap<String, f64>,
+}

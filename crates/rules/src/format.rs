@@ -1,0 +1,88 @@
+//! The text of `contigs.fa`, `graph.gfa` and `spectrum.tsv`. Only integer arithmetic is used.
+//!
+//! `graph.gfa` is [`GFA_HEADER`], then for each contig in order its segment followed by its links. Two contig ends
+//! are linked if they overlap by k-1. Each link is written once, in the form that [`Link::is_written`] picks, under
+//! its `from` contig and in ascending order.
+
+use thresh_dna::Spectrum;
+
+/// The first line of `graph.gfa`.
+pub const GFA_HEADER: &[u8] = b"H\tVN:Z:1.0\n";
+
+/// What is said of a contig besides its letters.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    /// Its position in the output, from 0.
+    pub name: u64,
+    /// Its length in bases.
+    pub len: u64,
+    /// The sum of its k-mers' counts.
+    pub total_count: u64,
+    /// The length of those k-mers.
+    pub k: usize,
+}
+
+impl Label {
+    /// Appends the FASTA header line. The letters follow on one line.
+    #[inline]
+    pub fn write_fasta_header(&self, out: &mut Vec<u8>) {
+        write_number(out, b">", self.name);
+        self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
+    }
+
+    /// Appends the GFA segment line.
+    pub fn write_segment(&self, out: &mut Vec<u8>, letters: &[u8]) {
+        write_number(out, b"S\t", self.name);
+        out.push(b'\t');
+        out.extend_from_slice(letters);
+        self.write_tags(out, [b"\tLN:i:", b"\tKC:i:", b"\tDP:f:"]);
+    }
+
+    #[inline]
+    fn write_tags(&self, out: &mut Vec<u8>, [len, total, mean]: [&[u8; 6]; 3]) {
+        let kmers = self.len + 1 - self.k as u64;
+        let tenths = (10 * self.total_count + kmers / 2) / kmers;
+        write_number(out, len, self.len);
+        write_number(out, total, self.total_count);
+        write_number(out, mean, tenths / 10);
+        out.extend_from_slice(&[b'.', b'0' + (tenths % 10) as u8, b'\n']);
+    }
+}
+
+/// The last k-1 bases of `from` are the first of `to`. Each is a name, and whether the contig is reversed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Link {
+    /// The contig that is left.
+    pub from: (u64, bool),
+    /// The contig that is entered.
+    pub to: (u64, bool),
+}
+
+impl Link {
+    /// A link can be read from either strand. This picks one of its two forms.
+    pub fn is_written(&self) -> bool {
+        self.from <= (self.to.0, !self.to.1)
+    }
+
+    /// Appends the GFA link line.
+    pub fn write(&self, out: &mut Vec<u8>, k: usize) {
+        out.push(b'L');
+        for (name, reversed) in [self.from, self.to] {
+            write_number(out, b"\t", name);
+            out.extend_from_slice(if reversed { b"\t-" } else { b"\t+" });
+        }
+        write_number(out, b"\t", k as u64 - 1);
+        out.extend_from_slice(b"M\n");
+    }
+}
+
+/// The whole of `spectrum.tsv`.
+pub fn spectrum_tsv(spectrum: &Spectrum) -> String {
+    spectrum.rows().map(|(count, kmers)| format!("{count}\t{kmers}\n")).collect()
+}
+
+#[inline]
+fn write_number(out: &mut Vec<u8>, before: &[u8], number: u64) {
+    out.extend_from_slice(before);
+    out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+}

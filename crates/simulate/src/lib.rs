@@ -1,0 +1,1 @@
+//! Synthetic genomes with known repeats, and their reads.

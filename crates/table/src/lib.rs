@@ -1,0 +1,1 @@
+//! The partitioned k-mer table.

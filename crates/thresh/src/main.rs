@@ -1,0 +1,3 @@
+//! The `thresh` command.
+
+fn main() {}
