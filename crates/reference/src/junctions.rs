@@ -1,0 +1,86 @@
+//! Finds which paths meet, by sorting their ends.
+
+use rayon::prelude::*;
+use thresh_dna::Kmer;
+
+/// One end of a numbered path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct End(usize);
+
+impl End {
+    pub fn both(path: usize) -> [Self; 2] {
+        [Self(2 * path), Self(2 * path + 1)]
+    }
+
+    pub fn path(self) -> usize {
+        self.0 / 2
+    }
+
+    pub fn is_last(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    pub fn opposite(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    /// Ends are numbered from 0 without gaps.
+    pub fn index(self) -> usize {
+        self.0
+    }
+}
+
+/// The last k-1 bases of a k-mer, on its strand and on the other.
+pub fn junction_after<const W: usize>(kmer: Kmer<W>, k: usize) -> [Kmer<W>; 2] {
+    [kmer.suffix(), kmer.reverse_complement(k).predecessor(0, k).suffix()]
+}
+
+/// The end of a path, at a junction.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Arrival<const W: usize> {
+    /// The lesser of its two strands.
+    pub junction: Kmer<W>,
+    pub end: End,
+    side: Side,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    Before,
+    After,
+    /// The junction is its own reverse complement.
+    Both,
+}
+
+impl<const W: usize> Arrival<W> {
+    /// Whether a walk that arrives by this end can leave by `other`, which is at the same junction.
+    pub fn leads_to(&self, other: &Self) -> bool {
+        self.side != other.side || self.side == Side::Both
+    }
+}
+
+/// The ends of some paths, grouped by junction.
+pub struct Junctions<const W: usize>(Vec<Arrival<W>>);
+
+impl<const W: usize> Junctions<W> {
+    /// `inward` gives the first k-mer of a walk that enters a path by the given end.
+    pub fn of(paths: usize, k: usize, inward: impl Fn(End) -> Kmer<W> + Sync) -> Self {
+        let arrival = |end| {
+            let [forward, reverse] = junction_after(inward(end).reverse_complement(k), k);
+            let side = match forward.cmp(&reverse) {
+                std::cmp::Ordering::Less => Side::Before,
+                std::cmp::Ordering::Equal => Side::Both,
+                std::cmp::Ordering::Greater => Side::After,
+            };
+            Arrival { junction: forward.min(reverse), end, side }
+        };
+        let mut arrivals: Vec<_> = (0..2 * paths).into_par_iter().map(End).map(arrival).collect();
+        arrivals.par_sort_unstable();
+        Self(arrivals)
+    }
+
+    /// The ends at each junction.
+    pub fn groups(&self) -> impl ParallelIterator<Item = &[Arrival<W>]> {
+        self.0.par_chunk_by(|a, b| a.junction == b.junction)
+    }
+}

@@ -1,0 +1,60 @@
+//! Paths of the graph, and their canonical form.
+
+use thresh_dna::{Kmer, LETTERS};
+use thresh_rules::rank;
+
+use crate::reads::kmers;
+
+/// A path of k-mers that holds none twice.
+#[derive(Clone, Debug, Default)]
+pub struct Unitig {
+    /// One base to a byte.
+    pub bases: Vec<u8>,
+    pub total_count: u64,
+    /// How many of its k-mers a contig of the previous round holds.
+    pub carried: u64,
+}
+
+impl Unitig {
+    pub fn letters(&self) -> Vec<u8> {
+        self.bases.iter().map(|&base| LETTERS[usize::from(base)]).collect()
+    }
+
+    pub fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
+        kmers(self.bases.iter().copied(), k)
+    }
+
+    pub fn first<const W: usize>(&self, k: usize) -> Kmer<W> {
+        self.kmers(k).next().expect("a unitig holds a k-mer")
+    }
+
+    pub fn last<const W: usize>(&self, k: usize) -> Kmer<W> {
+        let tail = &self.bases[self.bases.len() - k..];
+        kmers(tail.iter().copied(), k).next().expect("the tail is one k-mer")
+    }
+
+    /// Appends a path that overlaps this one by k-1, unless this one is empty.
+    pub fn append(&mut self, next: &Unitig, k: usize) {
+        let overlap = self.bases.len().min(k - 1);
+        assert_eq!(self.bases[self.bases.len() - overlap..], next.bases[..overlap]);
+        self.bases.extend(&next.bases[overlap..]);
+        self.total_count += next.total_count;
+        self.carried += next.carried;
+    }
+
+    pub fn reversed(mut self) -> Self {
+        self.bases.reverse();
+        self.bases.iter_mut().for_each(|base| *base ^= 3);
+        self
+    }
+
+    /// The canonical form of a path whose last k-mer leads back to its first.
+    pub fn into_canonical_cycle<const W: usize>(self, k: usize) -> Self {
+        let least = |strand: &Self| strand.kmers::<W>(k).map(rank).zip(0..).min().expect("a unitig holds a k-mer");
+        let strands = [self.clone().reversed(), self];
+        let strand = strands.into_iter().min_by_key(least).expect("there are two strands");
+        let circle = &strand.bases[..strand.bases.len() + 1 - k];
+        let bases = circle.iter().cycle().skip(least(&strand).1).take(strand.bases.len()).copied().collect();
+        Self { bases, ..strand }
+    }
+}

@@ -1,0 +1,113 @@
+//! Joins single k-mers, or longer paths, into maximal unitigs by walking along them.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use rayon::prelude::*;
+use thresh_dna::Kmer;
+use thresh_rules::rank;
+
+use crate::junctions::{End, Junctions};
+use crate::unitig::Unitig;
+
+/// A path that is part of one unitig.
+pub trait Piece<const W: usize>: Sync {
+    /// The first k-mer of a walk that enters by the last end, or by the first.
+    fn inward(&self, by_last: bool, k: usize) -> Kmer<W>;
+    /// Extends a walk that enters by the last end, or by the first.
+    fn append_to(&self, walk: &mut Unitig, by_last: bool, k: usize);
+}
+
+/// A k-mer of the graph.
+pub struct Single<const W: usize> {
+    pub kmer: Kmer<W>,
+    pub count: u64,
+    pub carried: bool,
+}
+
+impl<const W: usize> Piece<W> for Single<W> {
+    fn inward(&self, by_last: bool, k: usize) -> Kmer<W> {
+        if by_last { self.kmer.reverse_complement(k) } else { self.kmer }
+    }
+
+    fn append_to(&self, walk: &mut Unitig, by_last: bool, k: usize) {
+        let kmer = self.inward(by_last, k);
+        let overlap = walk.bases.len().min(k - 1);
+        walk.bases.extend((overlap..k).map(|at| kmer.base(at)));
+        walk.total_count += self.count;
+        walk.carried += u64::from(self.carried);
+    }
+}
+
+impl<const W: usize> Piece<W> for Unitig {
+    fn inward(&self, by_last: bool, k: usize) -> Kmer<W> {
+        if by_last { self.last(k).reverse_complement(k) } else { self.first(k) }
+    }
+
+    fn append_to(&self, walk: &mut Unitig, by_last: bool, k: usize) {
+        if by_last { walk.append(&self.clone().reversed(), k) } else { walk.append(self, k) }
+    }
+}
+
+/// The ends of `pieces`, grouped by junction.
+pub fn junctions<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Junctions<W> {
+    Junctions::of(pieces.len(), k, |end| pieces[end.path()].inward(end.is_last(), k))
+}
+
+/// The maximal unitigs of the k-mers of `pieces`, in canonical form and order.
+pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig> {
+    let mates = Mates::of(pieces, k);
+    let visited: Vec<_> = pieces.iter().map(|_| AtomicBool::new(false)).collect();
+    let spell = |start: End| {
+        let mut walk = Unitig::default();
+        for entry in mates.walk(start) {
+            assert!(!visited[entry.path()].swap(true, Relaxed), "two unitigs share a k-mer");
+            pieces[entry.path()].append_to(&mut walk, entry.is_last(), k);
+        }
+        walk
+    };
+    let inward_rank = |end: End| rank(pieces[end.path()].inward(end.is_last(), k));
+    let is_canonical_start = |&start: &End| {
+        let far_end = || mates.walk(start).last().expect("a walk holds its start").opposite();
+        mates.get(start).is_none() && inward_rank(start) < inward_rank(far_end())
+    };
+
+    let ends = (0..pieces.len()).into_par_iter().flat_map_iter(End::both);
+    let mut unitigs: Vec<_> = ends.filter(is_canonical_start).map(spell).collect();
+    // What no walk from a free end has reached lies on a cycle.
+    let unreached = (0..pieces.len()).filter(|&piece| !visited[piece].load(Relaxed));
+    unitigs.extend(unreached.map(|piece| spell(End::both(piece)[0]).into_canonical_cycle::<W>(k)));
+    unitigs.par_sort_by_cached_key(|unitig| rank(unitig.first::<W>(k)));
+    unitigs
+}
+
+/// For each end, the end by which its unitig goes on.
+struct Mates(Vec<AtomicUsize>);
+
+impl Mates {
+    const NONE: usize = usize::MAX;
+
+    fn of<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Self {
+        let mates: Vec<_> = (0..2 * pieces.len()).into_par_iter().map(|_| AtomicUsize::new(Self::NONE)).collect();
+        junctions(pieces, k).groups().for_each(|group| {
+            // An end that leads to itself is at a junction that is its own reverse complement.
+            if let [a, b] = group
+                && a.leads_to(b)
+                && !a.leads_to(a)
+            {
+                mates[a.end.index()].store(b.end.index(), Relaxed);
+                mates[b.end.index()].store(a.end.index(), Relaxed);
+            }
+        });
+        Self(mates)
+    }
+
+    fn get(&self, end: End) -> Option<End> {
+        let mate = self.0[end.index()].load(Relaxed);
+        (mate != Self::NONE).then(|| End::both(mate / 2)[mate % 2])
+    }
+
+    /// The end by which each piece is entered, until the unitig stops or comes round.
+    fn walk(&self, start: End) -> impl Iterator<Item = End> {
+        std::iter::successors(Some(start), move |entry| self.get(entry.opposite()).filter(|&next| next != start))
+    }
+}
