@@ -1,1 +1,74 @@
 //! The one primitive by which the nodes of a team move data.
+//!
+//! A [`Team`] is a fixed set of nodes that run the same blocking program, one *step* after another. In an
+//! [exchange](Team::exchange) step every node posts parcels to any others, and the step ends as a barrier does. In an
+//! [all-reduce](Team::all_reduce) step one value from each is merged along a tree.
+//!
+//! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and it is
+//! for the caller to form a new team from what the survivors hold.
+//!
+//! # Invariants
+//!
+//! - A step that returns has delivered every parcel for this node exactly once, and delivers none afterwards.
+//! - Parcels that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
+//! - Nothing queues at a receiver: it holds one frame for each link, and stops reading a link whose sender has run
+//!   ahead to a later step. The stream's own flow control then holds the sender back.
+//! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
+//!   wait only for a [`Sink`]; and on each link, all frames of a step precede those of the next.
+
+mod ends;
+mod frame;
+mod gauges;
+mod grid;
+mod link;
+mod memory;
+mod scheduler;
+mod sequence;
+mod switch;
+mod team;
+
+pub use gauges::Gauges;
+pub use grid::{Grid, Routing};
+pub use scheduler::{Scheduler, Threads};
+pub use team::{Interrupter, Parcel, Post, Setup, Team};
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// A connection to a peer.
+pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Connection for T {}
+
+/// Takes the parcels of one step as they arrive, on several threads at once.
+pub trait Sink: Send + Sync {
+    /// A slow sink slows its senders. An error interrupts the team.
+    fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()>;
+}
+
+/// Why a team cannot go on.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Interrupted {
+    /// The team has been replaced, or the job is over.
+    #[error("the team was dissolved")]
+    Dissolved,
+    /// A link broke, fell silent or carried nonsense.
+    #[error("lost the link to member {peer}: {cause}")]
+    Link {
+        /// The rank at the other end.
+        peer: usize,
+        /// What was seen.
+        cause: String,
+    },
+    /// This node cannot do its part, for instance because its disk fails.
+    #[error("{0}")]
+    Local(String),
+}
+
+impl From<std::io::Error> for Interrupted {
+    fn from(error: std::io::Error) -> Self {
+        Self::Local(error.to_string())
+    }
+}
+
+/// The result of anything that a team does.
+pub type Result<T, E = Interrupted> = std::result::Result<T, E>;

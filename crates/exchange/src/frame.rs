@@ -1,0 +1,92 @@
+//! What a link carries. All numbers are little-endian.
+//!
+//! ```text
+//! frame   = length of the rest: u32, number on the link: u32, step: u32, kind: u8, body
+//! parcels = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
+//! ```
+
+/// The length prefix.
+pub(crate) const PREFIX: usize = 4;
+/// The prefix and the header.
+pub(crate) const OVERHEAD: usize = PREFIX + 9;
+pub(crate) const PARCEL_OVERHEAD: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Parcels,
+    /// The link's last parcels in this step, if any.
+    End,
+    /// A value on its way up or down the tree.
+    Value,
+    /// Shows that an idle link is alive.
+    Ping,
+}
+
+/// An empty frame, with room for `body` bytes.
+pub(crate) fn begin(body: usize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(OVERHEAD + body);
+    frame.resize(OVERHEAD, 0);
+    frame
+}
+
+pub(crate) fn seal(frame: &mut [u8], number: u32, step: u32, kind: Kind) {
+    let len = u32::try_from(frame.len() - PREFIX).expect("a frame is under 4 GiB");
+    for (field, value) in frame.chunks_exact_mut(4).zip([len, number, step]) {
+        field.copy_from_slice(&value.to_le_bytes());
+    }
+    frame[OVERHEAD - 1] = kind as u8;
+}
+
+/// A frame that has been read, less its length prefix.
+pub(crate) struct Frame<'a> {
+    pub number: u32,
+    pub step: u32,
+    pub kind: Kind,
+    pub body: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(mut body: &'a [u8]) -> Option<Self> {
+        let number = u32::from_le_bytes(take(&mut body)?);
+        let step = u32::from_le_bytes(take(&mut body)?);
+        let [kind] = take(&mut body)?;
+        let kind = *[Kind::Parcels, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
+        Some(Self { number, step, kind, body })
+    }
+}
+
+/// A parcel with its addresses.
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope<'a> {
+    pub from: usize,
+    pub to: usize,
+    pub tag: u64,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Envelope<'a> {
+    pub fn size(&self) -> usize {
+        PARCEL_OVERHEAD + self.bytes.len()
+    }
+
+    pub fn write(&self, frame: &mut Vec<u8>) {
+        frame.extend_from_slice(&(self.from as u16).to_le_bytes());
+        frame.extend_from_slice(&(self.to as u16).to_le_bytes());
+        frame.extend_from_slice(&u32::try_from(self.bytes.len()).expect("a parcel is under 4 GiB").to_le_bytes());
+        frame.extend_from_slice(&self.tag.to_le_bytes());
+        frame.extend_from_slice(self.bytes);
+    }
+
+    /// Takes the next parcel off a frame's body.
+    pub fn read(body: &mut &'a [u8]) -> Option<Self> {
+        let from = u16::from_le_bytes(take(body)?).into();
+        let to = u16::from_le_bytes(take(body)?).into();
+        let len = u32::from_le_bytes(take(body)?) as usize;
+        let tag = u64::from_le_bytes(take(body)?);
+        Some(Self { from, to, tag, bytes: body.split_off(..len)? })
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}

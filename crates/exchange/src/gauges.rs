@@ -1,0 +1,51 @@
+//! What a node's teams have done, readable from any thread.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// Running totals. They outlive a team, so that one set can cover a whole job.
+#[derive(Debug, Default)]
+pub struct Gauges {
+    frames: AtomicU64,
+    frame_bytes: AtomicU64,
+    buffered: AtomicU64,
+    peak_buffered: AtomicU64,
+    waiting: AtomicU64,
+}
+
+impl Gauges {
+    /// The number and total size of the frames sent or relayed.
+    pub fn sent(&self) -> (u64, u64) {
+        (self.frames.load(Relaxed), self.frame_bytes.load(Relaxed))
+    }
+
+    /// The most that the send buffers have held at once.
+    pub fn peak_buffered(&self) -> u64 {
+        self.peak_buffered.load(Relaxed)
+    }
+
+    /// Whether the program is held up by other nodes right now.
+    pub fn is_waiting(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
+    }
+
+    pub(crate) fn count_frame(&self, bytes: usize) {
+        self.frames.fetch_add(1, Relaxed);
+        self.frame_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn buffer(&self, bytes: usize) {
+        let before = self.buffered.fetch_add(bytes as u64, Relaxed);
+        self.peak_buffered.fetch_max(before + bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn unbuffer(&self, bytes: usize) {
+        self.buffered.fetch_sub(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn while_waiting<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.waiting.fetch_add(1, Relaxed);
+        let result = wait();
+        self.waiting.fetch_sub(1, Relaxed);
+        result
+    }
+}

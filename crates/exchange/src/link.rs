@@ -1,0 +1,125 @@
+//! The two tasks that serve a connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::ends::Event;
+use crate::frame::{self, Envelope, Frame, Kind};
+use crate::sequence::{Arrival, Sequence};
+use crate::switch::{Outgoing, Switch};
+use crate::{Interrupted, Result};
+
+/// An idle link is pinged this many times within the patience of its reader.
+const PINGS_PER_PATIENCE: u32 = 4;
+/// A reader's buffer grows by at most this much ahead of the bytes that fill it.
+const LARGEST_READ: usize = 1 << 20;
+
+/// One port of a switch, as its tasks see it.
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub switch: Arc<Switch>,
+    pub port: usize,
+    pub patience: Duration,
+}
+
+impl Link {
+    /// Writes the port's frames, until the team is dropped or the connection breaks.
+    pub async fn write(self, mut stream: impl AsyncWrite + Unpin, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
+        let mut number = 0u32;
+        loop {
+            let mut outgoing = match timeout(self.patience / PINGS_PER_PATIENCE, queue.recv()).await {
+                Ok(outgoing) => outgoing.expect("the switch outlives its links"),
+                Err(_) => Outgoing::new(0, Kind::Ping, 0),
+            };
+            frame::seal(&mut outgoing.frame, number, outgoing.step, outgoing.kind);
+            number = number.wrapping_add(1);
+            if outgoing.kind != Kind::Ping {
+                self.switch.gauges.count_frame(outgoing.frame.len());
+            }
+            let written = async {
+                stream.write_all(&outgoing.frame).await?;
+                stream.flush().await
+            };
+            if let Err(error) = written.await {
+                return self.switch.interrupt(self.broken(error));
+            }
+        }
+    }
+
+    /// Handles the peer's frames, until the team is dropped or the connection breaks.
+    pub async fn read(self, stream: impl AsyncRead + Unpin, values: mpsc::Sender<Vec<u8>>) {
+        let Err(cause) = self.read_frames(stream, &values).await;
+        self.switch.interrupt(cause);
+    }
+
+    async fn read_frames(
+        &self,
+        mut stream: impl AsyncRead + Unpin,
+        values: &mpsc::Sender<Vec<u8>>,
+    ) -> Result<std::convert::Infallible> {
+        let mut sequence = Sequence::default();
+        loop {
+            let prefix = self.receive(&mut stream, frame::PREFIX).await?;
+            let len = u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes"));
+            let bytes = self.receive(&mut stream, len as usize).await?;
+            match sequence.arrive(self.parse(&bytes)?.number, &bytes) {
+                Arrival::Due => self.handle(&bytes, values).await?,
+                Arrival::NotDue => continue,
+                Arrival::Lost => return Err(self.broken("a frame went missing")),
+            }
+            while let Some(bytes) = sequence.release() {
+                self.handle(&bytes, values).await?;
+            }
+        }
+    }
+
+    /// Patience applies to each read, so a slow link is not taken for a dead one.
+    async fn receive(&self, stream: &mut (impl AsyncRead + Unpin), len: usize) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        while bytes.len() < len {
+            let wanted = (len - bytes.len()).min(LARGEST_READ);
+            bytes.reserve(wanted);
+            match timeout(self.patience, stream.take(wanted as u64).read_buf(&mut bytes)).await {
+                Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
+                Ok(Ok(_)) => {}
+                Ok(Err(error)) => return Err(self.broken(error)),
+                Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.patience))),
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn handle(&self, bytes: &[u8], values: &mpsc::Sender<Vec<u8>>) -> Result<()> {
+        let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
+        match kind {
+            Kind::Ping => return Ok(()),
+            Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
+            Kind::Parcels | Kind::End => {}
+        }
+        let mut opened = self.switch.opened.subscribe();
+        if *opened.wait_for(|&opened| opened >= step).await.expect("the switch outlives its links") != step {
+            return Err(self.broken("the peer is at another step"));
+        }
+        while !body.is_empty() {
+            let parcel =
+                Envelope::read(&mut body).filter(|parcel| parcel.from.max(parcel.to) < self.switch.grid.size());
+            self.switch.route(step, parcel.ok_or_else(|| self.broken("a malformed parcel"))?).await?;
+        }
+        if kind == Kind::End {
+            self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop));
+        }
+        Ok(())
+    }
+
+    fn parse<'a>(&self, bytes: &'a [u8]) -> Result<Frame<'a>> {
+        Frame::parse(bytes).ok_or_else(|| self.broken("a malformed frame"))
+    }
+
+    fn broken(&self, cause: impl ToString) -> Interrupted {
+        Interrupted::Link { peer: self.switch.ports[self.port].peer, cause: cause.to_string() }
+    }
+}

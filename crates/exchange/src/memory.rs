@@ -1,0 +1,133 @@
+//! A whole team inside one process, for testing the programs that run on teams.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::DuplexStream;
+
+use crate::{Grid, Interrupted, Routing, Setup, Team, Threads};
+
+const PIPE_BYTES: usize = 256 << 10;
+
+impl Team {
+    /// Runs a program on each of `nodes` nodes that are linked by pipes in memory, and gives their results in order.
+    pub fn run_in_memory<T: Send>(nodes: usize, threads: usize, program: impl Fn(&Team) -> T + Sync) -> Vec<T> {
+        Self::run_on_grid(Grid::new(nodes, Routing::Auto), threads, 16 << 20, program)
+    }
+
+    fn run_on_grid<T: Send>(
+        grid: Grid,
+        threads: usize,
+        send_budget: usize,
+        program: impl Fn(&Team) -> T + Sync,
+    ) -> Vec<T> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().expect("threads can start");
+        let _within = runtime.enter();
+        let mut pipes: Vec<Vec<DuplexStream>> = (0..grid.size()).map(|_| Vec::new()).collect();
+        for rank in 0..grid.size() {
+            for peer in grid.peers(rank).into_iter().filter(|&peer| peer > rank) {
+                let (near, far) = tokio::io::duplex(PIPE_BYTES);
+                pipes[rank].push(near);
+                pipes[peer].push(far);
+            }
+        }
+        let team = |(rank, pipes)| {
+            let (patience, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
+            Team::new(Setup { rank, grid, threads, send_budget, patience, scheduler, gauges: Arc::default() }, pipes)
+        };
+        let teams: Vec<Team> = pipes.into_iter().enumerate().map(team).collect();
+        let run = |team| {
+            let _within = runtime.enter();
+            // The others would wait for ever for a node that has panicked.
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| program(team)))
+                .inspect_err(|_| teams.iter().for_each(|team| team.interrupter().interrupt(Interrupted::Dissolved)))
+        };
+        std::thread::scope(|scope| {
+            let nodes: Vec<_> = teams.iter().map(|team| scope.spawn(move || run(team))).collect();
+            let results = nodes.into_iter().map(|node| node.join().expect("panics are caught"));
+            results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use super::*;
+    use crate::Sink;
+
+    fn grids() -> impl Iterator<Item = Grid> {
+        [1, 2, 3, 7, 10].into_iter().flat_map(|size| [Routing::Direct, Routing::TwoHop].map(|by| Grid::new(size, by)))
+    }
+
+    #[test]
+    fn every_parcel_arrives_once_and_in_its_own_step() {
+        let content = |from: usize, to: usize, tag: u64| vec![(from * 16 + to) as u8; tag as usize * 37 % 3000];
+        for grid in grids() {
+            Team::run_on_grid(grid, 3, 4096, |team| {
+                for step in 0..4 {
+                    let tags = 50 * step..50 * step + 50;
+                    let parcels = team.exchange(|post| {
+                        let send = |tag| {
+                            (0..team.size()).try_for_each(|to| post.send(to, tag, &content(team.rank(), to, tag)))
+                        };
+                        team.map(tags.clone().collect(), send).map(drop)
+                    });
+                    let mut got: Vec<_> = parcels.unwrap().into_iter().map(|p| (p.from, p.tag, p.bytes)).collect();
+                    got.sort();
+                    let from = |from| tags.clone().map(move |tag| (from, tag, content(from, team.rank(), tag)));
+                    assert_eq!(got, (0..team.size()).flat_map(from).collect::<Vec<_>>());
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn reductions_merge_in_the_order_of_ranks() {
+        for grid in grids() {
+            for ranks in Team::run_on_grid(grid, 1, 4096, |team| team.all_gather(team.rank()).unwrap()) {
+                assert_eq!(ranks, (0..grid.size()).collect::<Vec<_>>());
+            }
+        }
+    }
+
+    #[test]
+    fn no_node_leaves_a_step_before_all_have_posted() {
+        for grid in grids() {
+            let posted = AtomicUsize::new(0);
+            Team::run_on_grid(grid, 1, 4096, |team| {
+                let post_late = |_: &crate::Post| {
+                    std::thread::sleep(Duration::from_millis(2 * team.rank() as u64));
+                    posted.fetch_add(1, SeqCst);
+                    Ok(())
+                };
+                team.exchange(post_late).unwrap();
+                assert_eq!(posted.load(SeqCst), team.size());
+            });
+        }
+    }
+
+    #[test]
+    fn a_slow_receiver_holds_its_senders_within_their_budget() {
+        const BUDGET: usize = 64 << 10;
+        const PARCELS: usize = 2000;
+        struct Slow(AtomicUsize);
+        impl Sink for Slow {
+            fn accept(&self, _: usize, _: u64, _: &[u8]) -> std::io::Result<()> {
+                if self.0.fetch_add(1, SeqCst).is_multiple_of(200) {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                Ok(())
+            }
+        }
+        let sink = Arc::new(Slow(AtomicUsize::new(0)));
+        let peaks = Team::run_on_grid(Grid::new(9, Routing::TwoHop), 1, BUDGET, |team| {
+            team.exchange_into(sink.clone(), |post| (0..PARCELS).try_for_each(|_| post.send(4, 0, &[0; 1000])))
+                .unwrap();
+            team.gauges().peak_buffered()
+        });
+        assert_eq!(sink.0.load(SeqCst), 9 * PARCELS);
+        assert!((BUDGET / 4..=BUDGET).contains(&(peaks.into_iter().max().unwrap() as usize)));
+    }
+}

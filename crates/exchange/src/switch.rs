@@ -1,0 +1,168 @@
+//! One node's end of all its links: parcels are delivered here, or staged into frames for their next hop.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use crate::ends::{Effect, Ends, Event};
+use crate::frame::{self, Envelope, Kind};
+use crate::grid::{Grid, Hop};
+use crate::{Gauges, Interrupted, Result, Setup, Sink};
+
+/// Larger frames save nothing, and fall out of the cache on their way through TLS.
+const LARGEST_FRAME: usize = 256 << 10;
+
+/// A frame under construction, or on its way to a link's writer.
+pub(crate) struct Outgoing {
+    pub frame: Vec<u8>,
+    pub step: u32,
+    pub kind: Kind,
+    /// The part of the send budget that it holds until it is dropped.
+    claim: Option<Claim>,
+}
+
+impl Outgoing {
+    pub fn new(step: u32, kind: Kind, room: usize) -> Self {
+        Self { frame: frame::begin(room), step, kind, claim: None }
+    }
+}
+
+struct Claim {
+    permit: tokio::sync::OwnedSemaphorePermit,
+    gauges: Arc<Gauges>,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.gauges.unbuffer(self.permit.num_permits());
+    }
+}
+
+pub(crate) struct Port {
+    pub peer: usize,
+    pub hop: Hop,
+    staged: Mutex<Option<Outgoing>>,
+    /// Bounded by the claims of the frames in it.
+    queue: mpsc::UnboundedSender<Outgoing>,
+}
+
+impl Port {
+    pub fn send(&self, outgoing: Outgoing) {
+        // A writer that is gone has already interrupted the team.
+        let _ = self.queue.send(outgoing);
+    }
+}
+
+pub(crate) struct Switch {
+    pub rank: usize,
+    pub grid: Grid,
+    /// Ascending by peer.
+    pub ports: Vec<Port>,
+    pub gauges: Arc<Gauges>,
+    /// The latest exchange step that the program has entered.
+    pub opened: watch::Sender<u32>,
+    /// The latest exchange step that is over.
+    pub finished: watch::Sender<u32>,
+    pub interrupted: watch::Sender<Option<Interrupted>>,
+    /// The send budget of first and of second hops.
+    room: [Arc<Semaphore>; 2],
+    /// Half of a hop's budget. Staged frames take at most the other half, so a claim this large is always met.
+    largest_claim: usize,
+    frame_size: usize,
+    ends: Mutex<Ends>,
+    sink: RwLock<Option<Arc<dyn Sink>>>,
+}
+
+impl Switch {
+    /// Also gives the queue that each port's writer must drain.
+    pub fn new(setup: &Setup, peers: &[usize]) -> (Self, Vec<mpsc::UnboundedReceiver<Outgoing>>) {
+        let port = |&peer| {
+            let (queue, drain) = mpsc::unbounded_channel();
+            (Port { peer, hop: setup.grid.hop(setup.rank, peer), staged: Mutex::default(), queue }, drain)
+        };
+        let (ports, drains): (Vec<_>, _) = peers.iter().map(port).unzip();
+        let [first, second] = [Hop::First, Hop::Second].map(|hop| ports.iter().filter(|port| port.hop == hop).count());
+        let hop_budget = setup.send_budget / if first > 0 && second > 0 { 2 } else { 1 };
+        let switch = Self {
+            rank: setup.rank,
+            grid: setup.grid,
+            ports,
+            gauges: setup.gauges.clone(),
+            opened: watch::Sender::new(0),
+            finished: watch::Sender::new(0),
+            interrupted: watch::Sender::new(None),
+            room: [(); 2].map(|()| Arc::new(Semaphore::new(hop_budget))),
+            largest_claim: hop_budget / 2,
+            frame_size: (hop_budget / 2 / first.max(second).max(1)).min(LARGEST_FRAME),
+            ends: Mutex::default(),
+            sink: RwLock::default(),
+        };
+        (switch, drains)
+    }
+
+    pub fn port_of(&self, peer: usize) -> usize {
+        self.ports.binary_search_by_key(&peer, |port| port.peer).expect("the grid links this peer")
+    }
+
+    pub fn open(&self, step: u32, sink: Arc<dyn Sink>) {
+        let first_hops = self.ports.iter().filter(|port| port.hop == Hop::First).count();
+        *self.ends.lock() = Ends::new(first_hops, self.ports.len() - first_hops);
+        *self.sink.write() = Some(sink);
+        self.opened.send_replace(step);
+    }
+
+    /// Waits for deliveries that are under way, and allows no more.
+    pub fn close(&self) {
+        *self.sink.write() = None;
+    }
+
+    /// Delivers a parcel, or stages it for its next hop as soon as the budget has room.
+    pub async fn route(&self, step: u32, parcel: Envelope<'_>) -> Result<()> {
+        if parcel.to == self.rank {
+            let sink = self.sink.read();
+            return Ok(sink.as_ref().ok_or(Interrupted::Dissolved)?.accept(parcel.from, parcel.tag, parcel.bytes)?);
+        }
+        let port = &self.ports[self.port_of(self.grid.next(self.rank, parcel.to))];
+        let bytes = parcel.size().min(self.largest_claim);
+        let room = self.room[port.hop as usize].clone();
+        let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
+        self.gauges.buffer(bytes);
+
+        let mut staged = port.staged.lock();
+        if let Some(full) = staged.take_if(|outgoing| outgoing.frame.len() + parcel.size() > self.frame_size) {
+            port.send(full);
+        }
+        let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Parcels, parcel.size()));
+        parcel.write(&mut outgoing.frame);
+        match &mut outgoing.claim {
+            Some(claim) => claim.permit.merge(permit),
+            none => *none = Some(Claim { permit, gauges: self.gauges.clone() }),
+        }
+        if let Some(full) = staged.take_if(|outgoing| outgoing.frame.len() + parcel.size() > self.frame_size) {
+            port.send(full);
+        }
+        Ok(())
+    }
+
+    pub fn advance(&self, step: u32, event: Event) {
+        // The lock covers the effects, or a step could finish before another thread had queued its end marks.
+        let mut ends = self.ends.lock();
+        for effect in ends.on(event) {
+            match effect {
+                Effect::End(hop) => {
+                    for port in self.ports.iter().filter(|port| port.hop == hop) {
+                        let last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
+                        port.send(Outgoing { kind: Kind::End, ..last });
+                    }
+                }
+                Effect::Finish => drop(self.finished.send_replace(step)),
+            }
+        }
+    }
+
+    /// Stops the team. The first cause is the one that is kept.
+    pub fn interrupt(&self, cause: Interrupted) {
+        self.interrupted.send_if_modified(|known| known.is_none() && known.replace(cause).is_none());
+    }
+}

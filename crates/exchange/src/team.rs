@@ -1,0 +1,300 @@
+//! The steps that a program can take, and its own node's threads.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::ends::Event;
+use crate::frame::{Envelope, Kind};
+use crate::link::Link;
+use crate::switch::{Outgoing, Switch};
+use crate::{Connection, Gauges, Grid, Interrupted, Result, Scheduler, Sink};
+
+/// What a node needs to take its place in a team.
+#[derive(Clone)]
+pub struct Setup {
+    /// Its place, from 0.
+    pub rank: usize,
+    /// The team's links.
+    pub grid: Grid,
+    /// The threads that its program may keep busy.
+    pub threads: usize,
+    /// The bytes that may wait to be written, to all peers together.
+    pub send_budget: usize,
+    /// How long a link may be silent.
+    pub patience: Duration,
+    /// Holds the program while it waits.
+    pub scheduler: Arc<dyn Scheduler>,
+    /// Where traffic is counted.
+    pub gauges: Arc<Gauges>,
+}
+
+/// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
+pub struct Team {
+    switch: Arc<Switch>,
+    /// The values of reductions, for each port.
+    values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
+    threads: usize,
+    scheduler: Arc<dyn Scheduler>,
+    runtime: Handle,
+    steps: AtomicU32,
+    barrier_nanos: AtomicU64,
+    _tasks: JoinSet<()>,
+}
+
+/// A parcel that has arrived.
+#[derive(Debug)]
+pub struct Parcel {
+    /// The sender's rank.
+    pub from: usize,
+    /// Whatever the sender chose.
+    pub tag: u64,
+    /// The content.
+    pub bytes: Vec<u8>,
+}
+
+impl Sink for Mutex<Vec<Parcel>> {
+    fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()> {
+        let parcel = Parcel { from, tag, bytes: bytes.to_vec() };
+        self.lock().push(parcel);
+        Ok(())
+    }
+}
+
+/// Takes the parcels of one step, from any of the node's threads.
+pub struct Post<'a> {
+    team: &'a Team,
+    step: u32,
+}
+
+impl Post<'_> {
+    /// Copies a parcel on its way, waiting first if the send budget is used up.
+    pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
+        assert!(to < self.team.size(), "there is no member {to}");
+        let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
+        match routed.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => result,
+            Poll::Pending => self.team.wait(routed)?,
+        }
+    }
+}
+
+/// Stops a team from outside its program.
+pub struct Interrupter(Arc<Switch>);
+
+impl Interrupter {
+    /// Makes the program's present or next call fail.
+    pub fn interrupt(&self, cause: Interrupted) {
+        self.0.interrupt(cause);
+    }
+}
+
+impl Team {
+    /// Serves one connection to each of [`Grid::peers`], given in that order, on the current Tokio runtime.
+    pub fn new(setup: Setup, connections: Vec<impl Connection>) -> Self {
+        let peers = setup.grid.peers(setup.rank);
+        assert_eq!(peers.len(), connections.len(), "one connection for each peer");
+        let (switch, queues) = Switch::new(&setup, &peers);
+        let switch = Arc::new(switch);
+        let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
+        for (port, (connection, queue)) in connections.into_iter().zip(queues).enumerate() {
+            let (reader, writer) = tokio::io::split(connection);
+            let (value_sender, value_receiver) = mpsc::channel(1);
+            let link = Link { switch: switch.clone(), port, patience: setup.patience };
+            tasks.spawn(link.clone().read(reader, value_sender));
+            tasks.spawn(link.write(writer, queue));
+            values.push(Mutex::new(value_receiver));
+        }
+        Self {
+            switch,
+            values,
+            threads: setup.threads,
+            scheduler: setup.scheduler,
+            runtime: Handle::current(),
+            steps: AtomicU32::new(0),
+            barrier_nanos: AtomicU64::new(0),
+            _tasks: tasks,
+        }
+    }
+
+    /// This node's place in the team, from 0.
+    pub fn rank(&self) -> usize {
+        self.switch.rank
+    }
+
+    /// The number of nodes.
+    pub fn size(&self) -> usize {
+        self.switch.grid.size()
+    }
+
+    /// The threads that this node's program may keep busy.
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
+    /// The nodes that this one has a connection to.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.switch.ports.iter().map(|port| port.peer)
+    }
+
+    /// Where this team's traffic is counted.
+    pub fn gauges(&self) -> &Gauges {
+        &self.switch.gauges
+    }
+
+    /// The time that this node has spent at barriers.
+    pub fn time_at_barriers(&self) -> Duration {
+        Duration::from_nanos(self.barrier_nanos.load(Relaxed))
+    }
+
+    /// A handle with which to stop this team.
+    pub fn interrupter(&self) -> Interrupter {
+        Interrupter(self.switch.clone())
+    }
+
+    /// One all-to-all step, which is also a barrier. Gives the parcels sent to this node, in no particular order.
+    pub fn exchange(&self, produce: impl FnOnce(&Post) -> Result<()>) -> Result<Vec<Parcel>> {
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        self.exchange_into(inbox.clone(), produce)?;
+        Ok(std::mem::take(&mut inbox.lock()))
+    }
+
+    /// Like [`Team::exchange`], but hands each parcel to `sink` as it arrives.
+    pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
+        let step = self.begin_step()?;
+        self.switch.open(step, sink);
+        let result = produce(&Post { team: self, step }).and_then(|produced| {
+            self.switch.advance(step, Event::Posted);
+            let mut finished = self.switch.finished.subscribe();
+            self.wait_at_barrier(async { drop(finished.wait_for(|&finished| finished == step).await) })?;
+            Ok(produced)
+        });
+        self.switch.close();
+        result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
+    }
+
+    /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
+    pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, mut value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
+        let step = self.begin_step()?;
+        let (grid, rank) = (self.switch.grid, self.rank());
+        for child in grid.children(rank) {
+            value = merge(value, decode(child, &self.receive_value(child)?)?);
+        }
+        let mut encoded = postcard::to_stdvec(&value).expect("values can be encoded");
+        if let Some(parent) = grid.parent(rank) {
+            self.send_value(parent, step, &encoded);
+            encoded = self.receive_value(parent)?;
+            value = decode(parent, &encoded)?;
+        }
+        grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
+        Ok(value)
+    }
+
+    /// Gives every node the value of every node, in the order of their ranks.
+    pub fn all_gather<T: Serialize + DeserializeOwned>(&self, value: T) -> Result<Vec<T>> {
+        self.all_reduce(vec![value], |mut first, rest| {
+            first.extend(rest);
+            first
+        })
+    }
+
+    /// Runs tasks `0..count` on this node's threads, each of which has a state of its own, and gives those states.
+    pub fn for_each<S: Send>(
+        &self,
+        count: usize,
+        state: impl Fn() -> S + Sync,
+        task: impl Fn(&mut S, usize) -> Result<()> + Sync,
+    ) -> Result<Vec<S>> {
+        let (next, failed) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let work = || {
+            let _within = self.runtime.enter();
+            let mut state = state();
+            loop {
+                let index = next.fetch_add(1, Relaxed);
+                if index >= count || failed.load(Relaxed) {
+                    return Ok(state);
+                }
+                self.check().and_then(|()| task(&mut state, index)).inspect_err(|_| failed.store(true, Relaxed))?;
+            }
+        };
+        std::thread::scope(|scope| {
+            let others: Vec<_> = (1..self.threads.min(count)).map(|_| scope.spawn(work)).collect();
+            let own = work();
+            let others = others.into_iter().map(|other| other.join().unwrap_or_else(|p| std::panic::resume_unwind(p)));
+            std::iter::once(own).chain(others).collect()
+        })
+    }
+
+    /// Maps items on this node's threads, keeping their order.
+    pub fn map<I: Send, T: Send>(&self, items: Vec<I>, task: impl Fn(I) -> Result<T> + Sync) -> Result<Vec<T>> {
+        let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
+        let done = self.for_each(items.len(), Vec::new, |done, index| {
+            let item = items[index].lock().take().expect("each task runs once");
+            done.push((index, task(item)?));
+            Ok(())
+        })?;
+        let mut done: Vec<_> = done.into_iter().flatten().collect();
+        done.sort_unstable_by_key(|&(index, _)| index);
+        Ok(done.into_iter().map(|(_, value)| value).collect())
+    }
+
+    /// Fails if the team has been interrupted. Long computations call it now and then.
+    pub fn check(&self) -> Result<()> {
+        self.switch.interrupted.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Holds the program until something that other nodes must do is done, or the team is interrupted.
+    pub fn wait<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        self.switch.gauges.while_waiting(|| self.wait_for_self(future))
+    }
+
+    /// Like [`Team::wait`], but for something that is this node's own doing, such as its disk.
+    pub fn wait_for_self<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let _within = self.runtime.enter();
+        let mut interrupted = self.switch.interrupted.subscribe();
+        self.scheduler.block_on(async {
+            tokio::select! {
+                biased;
+                value = future => Ok(value),
+                Ok(cause) = interrupted.wait_for(Option::is_some) => Err(cause.clone().expect("it is some")),
+            }
+        })
+    }
+
+    fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let start = Instant::now();
+        let result = self.wait(future);
+        self.barrier_nanos.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        result
+    }
+
+    fn begin_step(&self) -> Result<u32> {
+        self.check()?;
+        Ok(self.steps.fetch_add(1, Relaxed) + 1)
+    }
+
+    fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {
+        let mut outgoing = Outgoing::new(step, Kind::Value, encoded.len());
+        outgoing.frame.extend_from_slice(encoded);
+        self.switch.ports[self.switch.port_of(peer)].send(outgoing);
+    }
+
+    fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {
+        let mut values = self.values[self.switch.port_of(peer)].lock();
+        // A reader interrupts the team before it lets go of its channel.
+        self.wait_at_barrier(values.recv())?.ok_or_else(|| self.check().err().unwrap_or(Interrupted::Dissolved))
+    }
+}
+
+fn decode<T: DeserializeOwned>(peer: usize, encoded: &[u8]) -> Result<T> {
+    postcard::from_bytes(encoded).map_err(|error| Interrupted::Link { peer, cause: error.to_string() })
+}
