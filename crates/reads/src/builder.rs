@@ -1,0 +1,190 @@
+//! Gathers reads into a batch.
+
+use std::ops::Range;
+
+use crate::batch::Batch;
+use crate::layout::{Parts, push_pair};
+use crate::pack::{self, LANES, Packed};
+
+/// A batch in the making. The same reads give the same bytes, however they were added.
+#[derive(Default)]
+pub struct BatchBuilder {
+    /// The full words of bases, little-endian.
+    words: Vec<u64>,
+    /// The bases after those; its unused bits are zero.
+    partial_word: u64,
+    bases: usize,
+    reads: u64,
+    read_start: usize,
+    runs: Vec<u8>,
+    /// The length and the repeats of the run that is not yet in `runs`.
+    open_run: [u64; 2],
+    gaps: Vec<u8>,
+    /// The gap that is not yet in `gaps`, and the end of the last one that is.
+    open_gap: Range<usize>,
+    closed_gap_end: usize,
+}
+
+impl Batch {
+    /// Packs reads given as letters.
+    pub fn from_reads(reads: impl IntoIterator<Item = impl AsRef<[u8]>>, last: bool) -> Self {
+        let mut builder = BatchBuilder::default();
+        reads.into_iter().for_each(|read| builder.push(read.as_ref()));
+        builder.finish(last)
+    }
+}
+
+impl BatchBuilder {
+    /// The most letters in a batch. Positions are 32 bits wide, and kernels may look a little past the end.
+    pub const MAX_BASES: usize = (u32::MAX - 0xffff) as usize;
+
+    /// Adds a read. Any byte other than ACGT, in either case, splits it.
+    pub fn push(&mut self, letters: &[u8]) {
+        self.extend(letters);
+        self.end_read();
+    }
+
+    /// Adds a read that is already packed: `bases` is its range within `packed`, which needs no padding.
+    pub fn push_packed(&mut self, packed: &[u8], bases: Range<usize>) {
+        // Eight bytes hold 28 bases whatever the first one's place in its byte.
+        const STEP: usize = 28;
+        assert!(bases.end <= packed.len() * 4, "the range lies outside the packed sequence");
+        for at in bases.clone().step_by(STEP) {
+            let rest = &packed[at / 4..];
+            let word = u64::from_le_bytes(rest.first_chunk().copied().unwrap_or_else(|| padded(rest, 0)));
+            self.append(word >> (at % 4 * 2), STEP.min(bases.end - at));
+        }
+        self.end_read();
+    }
+
+    /// The letters so far.
+    pub fn bases(&self) -> usize {
+        self.bases
+    }
+
+    /// The reads so far.
+    pub fn reads(&self) -> u64 {
+        self.reads
+    }
+
+    /// Makes the batch, and leaves the builder empty for the next. Panics above [`Self::MAX_BASES`].
+    pub fn finish(&mut self, last: bool) -> Batch {
+        assert!(self.bases <= Self::MAX_BASES, "a batch cannot hold {} letters", self.bases);
+        self.close_run();
+        self.close_gap();
+        self.words.push(self.partial_word.to_le());
+        let packed = &bytemuck::cast_slice(&self.words)[..self.bases.div_ceil(4)];
+        let (bases, reads) = (self.bases as u32, self.reads);
+        let batch = Batch::from_parts(&Parts { last, bases, reads, packed, runs: &self.runs, gaps: &self.gaps });
+        self.clear();
+        batch
+    }
+
+    /// Forgets the reads but keeps the memory for their bases.
+    pub(crate) fn clear(&mut self) {
+        self.words.clear();
+        *self = Self { words: std::mem::take(&mut self.words), ..Self::default() };
+    }
+
+    /// Adds letters to the current read, and returns whether all were ACGT.
+    pub(crate) fn extend(&mut self, letters: &[u8]) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if pack::avx2::is_available() {
+            // SAFETY: the CPU has the features that the function is compiled for.
+            return unsafe { self.extend_avx2(letters) };
+        }
+        self.extend_with(letters, pack::pack)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2,bmi2")]
+    fn extend_avx2(&mut self, letters: &[u8]) -> bool {
+        self.extend_with(letters, |letters| pack::avx2::pack(letters))
+    }
+
+    #[inline(always)]
+    fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
+        let (chunks, tail) = letters.as_chunks();
+        let mut others = 0;
+        for chunk in chunks {
+            others |= self.append_letters(pack(chunk), LANES);
+        }
+        if let (Some(last), 1..) = (letters.last_chunk(), tail.len()) {
+            // Packing some letters twice is faster than copying the tail.
+            let (last, done) = (pack(last), LANES - tail.len());
+            let tail_only = Packed { bases: last.bases >> (2 * done), others: last.others >> done };
+            others |= self.append_letters(tail_only, tail.len());
+        } else if !tail.is_empty() {
+            others |= self.append_letters(pack(&padded(tail, b'A')), tail.len());
+        }
+        others == 0
+    }
+
+    #[inline(always)]
+    fn append_letters(&mut self, packed: Packed, count: usize) -> u32 {
+        if packed.others != 0 {
+            self.mark_gaps(packed.others);
+        }
+        self.append(packed.bases, count);
+        packed.others
+    }
+
+    /// Appends the first `count` bases of a word: from 1 to 32.
+    #[inline(always)]
+    fn append(&mut self, word: u64, count: usize) {
+        let word = word & u64::MAX >> (64 - 2 * count);
+        let held = self.bases % LANES;
+        let joined = u128::from(self.partial_word) | u128::from(word) << (2 * held);
+        self.partial_word = joined as u64;
+        if held + count >= LANES {
+            self.words.push((joined as u64).to_le());
+            self.partial_word = (joined >> 64) as u64;
+        }
+        self.bases += count;
+    }
+
+    /// Notes which of the next 32 letters are not ACGT.
+    #[cold]
+    fn mark_gaps(&mut self, mut others: u32) {
+        while others != 0 {
+            let at = self.bases + others.trailing_zeros() as usize;
+            if self.open_gap.end != at {
+                self.close_gap();
+                self.open_gap.start = at;
+            }
+            self.open_gap.end = at + 1;
+            others &= others - 1;
+        }
+    }
+
+    fn close_gap(&mut self) {
+        if !self.open_gap.is_empty() {
+            push_pair(&mut self.gaps, [(self.open_gap.start - self.closed_gap_end) as u64, self.open_gap.len() as u64]);
+            self.closed_gap_end = self.open_gap.end;
+        }
+    }
+
+    #[inline]
+    pub(crate) fn end_read(&mut self) {
+        let length = (self.bases - self.read_start) as u64;
+        if self.open_run[0] != length {
+            self.close_run();
+            self.open_run = [length, 0];
+        }
+        self.open_run[1] += 1;
+        self.reads += 1;
+        self.read_start = self.bases;
+    }
+
+    fn close_run(&mut self) {
+        if self.open_run[1] > 0 {
+            push_pair(&mut self.runs, self.open_run);
+        }
+    }
+}
+
+fn padded<const N: usize>(bytes: &[u8], filler: u8) -> [u8; N] {
+    let mut whole = [filler; N];
+    whole[..bytes.len()].copy_from_slice(bytes);
+    whole
+}

@@ -1,0 +1,112 @@
+//! What can be wrong with an input, where, and what the user can do about it.
+
+use std::{fmt, io};
+
+/// An input that cannot be turned into batches.
+#[derive(Debug, thiserror::Error)]
+#[error("{file}: {cause}")]
+pub struct InputError {
+    /// The path, or the name given to a stream.
+    pub file: String,
+    /// What went wrong.
+    pub cause: Cause,
+}
+
+impl InputError {
+    /// Whether the input itself is at fault. If not, this machine failed to read it, and another might succeed.
+    pub fn is_bad_content(&self) -> bool {
+        !matches!(self.cause, Cause::Unreadable(_))
+    }
+}
+
+/// Why an input was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum Cause {
+    /// The operating system failed to deliver the bytes.
+    #[error("cannot be read: {0}. Check the path and its permissions, and that this host can reach it")]
+    Unreadable(#[from] io::Error),
+    /// The file is shorter than when it was opened.
+    #[error("shrank to {0} bytes or fewer while it was being read. Wait until it is fully written, then run again")]
+    Shrank(u64),
+    /// A format that we recognise but do not read.
+    #[error("is {format}, which thresh does not read. Convert it, or pipe it in through `{command}`")]
+    #[allow(missing_docs)]
+    Unsupported { format: &'static str, command: &'static str },
+    /// The compressed stream is cut off, or fails its own checks.
+    #[error(
+        "the {codec} stream is cut off or corrupt after {offset} bytes of text ({detail}). \
+         Test it with `{codec} -t`, and copy or download the file again"
+    )]
+    #[allow(missing_docs)]
+    Compression { codec: &'static str, offset: u64, detail: String },
+    /// The text is not well-formed.
+    #[error("{place}: {damage}. {}", damage.remedy())]
+    #[allow(missing_docs)]
+    Text { place: Place, damage: Damage },
+}
+
+impl Cause {
+    pub(crate) fn in_file(self, file: &str) -> InputError {
+        InputError { file: file.to_owned(), cause: self }
+    }
+}
+
+/// Where a damaged record is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// Of the record's first byte, in the decompressed text.
+    pub offset: u64,
+    /// Counted from 1. Unknown to a reader that started in the middle of the file.
+    pub number: Option<u64>,
+    /// Empty if the record has none.
+    pub name: String,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("record")?;
+        if let Some(number) = self.number {
+            write!(out, " {number}")?;
+        }
+        if !self.name.is_empty() {
+            write!(out, " {:?}", self.name)?;
+        }
+        write!(out, " at byte {} of the text", self.offset)
+    }
+}
+
+/// What is wrong with a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Damage {
+    #[error("it starts with '{}', but FASTQ starts with '@' and FASTA with '>'", .0.escape_ascii())]
+    UnknownFormat(u8),
+    #[error("it starts with '{}' instead of '@'", .0.escape_ascii())]
+    NoHeader(u8),
+    #[error("its sequence holds '{}', which is not a letter", .0.escape_ascii())]
+    NotALetter(u8),
+    #[error("it holds a zero byte")]
+    ZeroByte,
+    #[error("its third line does not start with '+'")]
+    NoSeparator,
+    #[error("it has {letters} letters but {qualities} quality scores")]
+    UnequalQuality { letters: u64, qualities: u64 },
+    #[error("the file ends in the middle of it")]
+    CutOff,
+    #[error("it takes its batch past {} letters", crate::BatchBuilder::MAX_BASES)]
+    TooLong,
+}
+
+impl Damage {
+    fn remedy(self) -> &'static str {
+        match self {
+            Self::UnknownFormat(_) => "Give FASTQ or FASTA: plain, gzip or zstd",
+            Self::NoSeparator => {
+                "If sequences span several lines, unwrap them with `seqkit seq -w 0`; if not, copy the file again"
+            }
+            Self::TooLong => "Split the sequence into overlapping pieces with `seqkit sliding`",
+            Self::CutOff | Self::ZeroByte => "The file is incomplete: copy or download it again",
+            _ => "Copy or download the file again, or remove its broken records with `seqkit sana`",
+        }
+    }
+}

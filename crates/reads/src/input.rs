@@ -1,0 +1,167 @@
+//! A regular file, and the making of any one batch of a plain one.
+//!
+//! A batch other than the first has to find its first record by the look of the lines, which damage could mislead.
+//! So the batch that holds a record also checks the *next* record, wherever that starts. A record that passes is the
+//! one that its own batch will find. By induction from the first: if every batch can be made, then together they
+//! have parsed each byte of the file once, exactly as one reader from the start would.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::compression::{Codec, Decompressed};
+use crate::error::{Cause, InputError};
+use crate::parse::{Format, Parser};
+use crate::window::{Text, Window, sized_buffer};
+
+/// The bytes at either end of a file that make its fingerprint.
+const FINGERPRINT_BYTES: u64 = 64 << 10;
+/// The text from which a compression ratio is estimated.
+const SAMPLE_BYTES: u64 = 8 << 20;
+/// The size of a read where only a record or two are wanted.
+const GLANCE_BYTES: u64 = 4 << 10;
+
+/// An open regular file that starts like FASTQ or FASTA.
+#[derive(Debug)]
+pub struct Input {
+    name: String,
+    file: File,
+    size: u64,
+    fingerprint: u64,
+    codec: Codec,
+    format: Format,
+}
+
+/// Memory that one thread reuses from batch to batch.
+#[derive(Default)]
+pub struct Scratch {
+    buffer: Vec<u8>,
+    builder: BatchBuilder,
+}
+
+impl Input {
+    /// Opens a file and looks at both its ends. Refuses a pipe, without opening it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, InputError> {
+        let name = path.as_ref().display().to_string();
+        Self::inspect(path.as_ref(), name.clone()).map_err(|cause| cause.in_file(&name))
+    }
+
+    fn inspect(path: &Path, name: String) -> Result<Self, Cause> {
+        if !fs::metadata(path)?.is_file() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());
+        }
+        let file = File::open(path)?;
+        let size = file.metadata()?.len();
+        let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
+        file.read_exact_at(&mut sample, 0)?;
+        let (codec, head_hash) = (Codec::detect(&sample)?, xxh3_64_with_seed(&sample, size));
+        file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
+        let fingerprint = xxh3_64_with_seed(&sample, head_hash);
+        let text = Decompressed::new(FromStart { file: &file, offset: 0 })?;
+        let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(GLANCE_BYTES))))?;
+        Ok(Self { name, file, size, fingerprint, codec, format })
+    }
+
+    /// Its bytes on disk when it was opened.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// A hash of its size and of 64 KiB at either end. A change confined to the middle goes unnoticed.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// The number of its batches, if it is plain. Only then can they be made one by one.
+    pub fn batches(&self, batch_bytes: u64) -> Option<u64> {
+        (self.codec == Codec::Plain).then(|| self.size.div_ceil(batch_bytes).max(1))
+    }
+
+    /// The size of its text: exact if it is plain or small, otherwise judged by decompressing the first 8 MiB.
+    pub fn estimated_text_bytes(&self) -> u64 {
+        if self.codec == Codec::Plain {
+            return self.size;
+        }
+        let (mut stream, mut buffer, mut text_bytes) = (self.stream(), Vec::new(), 0);
+        let buffer = sized_buffer(&mut buffer, self.size);
+        // Damage only cuts the sample short here. Reading the batches will report it.
+        if let Ok(mut text) = Decompressed::new(&mut stream) {
+            while let (..SAMPLE_BYTES, Ok(count @ 1..)) = (text_bytes, text.read(text_bytes, buffer)) {
+                text_bytes += count as u64;
+            }
+        }
+        (u128::from(text_bytes) * u128::from(self.size) / u128::from(stream.offset.max(1))) as u64
+    }
+
+    /// Makes one batch. Panics unless `ordinal` is less than [`Self::batches`].
+    pub fn read_batch(&self, ordinal: u64, batch_bytes: u64, scratch: &mut Scratch) -> Result<Batch, InputError> {
+        let batches = self.batches(batch_bytes).expect("only a plain file is read batch by batch");
+        assert!(ordinal < batches, "{} has no batch {ordinal}", self.name);
+        let start = ordinal * batch_bytes;
+        scratch.builder.clear();
+        self.pack(start..start + batch_bytes, scratch).map_err(|cause| cause.in_file(&self.name))?;
+        Ok(scratch.builder.finish(ordinal + 1 == batches))
+    }
+
+    /// Packs the records that start in a range of the file.
+    fn pack(&self, range: Range<u64>, scratch: &mut Scratch) -> Result<(), Cause> {
+        let text_until = |wanted_end| Section { input: self, wanted_end };
+        let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));
+        let mut parser = if range.start == 0 {
+            Parser::from_start(Window::new(text_until(range.end), 0, buffer))?
+        } else {
+            let mut window = Window::new(text_until(range.start), range.start - 1, buffer);
+            let Some(first) = self.format.find_record(&mut window, range.end)? else { return Ok(()) };
+            Parser::from_record(Window::new(text_until(range.end), first, buffer), self.format)
+        };
+        parser.pack_until(range.end, &mut scratch.builder)?;
+        // In FASTA the parser has stopped at a line with a `>`, which its batch cannot miss.
+        if self.format == Format::Fastq && !parser.is_at_end()? {
+            parser.record(&mut ())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn stream(&self) -> FromStart<'_> {
+        FromStart { file: &self.file, offset: 0 }
+    }
+}
+
+/// A plain file's text, of which little is expected to be needed beyond `wanted_end`.
+struct Section<'a> {
+    input: &'a Input,
+    wanted_end: u64,
+}
+
+impl Text for Section<'_> {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        // Reads shrink towards the wanted end, and grow again in case a long record runs past it.
+        let useful = self.wanted_end.abs_diff(offset) + GLANCE_BYTES;
+        let count = useful.min(self.input.size - offset).min(buffer.len() as u64) as usize;
+        match self.input.file.read_exact_at(&mut buffer[..count], offset) {
+            Ok(()) => Ok(count),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(Cause::Shrank(offset + count as u64)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// Reads a file without moving the cursor that its other readers share.
+pub(crate) struct FromStart<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for FromStart<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read_at(buffer, self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}

@@ -1,0 +1,119 @@
+//! The bytes of a batch, as saved and sent.
+//!
+//! | Bytes | Content (numbers are little-endian) |
+//! |---|---|
+//! | 8 | XXH3 of all that follows |
+//! | 1, 1 | version; 1 for the last batch of a source, else 0 |
+//! | 4, 8 | letters; reads |
+//! | 8, 8 | sizes in bytes of the two tables |
+//! | ceil(letters / 4) | all reads back to back, two bits a letter, those other than ACGT as A |
+//! | 128 | zeros, which kernels may load |
+//! | | *runs*: a pair (length, repeats) for each run of equally long reads |
+//! | | *gaps*: a pair (distance from the last gap's end, length) for each run of letters other than ACGT |
+//!
+//! The pairs are LEB128 numbers. Untrimmed reads thus cost two bits a letter and nothing more.
+
+use thresh_dna::Stretches;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const VERSION: u8 = 1;
+const CHECKSUM_BYTES: usize = 8;
+const HEADER_BYTES: usize = 38;
+
+/// The fields of a batch.
+pub struct Parts<'a> {
+    pub last: bool,
+    pub bases: u32,
+    pub reads: u64,
+    /// With its padding when split from a batch; without when it is to be joined into one.
+    pub packed: &'a [u8],
+    pub runs: &'a [u8],
+    pub gaps: &'a [u8],
+}
+
+impl<'a> Parts<'a> {
+    pub fn join(&self) -> Vec<u8> {
+        let body_bytes = self.packed.len() + Stretches::PADDING + self.runs.len() + self.gaps.len();
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + body_bytes);
+        bytes.extend([0; CHECKSUM_BYTES]);
+        bytes.extend([VERSION, u8::from(self.last)]);
+        bytes.extend(self.bases.to_le_bytes());
+        for number in [self.reads, self.runs.len() as u64, self.gaps.len() as u64] {
+            bytes.extend(number.to_le_bytes());
+        }
+        for part in [self.packed, &[0; Stretches::PADDING], self.runs, self.gaps] {
+            bytes.extend_from_slice(part);
+        }
+        let checksum = xxh3_64(&bytes[CHECKSUM_BYTES..]);
+        bytes[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    /// Finds the fields, if the sizes add up. Looks at neither the checksum, the version nor the tables.
+    pub fn split(bytes: &'a [u8]) -> Option<Self> {
+        let mut rest = bytes.get(CHECKSUM_BYTES..)?;
+        let [_, flag @ (0 | 1)] = take(&mut rest)? else { return None };
+        let bases = u32::from_le_bytes(take(&mut rest)?);
+        let reads = u64::from_le_bytes(take(&mut rest)?);
+        let runs_bytes = usize::try_from(u64::from_le_bytes(take(&mut rest)?)).ok()?;
+        let gaps_bytes = u64::from_le_bytes(take(&mut rest)?);
+        let (packed, tables) = rest.split_at_checked(bases.div_ceil(4) as usize + Stretches::PADDING)?;
+        let (runs, gaps) = tables.split_at_checked(runs_bytes)?;
+        (gaps.len() as u64 == gaps_bytes).then_some(Self { last: flag == 1, bases, reads, packed, runs, gaps })
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (head, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*head)
+}
+
+/// The checksum that the bytes claim to have.
+pub fn checksum(mut bytes: &[u8]) -> Option<u64> {
+    take(&mut bytes).map(u64::from_le_bytes)
+}
+
+/// The version of the bytes, if they have the checksum that they claim.
+pub fn verified_version(bytes: &[u8]) -> Option<u8> {
+    let covered = bytes.get(CHECKSUM_BYTES..)?;
+    covered.first().copied().filter(|_| checksum(bytes) == Some(xxh3_64(covered)))
+}
+
+/// Appends a pair to a table.
+pub fn push_pair(table: &mut Vec<u8>, pair: [u64; 2]) {
+    for mut number in pair {
+        while number >= 0x80 {
+            table.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        table.push(number as u8);
+    }
+}
+
+/// The pairs of a table. Stops before a malformed one, which is then left in the field.
+pub struct Pairs<'a>(pub &'a [u8]);
+
+impl Iterator for Pairs<'_> {
+    type Item = [u64; 2];
+
+    fn next(&mut self) -> Option<[u64; 2]> {
+        let mut rest = self.0;
+        let pair = [take_number(&mut rest)?, take_number(&mut rest)?];
+        self.0 = rest;
+        Some(pair)
+    }
+}
+
+/// Takes at most 42 bits, so that no total over a job's batches overflows.
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..42).step_by(7) {
+        let [byte] = take(bytes)?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}

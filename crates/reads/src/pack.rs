@@ -1,0 +1,94 @@
+//! Letters to two bits each, 32 at a time.
+
+/// Letters in a word.
+pub const LANES: usize = 32;
+
+/// 32 letters, packed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packed {
+    /// Two bits a letter; zero for those other than ACGT.
+    pub bases: u64,
+    /// A bit for each letter other than ACGT.
+    pub others: u32,
+}
+
+/// The portable kernel.
+pub fn pack(letters: &[u8; LANES]) -> Packed {
+    const OTHER: u8 = 4;
+    const CODES: [u8; 256] = {
+        let mut codes = [OTHER; 256];
+        let mut base = 0;
+        while base < 4 {
+            let letter = thresh_dna::LETTERS[base];
+            codes[letter as usize] = base as u8;
+            codes[letter.to_ascii_lowercase() as usize] = base as u8;
+            base += 1;
+        }
+        codes
+    };
+    let mut packed = Packed { bases: 0, others: 0 };
+    for (lane, &letter) in letters.iter().enumerate() {
+        let code = CODES[usize::from(letter)];
+        packed.bases |= u64::from(code & 3) << (2 * lane);
+        packed.others |= u32::from(code == OTHER) << lane;
+    }
+    packed
+}
+
+#[cfg(target_arch = "x86_64")]
+pub mod avx2 {
+    //! The same with AVX2.
+
+    use std::arch::x86_64::*;
+
+    use super::{LANES, Packed};
+
+    pub fn is_available() -> bool {
+        is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")
+    }
+
+    /// A, C, G and T differ in their low four bits, in either case, so those index two tables: the letter that has
+    /// these bits, and its base.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub fn pack(letters: &[u8; LANES]) -> Packed {
+        const LETTER: [u8; 32] = *b"aAaCTaaGaaaaaaaaaAaCTaaGaaaaaaaa";
+        const BASE: [[u8; 16]; 2] = [[0, 0, 0, 1, 3, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0]; 2];
+        let letters: __m256i = bytemuck::cast(*letters);
+        let upper_case = _mm256_andnot_si256(_mm256_set1_epi8(0x20), letters);
+        let known = _mm256_cmpeq_epi8(upper_case, _mm256_shuffle_epi8(bytemuck::cast(LETTER), letters));
+        let bases = _mm256_and_si256(known, _mm256_shuffle_epi8(bytemuck::cast(BASE), letters));
+        let twos = _mm256_maddubs_epi16(bases, _mm256_set1_epi16(0x0401));
+        let fours = _mm256_madd_epi16(twos, _mm256_set1_epi32(0x0010_0001));
+        let halves = _mm256_shuffle_epi8(fours, _mm256_set1_epi32(0x0c08_0400));
+        let word = _mm_unpacklo_epi32(_mm256_castsi256_si128(halves), _mm256_extracti128_si256::<1>(halves));
+        Packed { bases: _mm_cvtsi128_si64(word) as u64, others: !_mm256_movemask_epi8(known) as u32 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kernels_agree_with_the_definition_on_every_byte_in_every_lane() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (byte, lane) in (0..=255).flat_map(|byte| (0..LANES).map(move |lane| (byte, lane))) {
+            let mut letters: [u8; LANES] = std::array::from_fn(|_| b"ACGTacgtN"[random.usize(..9)]);
+            letters[lane] = byte;
+            let mut expected = Packed { bases: 0, others: 0 };
+            for (lane, &letter) in letters.iter().enumerate() {
+                match thresh_dna::base_of(letter) {
+                    Some(base) => expected.bases |= u64::from(base) << (2 * lane),
+                    None => expected.others |= 1 << lane,
+                }
+            }
+            assert_eq!(pack(&letters), expected);
+            #[cfg(target_arch = "x86_64")]
+            if avx2::is_available() {
+                // SAFETY: the CPU has AVX2.
+                assert_eq!(unsafe { avx2::pack(&letters) }, expected);
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The grammar of FASTQ and FASTA.
+//!
+//! A FASTQ record is four lines: `@name`, letters, `+anything`, and a quality score for each letter. A FASTA record
+//! is `>name` and any number of lines of letters. Blank lines may stand between records. A letter is one of the
+//! alphabet or of `.-*?`. No line may hold a zero byte, since those are the holes of an unfinished download.
+
+use crate::builder::BatchBuilder;
+use crate::error::{Cause, Damage, Place};
+use crate::window::{Text, Then, Window};
+
+/// Longer header lines are cut, so that a file without line breaks cannot fill the memory.
+const MAX_HEADER_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Fastq,
+    Fasta,
+}
+
+impl Format {
+    /// Tells by the first line that is not blank, and leaves the window there. An empty text passes for FASTQ.
+    pub fn detect(window: &mut Window<impl Text>) -> Result<Self, Cause> {
+        if window.peek(4)?.starts_with(b"BAM\x01") {
+            return Err(Cause::Unsupported { format: "BAM", command: "samtools fastq" });
+        }
+        match window.skip_blank_lines()? {
+            None | Some(b'@') => Ok(Self::Fastq),
+            Some(b'>') => Ok(Self::Fasta),
+            Some(byte) => Err(Cause::Text {
+                place: Place { offset: window.offset(), number: Some(1), name: String::new() },
+                damage: Damage::UnknownFormat(byte),
+            }),
+        }
+    }
+
+    /// The offset of the first record that starts after the window's position and before `limit`.
+    ///
+    /// In FASTA, that is the next line with a `>`. In FASTQ a line of qualities may start with `@` too, so we want
+    /// three lines that start with `@`, with something else, and with `+`. Every well-formed record passes. Between
+    /// two of them nothing else does: only qualities start with `@`, and they are followed by blank lines and an `@`.
+    pub fn find_record(self, window: &mut Window<impl Text>, limit: u64) -> Result<Option<u64>, Cause> {
+        // The offsets of the two lines before this one, where they start with `@` in time.
+        let mut headers = [None, None];
+        loop {
+            window.skip_line(if headers == [None, None] { limit } else { u64::MAX })?;
+            let offset = window.offset();
+            if offset >= limit && headers == [None, None] {
+                return Ok(None);
+            }
+            match (self, window.peek(1)?.first(), headers) {
+                (_, None, _) => return Ok(None),
+                (Self::Fasta, Some(b'>'), _) => return Ok(Some(offset)),
+                (Self::Fastq, Some(b'+'), [Some(header), _]) => return Ok(Some(header)),
+                (Self::Fastq, Some(b'@'), _) => headers = [None, (offset < limit).then_some(offset)],
+                _ => headers = [headers[1], None],
+            }
+        }
+    }
+}
+
+/// Takes the letters of a record, piece by piece.
+pub trait Sink {
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage>;
+}
+
+impl Sink for BatchBuilder {
+    #[inline]
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
+        if self.bases() + letters.len() > Self::MAX_BASES {
+            return Err(Damage::TooLong);
+        }
+        if self.extend(letters) { Ok(()) } else { check_letters(letters) }
+    }
+}
+
+impl Sink for Vec<u8> {
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
+        self.extend_from_slice(letters);
+        check_letters(letters)
+    }
+}
+
+/// Checks letters and drops them.
+impl Sink for () {
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
+        check_letters(letters)
+    }
+}
+
+fn check_letters(letters: &[u8]) -> Result<(), Damage> {
+    let is_letter = |byte: &&u8| byte.is_ascii_alphabetic() || matches!(byte, b'.' | b'-' | b'*' | b'?');
+    letters.iter().find(|byte| !is_letter(byte)).map_or(Ok(()), |&byte| Err(Damage::NotALetter(byte)))
+}
+
+/// Reads records. Between calls, its window is at the start of one or at the end of the text.
+pub struct Parser<'a, T> {
+    window: Window<'a, T>,
+    format: Format,
+    /// Of the current record.
+    header: Vec<u8>,
+    record_offset: u64,
+    /// The records before the current one, if the parser has seen them all.
+    records_before: Option<u64>,
+}
+
+impl<'a, T: Text> Parser<'a, T> {
+    /// For a window at the start of its text.
+    pub fn from_start(mut window: Window<'a, T>) -> Result<Self, Cause> {
+        let format = Format::detect(&mut window)?;
+        Ok(Self { records_before: Some(0), ..Self::from_record(window, format) })
+    }
+
+    /// For a window at the start of some record.
+    pub fn from_record(window: Window<'a, T>, format: Format) -> Self {
+        Self { window, format, header: Vec::new(), record_offset: 0, records_before: None }
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.window.offset()
+    }
+
+    pub fn is_at_end(&mut self) -> Result<bool, Cause> {
+        Ok(self.window.peek(1)?.is_empty())
+    }
+
+    /// The first word in the header of the record that [`Self::record`] last read.
+    pub fn name(&self) -> &[u8] {
+        self.header.get(1..).and_then(|header| header.split(u8::is_ascii_whitespace).next()).unwrap_or_default()
+    }
+
+    /// Packs the records that start before `limit`.
+    pub fn pack_until(&mut self, limit: u64, builder: &mut BatchBuilder) -> Result<(), Cause> {
+        while self.offset() < limit && !self.is_at_end()? {
+            self.record(builder)?;
+            builder.end_read();
+        }
+        Ok(())
+    }
+
+    /// Reads one record, and the blank lines after it.
+    pub fn record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {
+        self.record_offset = self.offset();
+        self.header.clear();
+        match self.format {
+            Format::Fastq => self.fastq_record(sink)?,
+            Format::Fasta => self.fasta_record(sink)?,
+        }
+        self.count_records(1);
+        Ok(())
+    }
+
+    fn count_records(&mut self, count: u64) {
+        self.records_before = self.records_before.map(|before| before + count);
+    }
+
+    fn fasta_record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {
+        self.header_line()?;
+        while self.window.skip_blank_lines()?.is_some_and(|first| first != b'>') {
+            self.line(|piece| sink.take(piece))?;
+        }
+        Ok(())
+    }
+
+    fn fastq_record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {
+        if let Some(&first) = self.window.peek(1)?.first().filter(|&&first| first != b'@') {
+            return Err(self.damaged(Damage::NoHeader(first)));
+        }
+        self.header_line()?;
+        let (letters, _) = self.line(|piece| sink.take(piece))?;
+        match self.window.peek(1)?.first() {
+            Some(b'+') => self.line(|_| Ok(()))?,
+            Some(_) => return Err(self.damaged(Damage::NoSeparator)),
+            None => return Err(self.damaged(Damage::CutOff)),
+        };
+        match self.line(|_| Ok(()))? {
+            (qualities, _) if qualities == letters => self.window.skip_blank_lines().map(drop),
+            (qualities, Then::EndOfText) if qualities < letters => Err(self.damaged(Damage::CutOff)),
+            (qualities, _) => Err(self.damaged(Damage::UnequalQuality { letters, qualities })),
+        }
+    }
+
+    fn header_line(&mut self) -> Result<(), Cause> {
+        loop {
+            let (piece, then) = self.window.piece_of_line()?;
+            self.header.extend_from_slice(&piece[..piece.len().min(MAX_HEADER_BYTES - self.header.len())]);
+            match then {
+                Then::MoreOfLine => {}
+                Then::ZeroByte => return Err(self.damaged(Damage::ZeroByte)),
+                Then::NextLine | Then::EndOfText => return Ok(()),
+            }
+        }
+    }
+
+    /// Hands a line to `take` in pieces, and returns its length and what ended it.
+    #[inline]
+    fn line(&mut self, mut take: impl FnMut(&[u8]) -> Result<(), Damage>) -> Result<(u64, Then), Cause> {
+        let mut length = 0;
+        loop {
+            let (piece, then) = self.window.piece_of_line()?;
+            length += piece.len() as u64;
+            take(piece).map_err(|damage| self.damaged(damage))?;
+            match then {
+                Then::MoreOfLine => {}
+                Then::ZeroByte => return Err(self.damaged(Damage::ZeroByte)),
+                Then::NextLine | Then::EndOfText => return Ok((length, then)),
+            }
+        }
+    }
+
+    #[cold]
+    fn damaged(&self, damage: Damage) -> Cause {
+        let name = String::from_utf8_lossy(self.name()).chars().take(100).collect();
+        let number = self.records_before.map(|before| before + 1);
+        Cause::Text { place: Place { offset: self.record_offset, number, name }, damage }
+    }
+}

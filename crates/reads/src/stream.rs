@@ -1,0 +1,155 @@
+//! Reads a whole source, whatever its kind.
+//!
+//! Threads share a plain file batch by batch. Any other source is parsed in order, straight out of the decompressor
+//! while the text is in the cache: threads take turns at that, and each delivers the batch that it made while the
+//! next one parses. Either way there is no queue, and a thread holds one batch at most.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::compression::Decompressed;
+use crate::error::{Cause, InputError};
+use crate::input::{Input, Scratch};
+use crate::parse::Parser;
+use crate::window::{WINDOW_BYTES, Window, sized_buffer};
+
+/// Calls `deliver` with every batch of a file or named pipe and its ordinal, and returns how many there were.
+///
+/// Calls come from up to `threads` threads, in any order, and stop at the first failure. The last batch is delivered
+/// only after the whole source has checked out and every other call has succeeded.
+pub fn for_each_batch<E: From<InputError> + Send>(
+    path: impl AsRef<Path>,
+    batch_bytes: u64,
+    threads: usize,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
+    let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
+    if !path.is_file() {
+        return for_each_batch_of(&name, open(path, &name)?, batch_bytes, threads, deliver);
+    }
+    let input = Input::open(path)?;
+    let Some(batches) = input.batches(batch_bytes) else {
+        return for_each_batch_of(&name, input.stream(), batch_bytes, threads, deliver);
+    };
+    let next = AtomicU64::new(0);
+    let make = |scratch: &mut Scratch| {
+        let ordinal = next.fetch_add(1, Ordering::Relaxed);
+        (ordinal < batches).then(|| Ok((ordinal, input.read_batch(ordinal, batch_bytes, scratch)?)))
+    };
+    share(threads.min(batches as usize), make, deliver)
+}
+
+/// As [`for_each_batch`], for a stream that errors will call `name`.
+pub fn for_each_batch_of<E: From<InputError> + Send>(
+    name: &str,
+    stream: impl Read + Send,
+    batch_bytes: u64,
+    threads: usize,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
+    assert!(batch_bytes > 0, "a batch spans at least one byte");
+    let mut buffer = Vec::new();
+    let parser = parser(stream, sized_buffer(&mut buffer, batch_bytes)).map_err(|cause| cause.in_file(name))?;
+    let cutter = Mutex::new(Cutter { parser, builder: BatchBuilder::default(), batch_bytes, next: Some(0) });
+    let make = |_: &mut Scratch| cutter.lock().next().map(|made| made.map_err(|cause| cause.in_file(name)));
+    share(threads, make, deliver)
+}
+
+/// Calls `visit` with the name (the header's first word) and the letters of each record of a file, in order.
+pub fn for_each_record<E: From<InputError>>(
+    path: impl AsRef<Path>,
+    visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let name = path.as_ref().display().to_string();
+    for_each_record_of(&name, open(path.as_ref(), &name)?, visit)
+}
+
+/// As [`for_each_record`], for a stream that errors will call `name`.
+pub fn for_each_record_of<E: From<InputError>>(
+    name: &str,
+    stream: impl Read + Send,
+    mut visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let in_file = |cause: Cause| cause.in_file(name);
+    let (mut buffer, mut letters) = (vec![0; WINDOW_BYTES], Vec::new());
+    let mut parser = parser(stream, &mut buffer).map_err(in_file)?;
+    while !parser.is_at_end().map_err(in_file)? {
+        letters.clear();
+        parser.record(&mut letters).map_err(in_file)?;
+        visit(&String::from_utf8_lossy(parser.name()), &letters)?;
+    }
+    Ok(())
+}
+
+fn open(path: &Path, name: &str) -> Result<File, InputError> {
+    File::open(path).map_err(|error| Cause::from(error).in_file(name))
+}
+
+fn parser<'a>(stream: impl Read + Send + 'a, buffer: &'a mut [u8]) -> Result<Parser<'a, Decompressed<'a>>, Cause> {
+    Parser::from_start(Window::new(Decompressed::new(stream)?, 0, buffer))
+}
+
+/// Cuts a stream into its batches. Ends after the last one, or after an error.
+struct Cutter<'a> {
+    parser: Parser<'a, Decompressed<'a>>,
+    builder: BatchBuilder,
+    batch_bytes: u64,
+    next: Option<u64>,
+}
+
+impl Cutter<'_> {
+    fn cut(&mut self, ordinal: u64) -> Result<(u64, Batch), Cause> {
+        let limit = (ordinal + 1) * self.batch_bytes;
+        self.parser.pack_until(limit, &mut self.builder)?;
+        let last = self.parser.offset() <= limit && self.parser.is_at_end()?;
+        self.next = (!last).then_some(ordinal + 1);
+        Ok((ordinal, self.builder.finish(last)))
+    }
+}
+
+impl Iterator for Cutter<'_> {
+    type Item = Result<(u64, Batch), Cause>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next.take().map(|ordinal| self.cut(ordinal))
+    }
+}
+
+/// Has each thread make and deliver batches until there are no more or one fails, and holds back the last.
+fn share<E: From<InputError> + Send>(
+    threads: usize,
+    make: impl Fn(&mut Scratch) -> Option<Result<(u64, Batch), InputError>> + Sync,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
+    let (failure, last) = (Mutex::new(None), Mutex::new(None));
+    let work = || {
+        let mut scratch = Scratch::default();
+        while let Some(made) = make(&mut scratch).filter(|_| failure.lock().is_none()) {
+            let outcome = match made {
+                Ok((ordinal, batch)) if batch.is_last() => return *last.lock() = Some((ordinal, batch)),
+                Ok((ordinal, batch)) => deliver(ordinal, batch),
+                Err(error) => Err(error.into()),
+            };
+            if let Err(error) = outcome {
+                failure.lock().get_or_insert(error);
+                break;
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 1..threads {
+            scope.spawn(work);
+        }
+        work();
+    });
+    failure.into_inner().map_or(Ok(()), Err)?;
+    let (ordinal, batch) = last.into_inner().expect("a source that does not fail has a last batch");
+    deliver(ordinal, batch)?;
+    Ok(ordinal + 1)
+}

@@ -1,0 +1,73 @@
+//! Totals over reads, from which the number of k-mers follows for every k.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Stretches up to this length are counted by length. Longer ones hold a k-mer for every k, so their sum is enough.
+const EXACT: usize = 512;
+
+/// How many reads and letters some batches hold, and how long their stretches of ACGT are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Records, empty ones included.
+    pub reads: u64,
+    /// Letters, those other than ACGT included.
+    pub bases: u64,
+    short: BTreeMap<u16, u64>,
+    long_count: u64,
+    long_bases: u64,
+}
+
+impl Summary {
+    /// Adds another's totals.
+    pub fn merge(&mut self, other: &Self) {
+        self.reads += other.reads;
+        self.bases += other.bases;
+        self.long_count += other.long_count;
+        self.long_bases += other.long_bases;
+        for (&length, &count) in &other.short {
+            *self.short.entry(length).or_default() += count;
+        }
+    }
+
+    /// The exact number of k-mer occurrences, for k from 1 to 512.
+    pub fn kmers(&self, k: usize) -> u64 {
+        assert!((1..=EXACT).contains(&k), "k-mers of length {k} cannot be counted from a summary");
+        let overlap = k as u64 - 1;
+        let short = self.short.iter().map(|(&length, count)| u64::from(length).saturating_sub(overlap) * count);
+        short.sum::<u64>() + self.long_bases - self.long_count * overlap
+    }
+
+    /// Ascending pairs of a stretch length and its count. All stretches longer than 512 appear under their mean.
+    pub fn lengths(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
+        let long = self.long_bases.checked_div(self.long_count).map(|mean| (mean, self.long_count));
+        self.short.iter().map(|(&length, &count)| (u64::from(length), count)).chain(long)
+    }
+}
+
+/// A summary in the making, dense so that a stretch costs one increment.
+pub(crate) struct Tally {
+    short: [u32; EXACT + 1],
+    summary: Summary,
+}
+
+impl Tally {
+    pub fn new(reads: u64, bases: u64) -> Self {
+        Self { short: [0; EXACT + 1], summary: Summary { reads, bases, ..Summary::default() } }
+    }
+
+    pub fn add_stretch(&mut self, length: u32) {
+        if let Some(count) = self.short.get_mut(length as usize) {
+            *count += 1;
+        } else {
+            self.summary.long_count += 1;
+            self.summary.long_bases += u64::from(length);
+        }
+    }
+
+    pub fn finish(self) -> Summary {
+        let seen = (0..).zip(self.short).filter(|&(_, count)| count > 0);
+        Summary { short: seen.map(|(length, count)| (length, u64::from(count))).collect(), ..self.summary }
+    }
+}

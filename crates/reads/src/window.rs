@@ -1,0 +1,116 @@
+//! A cache-sized view that slides over a text, so that neither a batch nor a line has to fit in memory.
+
+use crate::error::Cause;
+
+/// Large enough to hide the system calls, small enough that the parser finds the text in the level-2 cache.
+pub const WINDOW_BYTES: usize = 128 << 10;
+
+/// A decompressed text, from some offset on.
+pub trait Text {
+    /// Reads the bytes at `offset`, where the last call ended. Returns how many: zero only at the end.
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause>;
+}
+
+/// What a piece of a line is followed by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Then {
+    MoreOfLine,
+    NextLine,
+    EndOfText,
+    ZeroByte,
+}
+
+pub struct Window<'a, T> {
+    text: T,
+    buffer: &'a mut [u8],
+    /// The unread part of the buffer is `start..end`.
+    start: usize,
+    end: usize,
+    /// Where in the text the buffer begins.
+    buffer_offset: u64,
+    exhausted: bool,
+}
+
+/// Makes room for a window on about `expected_bytes` of text. Tiny batches get tiny buffers.
+pub fn sized_buffer(buffer: &mut Vec<u8>, expected_bytes: u64) -> &mut [u8] {
+    buffer.resize(expected_bytes.clamp(16, WINDOW_BYTES as u64) as usize, 0);
+    buffer
+}
+
+impl<'a, T: Text> Window<'a, T> {
+    pub fn new(text: T, offset: u64, buffer: &'a mut [u8]) -> Self {
+        Self { text, buffer, start: 0, end: 0, buffer_offset: offset, exhausted: false }
+    }
+
+    /// Of the next unread byte.
+    pub fn offset(&self) -> u64 {
+        self.buffer_offset + self.start as u64
+    }
+
+    /// The unread bytes that are at hand, at least `wanted` of them unless the text ends first.
+    #[inline]
+    pub fn peek(&mut self, wanted: usize) -> Result<&[u8], Cause> {
+        while self.end - self.start < wanted && !self.exhausted {
+            self.slide()?;
+        }
+        Ok(&self.buffer[self.start..self.end])
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        self.start += count;
+    }
+
+    #[cold]
+    fn slide(&mut self) -> Result<(), Cause> {
+        self.buffer.copy_within(self.start..self.end, 0);
+        (self.buffer_offset, self.start, self.end) = (self.offset(), 0, self.end - self.start);
+        let count = self.text.read(self.buffer_offset + self.end as u64, &mut self.buffer[self.end..])?;
+        self.end += count;
+        self.exhausted = count == 0;
+        Ok(())
+    }
+
+    /// Takes as much of the current line as is at hand, without its ending: LF, CRLF, or a CR that ends the text.
+    #[inline]
+    pub fn piece_of_line(&mut self) -> Result<(&[u8], Then), Cause> {
+        self.peek(2)?;
+        let unread = &self.buffer[self.start..self.end];
+        let stop = memchr::memchr2(b'\n', 0, unread);
+        let piece = &unread[..stop.unwrap_or(unread.len())];
+        let piece = piece.strip_suffix(b"\r").unwrap_or(piece);
+        let (taken, then) = match stop {
+            Some(at) if unread[at] == 0 => return Ok((&unread[..at], Then::ZeroByte)),
+            Some(at) => (at + 1, Then::NextLine),
+            None if self.exhausted => (unread.len(), Then::EndOfText),
+            // A final CR stays in the window until we see what follows it.
+            None => (piece.len(), Then::MoreOfLine),
+        };
+        self.start += taken;
+        Ok((piece, then))
+    }
+
+    /// Moves past the next LF. May give up once it is at or beyond `limit`.
+    pub fn skip_line(&mut self, limit: u64) -> Result<(), Cause> {
+        while self.offset() < limit {
+            let unread = self.peek(1)?;
+            let (stop, length) = (memchr::memchr(b'\n', unread), unread.len());
+            self.consume(stop.map_or(length, |at| at + 1));
+            if stop.is_some() || length == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves past empty lines, and returns the byte after them.
+    #[inline]
+    pub fn skip_blank_lines(&mut self) -> Result<Option<u8>, Cause> {
+        loop {
+            match self.peek(2)? {
+                [b'\n', ..] | [b'\r'] => self.consume(1),
+                [b'\r', b'\n', ..] => self.consume(2),
+                unread => return Ok(unread.first().copied()),
+            }
+        }
+    }
+}

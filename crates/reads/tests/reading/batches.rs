@@ -1,0 +1,72 @@
+//! A batch gives back what went into it.
+
+use fastrand::Rng;
+use thresh_dna::{LETTERS, Stretches};
+use thresh_reads::{Batch, BatchBuilder, CorruptBatch, Summary};
+
+use crate::texts::{folded, pick, read};
+
+/// Checks the fast views of a batch against its reads.
+pub fn assert_holds(batch: &Batch, reads: &[Vec<u8>]) {
+    let expected: Vec<_> = reads.iter().flat_map(|read| read.split(|&letter| letter == b'N')).collect();
+    let expected: Vec<_> = expected.into_iter().filter(|stretch| !stretch.is_empty()).collect();
+    let mut spans = vec![0..1, 1..2];
+    let stretches = batch.stretches(&mut spans);
+    let letter = |at| LETTERS[stretches.base(at as usize) as usize];
+    assert_eq!(
+        stretches.spans.iter().map(|span| span.clone().map(letter).collect()).collect::<Vec<Vec<_>>>(),
+        expected
+    );
+    let summary = batch.summary();
+    assert_eq!((summary.reads, summary.bases), (reads.len() as u64, reads.concat().len() as u64));
+    assert!(stretches.packed.len() >= summary.bases.div_ceil(4) as usize + Stretches::PADDING);
+    assert_eq!(summary.lengths().map(|(_, count)| count).sum::<u64>(), expected.len() as u64);
+    for k in [1, 15, 31, 127] {
+        assert_eq!(summary.kmers(k), expected.iter().flat_map(|stretch| stretch.windows(k)).count() as u64);
+    }
+}
+
+#[test]
+fn reads_stretches_and_totals_survive_encoding() {
+    for seed in 0..300 {
+        let random = &mut Rng::with_seed(seed);
+        let (reads, last): (Vec<_>, _) = ((0..seed % 30).map(|_| read(random)).collect(), random.bool());
+        let batch = Batch::decode(Batch::from_reads(&reads, last).bytes().clone()).unwrap();
+        let reads: Vec<_> = reads.iter().map(|read| folded(read)).collect();
+        assert_eq!((batch.reads().collect::<Vec<_>>(), batch.is_last()), (reads.clone(), last));
+        assert_holds(&batch, &reads);
+        let mut merged = Summary::default();
+        reads.chunks(7).for_each(|some| merged.merge(&Batch::from_reads(some, false).summary()));
+        assert_eq!(merged, batch.summary());
+    }
+}
+
+#[test]
+fn packed_sequences_give_the_same_batch_as_their_letters() {
+    let random = &mut Rng::with_seed(1);
+    let letters = pick(random, b"ACGT", 200);
+    let (whole, mut spans) = (Batch::from_reads([&letters], false), Vec::new());
+    let packed = &whole.stretches(&mut spans).packed[..50];
+    let mut builder = BatchBuilder::default();
+    for end in 0..=200 {
+        (0..=end).for_each(|start| builder.push_packed(packed, start..end));
+        assert_eq!(builder.finish(true), Batch::from_reads((0..=end).map(|start| &letters[start..end]), true));
+    }
+}
+
+#[test]
+fn every_flipped_bit_and_every_cut_is_caught() {
+    let bytes = Batch::from_reads(["ACGTNNA", "", "TTT"], true).bytes().clone();
+    for bit in 0..bytes.len() * 8 {
+        let mut flipped = bytes.to_vec();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(Batch::decode(flipped.into()), Err(CorruptBatch::Checksum));
+        assert_eq!(Batch::decode(bytes.slice(..bit / 8)), Err(CorruptBatch::Checksum));
+    }
+}
+
+#[test]
+fn the_format_is_pinned_and_takes_two_bits_a_base() {
+    assert_eq!(Batch::from_reads(["ACGTNNacgt", "", "GATTACA"], true).digest(), 0x2b804d7033b6b8b7);
+    assert_eq!(Batch::from_reads(vec![[b'C'; 150]; 1000], false).bytes().len(), 150 * 1000 / 4 + 170);
+}

@@ -1,0 +1,7 @@
+//! Reads seeded texts in every way that the crate offers, whole and damaged.
+
+mod batches;
+mod mutations;
+mod refusals;
+mod sources;
+mod texts;

@@ -1,0 +1,120 @@
+//! Bad input is refused, with the file, the place and the remedy.
+
+use std::io::{self, Read};
+
+use fastrand::Rng;
+use thresh_reads::{Cause, Damage, Input, Scratch};
+
+use crate::texts::*;
+
+const GOOD: &str = "@good\nACGT\n+\nFFFF\n";
+
+#[test]
+fn a_damaged_record_is_named_wherever_the_batches_are_cut() {
+    let cases = [
+        ("bad\nACGT\n+\nFFFF\n", Damage::NoHeader(b'b')),
+        ("FF\n", Damage::NoHeader(b'F')),
+        ("@bad\nAC7T\n+\nFFFF\n", Damage::NotALetter(b'7')),
+        ("@bad\nAC\rT\n+\nFFFF\n", Damage::NotALetter(b'\r')),
+        ("@bad\n", Damage::NotALetter(b'@')),
+        ("@bad\0\0\0\nACGT\n+\nFFFF\n", Damage::ZeroByte),
+        ("@bad\nACGT\n+\nF\0\0F\n", Damage::ZeroByte),
+        ("@bad\nAC\nGT\n+\nFF\nFF\n", Damage::NoSeparator),
+        ("@bad\nACGT\n+\nFFF\n", Damage::UnequalQuality { letters: 4, qualities: 3 }),
+        ("@bad\nACGT\n+\nFFF\r\n", Damage::UnequalQuality { letters: 4, qualities: 3 }),
+        ("@bad\nACGT\n+\nF\nFF\n", Damage::UnequalQuality { letters: 4, qualities: 1 }),
+        ("@bad\nACGT\n+\nFFFFF\n", Damage::UnequalQuality { letters: 4, qualities: 5 }),
+    ];
+    for (record, expected) in cases {
+        let text = [&GOOD.repeat(3), record, &GOOD.repeat(30)].concat();
+        for batch_bytes in (1..100).chain([1000]) {
+            let error = from_stream(text.as_bytes(), batch_bytes, 1).unwrap_err();
+            let Cause::Text { place, damage } = error.cause else { panic!("{error}") };
+            assert_eq!((damage, place.number, place.offset), (expected, Some(4), 54), "{record:?}");
+            let error = from_file(text.as_bytes(), batch_bytes, 1).unwrap_err();
+            let Cause::Text { place, damage } = error.cause else { panic!("{error}") };
+            assert_eq!((damage, place.offset), (expected, 54), "{record:?}");
+        }
+    }
+}
+
+#[test]
+fn the_message_gives_the_file_the_place_and_the_remedy() {
+    let error = from_stream([GOOD, "@r2 lane 1\nACGT\n+\nFF"].concat().as_bytes(), 100, 1).unwrap_err();
+    assert!(error.is_bad_content());
+    assert_eq!(
+        error.to_string(),
+        "pipe: record 2 \"r2\" at byte 18 of the text: the file ends in the middle of it. \
+         The file is incomplete: copy or download it again"
+    );
+}
+
+#[test]
+fn every_cut_inside_a_fastq_record_is_caught() {
+    for kept in 1..GOOD.len() - 1 {
+        let text = [GOOD, &GOOD[..kept]].concat();
+        for batch_bytes in 1..40 {
+            let error = one_by_one(text.as_bytes(), batch_bytes).unwrap_err();
+            assert!(matches!(error.cause, Cause::Text { damage: Damage::CutOff, .. }), "{error}");
+        }
+    }
+}
+
+#[test]
+fn every_cut_and_every_wrong_checksum_of_a_compressed_stream_is_caught() {
+    let text = Sample::new(&mut Rng::with_seed(1), 6, false).text;
+    for (whole, trailer_bytes) in [(gzip(&text), 8), (zstd(&text), 4)] {
+        let twice = [whole.clone(), whole.clone()].concat();
+        let cuts = (4..twice.len()).filter(|&kept| kept != whole.len()).map(|kept| twice[..kept].to_vec());
+        let flips = (whole.len() - trailer_bytes..whole.len()).map(|at| {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1;
+            flipped
+        });
+        for content in cuts.chain(flips).chain([[&whole[..], b"trailing text"].concat()]) {
+            for error in [from_stream(&content[..], 200, 1).unwrap_err(), from_file(&content, 200, 4).unwrap_err()] {
+                assert!(matches!(error.cause, Cause::Compression { .. }), "{error}");
+            }
+        }
+    }
+}
+
+#[test]
+fn other_formats_are_refused_with_the_command_that_converts_them() {
+    let bam = bgzf(b"BAM\x01\0\0\0\0", 100);
+    let cases: [(&[u8], _); 4] =
+        [(b"BZh91AY", "bzip2 -dc"), (b"\xfd7zXZ\0\0", "xz -dc"), (&bam, "samtools fastq"), (b"ACGT\n", "FASTA")];
+    for (content, remedy) in cases {
+        for error in [Input::open(file(content).path()).unwrap_err(), from_stream(content, 100, 1).unwrap_err()] {
+            assert!(error.is_bad_content() && error.to_string().contains(remedy), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_failing_disk_is_not_blamed_on_the_content() {
+    struct Failing;
+    impl Read for Failing {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::ErrorKind::UnexpectedEof.into())
+        }
+    }
+    for content in [GOOD.into(), gzip(GOOD.as_bytes()), zstd(GOOD.as_bytes())] {
+        for kept in 0..=content.len() {
+            let error = from_stream(content[..kept].chain(Failing), 100, 1).unwrap_err();
+            assert!(!error.is_bad_content(), "{error}");
+        }
+    }
+    let folder = tempfile::tempdir().unwrap();
+    assert!(!Input::open(folder.path()).unwrap_err().is_bad_content());
+    assert!(!Input::open(folder.path().join("missing")).unwrap_err().is_bad_content());
+}
+
+#[test]
+fn a_file_that_shrinks_is_not_taken_for_a_shorter_one() {
+    let file = file(GOOD.repeat(10).as_bytes());
+    let input = Input::open(file.path()).unwrap();
+    file.as_file().set_len(5 * GOOD.len() as u64).unwrap();
+    let error = input.read_batch(0, 1000, &mut Scratch::default()).unwrap_err();
+    assert!(matches!(error.cause, Cause::Shrank(_)), "{error}");
+}

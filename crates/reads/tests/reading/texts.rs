@@ -1,0 +1,154 @@
+//! Seeded texts, and the ways to read them.
+
+use std::io::{self, Read, Write};
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use thresh_reads::{Batch, Input, InputError, Scratch, for_each_batch, for_each_batch_of};
+
+/// A well-formed text, with the offset and the letters of each record.
+#[derive(Default)]
+pub struct Sample {
+    pub text: Vec<u8>,
+    pub records: Vec<(u64, Vec<u8>)>,
+}
+
+pub fn pick(random: &mut Rng, alphabet: &[u8], count: usize) -> Vec<u8> {
+    (0..count).map(|_| alphabet[random.usize(..alphabet.len())]).collect()
+}
+
+pub fn read(random: &mut Rng) -> Vec<u8> {
+    let length = [0, random.usize(..70), 64, 150, 150, random.usize(..700)][random.usize(..6)];
+    let alphabets: [&[u8]; 6] = [b"ACGT", b"ACGT", b"ACGT", b"ACGTacgt", b"ACGTACGTacgtacgtNnRY.", b"N"];
+    let alphabet = alphabets[random.usize(..6)];
+    pick(random, alphabet, length)
+}
+
+impl Sample {
+    /// FASTQ or FASTA with all that is awkward yet allowed, `blank_lines` only on request.
+    pub fn new(random: &mut Rng, records: usize, blank_lines: bool) -> Self {
+        let (fastq, ending) = (random.u8(..3) > 0, if random.u8(..4) == 0 { "\r\n" } else { "\n" }.as_bytes());
+        let Self { mut text, records: mut placed } = Self::default();
+        for number in 0..records {
+            if blank_lines && random.u8(..8) == 0 {
+                text.extend(ending.repeat(random.usize(1..4)));
+            }
+            let (letters, comment_bytes) = (read(random), random.usize(..80));
+            let marker = if fastq { '@' } else { '>' };
+            let mut lines =
+                vec![[format!("{marker}r{number} ").into(), pick(random, b"@+> \tA", comment_bytes)].concat()];
+            if fastq {
+                let separator = if random.u8(..8) == 0 { format!("+r{number}") } else { "+".into() };
+                lines.extend([letters.clone(), separator.into(), pick(random, b"@+>AF", letters.len())]);
+            } else {
+                lines.extend(letters.chunks(random.usize(1..200)).map(Vec::from));
+            }
+            placed.push((text.len() as u64, letters));
+            text.extend(lines.join(ending));
+            text.extend(ending);
+        }
+        match random.u8(..4) {
+            0 => text.truncate(text.len().saturating_sub(ending.len())),
+            1 if blank_lines => text.extend(ending.repeat(random.usize(..200))),
+            _ => {}
+        }
+        Self { text, records: placed }
+    }
+
+    /// The batches by their definition.
+    pub fn batches(&self, batch_bytes: u64) -> Vec<Batch> {
+        let count = (self.text.len() as u64).div_ceil(batch_bytes).max(1);
+        let reads = |ordinal| self.records.iter().filter(move |(offset, _)| offset / batch_bytes == ordinal);
+        (0..count)
+            .map(|ordinal| Batch::from_reads(reads(ordinal).map(|(_, read)| read), ordinal + 1 == count))
+            .collect()
+    }
+}
+
+/// A read as a batch gives it back.
+pub fn folded(letters: &[u8]) -> Vec<u8> {
+    letters
+        .to_ascii_uppercase()
+        .into_iter()
+        .map(|letter| if b"ACGT".contains(&letter) { letter } else { b'N' })
+        .collect()
+}
+
+pub fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn bgzf(text: &[u8], block_bytes: usize) -> Vec<u8> {
+    let block = |piece: &[u8]| {
+        let builder = flate2::GzBuilder::new().extra(*b"BC\x02\0\0\0");
+        let mut encoder = builder.write(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(piece).unwrap();
+        let mut block = encoder.finish().unwrap();
+        let size = block.len() as u16 - 1;
+        block[16..18].copy_from_slice(&size.to_le_bytes());
+        block
+    };
+    text.chunks(block_bytes).chain([&[][..]]).flat_map(block).collect()
+}
+
+pub fn zstd(text: &[u8]) -> Vec<u8> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.include_checksum(true).unwrap();
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn file(content: &[u8]) -> NamedTempFile {
+    let mut file = NamedTempFile::new().unwrap();
+    file.write_all(content).unwrap();
+    file
+}
+
+/// A pipe that gives a few bytes at a time, and is sometimes interrupted.
+pub struct Trickle<'a>(pub &'a [u8], pub Rng);
+
+impl Read for Trickle<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.1.usize(..40) {
+            0 => Err(io::ErrorKind::Interrupted.into()),
+            count => self.0.by_ref().take(count as u64).read(buffer),
+        }
+    }
+}
+
+pub type Outcome = Result<Vec<Batch>, InputError>;
+type Deliver<'a> = &'a (dyn Fn(u64, Batch) -> Result<(), InputError> + Sync);
+
+/// Also checks that each ordinal comes once, and the last batch last and only on success.
+fn gather(run: impl FnOnce(Deliver) -> Result<u64, InputError>) -> Outcome {
+    let delivered = Mutex::new(Vec::new());
+    let count = run(&|ordinal, batch| {
+        delivered.lock().push((ordinal, batch));
+        Ok(())
+    });
+    let mut delivered = delivered.into_inner();
+    assert_eq!(delivered.iter().position(|(_, batch)| batch.is_last()), count.as_ref().ok().map(|&n| n as usize - 1));
+    delivered.sort_by_key(|&(ordinal, _)| ordinal);
+    assert!(delivered.iter().map(|&(ordinal, _)| ordinal).eq(0..count?));
+    Ok(delivered.into_iter().map(|(_, batch)| batch).collect())
+}
+
+pub fn from_stream(stream: impl Read + Send, batch_bytes: u64, threads: usize) -> Outcome {
+    gather(|deliver| for_each_batch_of("pipe", stream, batch_bytes, threads, deliver))
+}
+
+pub fn from_file(content: &[u8], batch_bytes: u64, threads: usize) -> Outcome {
+    gather(|deliver| for_each_batch(file(content).path(), batch_bytes, threads, deliver))
+}
+
+/// Makes each batch on its own, the last first. There are none to make if the content looks compressed.
+pub fn one_by_one(content: &[u8], batch_bytes: u64) -> Outcome {
+    let (input, mut scratch) = (Input::open(file(content).path())?, Scratch::default());
+    let ordinals = (0..input.batches(batch_bytes).unwrap_or(0)).rev();
+    let backwards =
+        ordinals.map(|ordinal| input.read_batch(ordinal, batch_bytes, &mut scratch)).collect::<Outcome>()?;
+    Ok(backwards.into_iter().rev().collect())
+}
