@@ -1,0 +1,93 @@
+//! The socket beneath TLS.
+//!
+//! rustls asks for 4 KiB at a time, which would mean one system call per 4 KiB. This socket reads far ahead instead,
+//! into a buffer that it gives up whenever the peer has nothing more to say: an idle connection holds none.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const READ_AHEAD_BYTES: usize = 64 << 10;
+/// Our handshake takes under 1 KiB each way. A stranger cannot make us hold more than this.
+const HANDSHAKE_BYTES_MAX: usize = 4 << 10;
+
+pub(crate) struct Socket {
+    tcp: TcpStream,
+    ahead: Vec<u8>,
+    consumed: usize,
+    /// How much more the peer may send before it has proved itself; `None` once it has.
+    allowance: Option<usize>,
+}
+
+impl Socket {
+    pub(crate) fn new(tcp: TcpStream) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX) })
+    }
+
+    /// Lifts the limit on what the peer may send.
+    pub(crate) fn trust(&mut self) {
+        self.allowance = None;
+    }
+
+    fn poll_refill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        self.ahead.clear();
+        self.consumed = 0;
+        ready!(self.tcp.poll_read_ready(context))?;
+        let wanted = self.allowance.unwrap_or(READ_AHEAD_BYTES);
+        if wanted == 0 {
+            return Poll::Ready(Err(io::Error::new(ErrorKind::InvalidData, "the handshake is too long")));
+        }
+        self.ahead.reserve_exact(wanted);
+        let received = ready!(pin!((&mut self.tcp).take(wanted as u64).read_buf(&mut self.ahead)).poll(context))?;
+        self.allowance = self.allowance.map(|allowance| allowance - received);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        if this.consumed == this.ahead.len() && this.poll_refill(context)?.is_pending() {
+            this.ahead = Vec::new();
+            return Poll::Pending;
+        }
+        let length = buffer.remaining().min(this.ahead.len() - this.consumed);
+        buffer.put_slice(&this.ahead[this.consumed..][..length]);
+        this.consumed += length;
+        // A short read emptied the socket, and a caller who has its answer may not poll again for a long time.
+        if this.consumed == this.ahead.len() && this.consumed < READ_AHEAD_BYTES {
+            (this.ahead, this.consumed) = (Vec::new(), 0);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tcp).poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}
