@@ -1,1 +1,28 @@
-//! The distributed de Bruijn graph.
+//! The distributed de Bruijn graph: from each partition's solid k-mers to the text of the contigs.
+//!
+//! 1. A [`Compactor`] turns one partition into pieces of unitigs, and adds them to its shard's [`Fragments`].
+//! 2. [`link`] sends the fragments to meet their neighbours from other partitions.
+//! 3. [`join`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
+//! 4. [`render`] or a [`Printer`] names them and writes their text.
+//!
+//! All but the first step are collective: every node of a [`Team`](thresh_exchange::Team) calls them, in the same
+//! order. No node ever holds more than its share, and the text depends on nothing but the set of solid k-mers.
+
+mod compact;
+mod contigs;
+mod fragments;
+mod join;
+mod junction;
+mod links;
+mod mail;
+mod piece;
+mod render;
+mod sequence;
+
+pub use compact::Compactor;
+pub use contigs::{Chunk, Contigs};
+pub use fragments::Fragments;
+pub use join::{Linked, join, link};
+pub use piece::Piece;
+pub use render::{Printer, Text, render};
+pub use sequence::Sequence;

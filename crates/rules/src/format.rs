@@ -30,6 +30,14 @@ impl Label {
         self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
     }
 
+    /// The bytes of the FASTA header line and of the line of letters, without writing either.
+    #[inline]
+    pub fn fasta_bytes(&self) -> u64 {
+        let digits = |number: u64| u64::from(number.max(1).ilog10() + 1);
+        let numbers = [self.name, self.len, self.total_count, self.mean_count_tenths() / 10];
+        "> LN:i: KC:i: km:f:.0\n\n".len() as u64 + numbers.map(digits).iter().sum::<u64>() + self.len
+    }
+
     /// Appends the GFA segment line.
     pub fn write_segment(&self, out: &mut Vec<u8>, letters: &[u8]) {
         write_number(out, b"S\t", self.name);
@@ -39,9 +47,14 @@ impl Label {
     }
 
     #[inline]
-    fn write_tags(&self, out: &mut Vec<u8>, [len, total, mean]: [&[u8; 6]; 3]) {
+    fn mean_count_tenths(&self) -> u64 {
         let kmers = self.len + 1 - self.k as u64;
-        let tenths = (10 * self.total_count + kmers / 2) / kmers;
+        (10 * self.total_count + kmers / 2) / kmers
+    }
+
+    #[inline]
+    fn write_tags(&self, out: &mut Vec<u8>, [len, total, mean]: [&[u8; 6]; 3]) {
+        let tenths = self.mean_count_tenths();
         write_number(out, len, self.len);
         write_number(out, total, self.total_count);
         write_number(out, mean, tenths / 10);

@@ -1,0 +1,118 @@
+//! Finished contigs, sorted over the team.
+//!
+//! The sort key is a hash, so one exchange sends each contig to a bucket that covers a fixed range of keys, and the
+//! buckets, each sorted alone, are in order from the first node's first to the last node's last.
+
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_rules::rank;
+
+use crate::mail::{self, Routes};
+use crate::piece::Piece;
+use crate::sequence::Word;
+
+/// This node's contiguous range of the sorted contigs.
+pub struct Contigs {
+    pub(crate) k: usize,
+    pub(crate) routes: Routes,
+    /// One for each of this node's buckets.
+    pub(crate) chunks: Vec<Chunk>,
+    pub(crate) join_rounds: u32,
+}
+
+/// Consecutive contigs: a few hundred kilobytes of them, and the unit of work for a thread.
+pub struct Chunk {
+    pub(crate) records: Vec<Word>,
+    pub(crate) count: usize,
+}
+
+impl Contigs {
+    /// Sorts whole contigs, given in lists of records in canonical form.
+    pub(crate) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>, join_rounds: u32) -> Result<Self> {
+        let words =
+            team.all_reduce(lists.iter().map(|list| list.len() as u64).sum(), |left: u64, right| left + right)?;
+        let routes = Routes::for_words(team, words);
+        let (_, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
+            Piece::read_all(list).try_for_each(|contig| {
+                let (digest, _) = rank::<W>(contig.sequence.kmer(0, k));
+                outbox.push(routes.address_of(evened(digest)), contig.record)
+            })
+        })?;
+        let chunks = team.map(arrived.buckets(), |runs| Ok(Chunk::sorted::<W>(&runs, k)))?;
+        Ok(Self { k, routes, chunks, join_rounds })
+    }
+
+    /// The length of their k-mers.
+    pub fn k(&self) -> usize {
+        self.k
+    }
+
+    /// The rounds of gluing that made them: the same on every node.
+    pub fn join_rounds(&self) -> u32 {
+        self.join_rounds
+    }
+
+    /// This node's contigs, in shares for threads.
+    pub fn chunks(&self) -> &[Chunk] {
+        &self.chunks
+    }
+
+    /// The length in bases of each of this node's contigs.
+    pub fn lengths(&self) -> impl Iterator<Item = u64> + '_ {
+        self.chunks.iter().flat_map(Chunk::contigs).map(|contig| contig.sequence.bases() as u64)
+    }
+
+    /// The number of k-mers in this node's contigs, and the wrapping sum of their canonical forms' digests.
+    ///
+    /// Both are read off the sequences. This uses the node's threads, and involves no other node.
+    pub fn census(&self, team: &Team) -> Result<(u64, u64)> {
+        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => census::<W>(&chunk.records, self.k)));
+        let parts = team.map(self.chunks.iter().collect(), of_chunk)?;
+        Ok(parts.into_iter().fold((0, 0), |sum, part| (sum.0 + part.0, sum.1.wrapping_add(part.1))))
+    }
+}
+
+impl Chunk {
+    fn sorted<const W: usize>(runs: &[&[Word]], k: usize) -> Self {
+        let unsorted = runs.concat();
+        let first_kmer = |offset: usize| Piece::read(&unsorted[offset..]).sequence.kmer::<W>(0, k);
+        let (mut order, mut offset) = (Vec::new(), 0);
+        for contig in Piece::read_all(&unsorted) {
+            order.push((rank::<W>(contig.sequence.kmer(0, k)).0, offset));
+            offset += contig.record.len();
+        }
+        order.sort_unstable_by_key(|&(digest, _)| digest);
+        for tied in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|tied| tied.len() > 1) {
+            tied.sort_unstable_by_key(|&(_, offset)| rank(first_kmer(offset)));
+        }
+        let mut records = Vec::with_capacity(unsorted.len());
+        order.iter().for_each(|&(_, offset)| records.extend_from_slice(Piece::read(&unsorted[offset..]).record));
+        Self { records, count: order.len() }
+    }
+
+    /// The contigs, in order.
+    pub fn contigs(&self) -> impl Iterator<Item = Piece<'_>> {
+        Piece::read_all(&self.records)
+    }
+}
+
+/// Makes the digests of first k-mers uniform, and keeps their order.
+///
+/// Such a digest is the lesser of two, one for each strand, so the share of them below x is 1 - (1 - x)^2. Without
+/// this, the first node would get twice its share.
+#[inline]
+fn evened(digest: u64) -> u64 {
+    !((u128::from(!digest).pow(2) >> 64) as u64)
+}
+
+fn census<const W: usize>(records: &[Word], k: usize) -> (u64, u64) {
+    let (mut kmers, mut checksum) = (0, 0u64);
+    for contig in Piece::read_all(records) {
+        contig.sequence.for_each_kmer::<W>(k, |forward, backward| {
+            kmers += 1;
+            let canonical = std::hint::select_unpredictable(backward < forward, backward, forward);
+            checksum = checksum.wrapping_add(canonical.digest());
+        });
+    }
+    (kmers, checksum)
+}

@@ -1,0 +1,37 @@
+//! The (k-1)-mers at which k-mers meet.
+
+use thresh_dna::Kmer;
+
+use crate::piece::Piece;
+
+/// Where an end of a k-mer or of a contig touches the rest of the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Touch<const W: usize> {
+    /// The junction, on its lesser strand.
+    pub junction: Kmer<W>,
+    /// Whether the end leads into that strand, rather than out of it. Never set at a palindrome, which has one side.
+    pub enters: bool,
+    /// Whether the junction is its own reverse complement.
+    pub palindrome: bool,
+}
+
+impl<const W: usize> Touch<W> {
+    /// The touch at the front of a k-mer, given both of its strands.
+    #[inline]
+    pub fn before(kmer: Kmer<W>, reverse_complement: Kmer<W>, k: usize) -> Self {
+        // Not `Kmer::prefix`: when k is 33, 65 or 97, a junction does not reach into the last word.
+        let mut forward = kmer;
+        forward.0[W - 1] &= !(3 << ((k - 1) % 32 * 2));
+        let backward = reverse_complement.suffix();
+        let enters = backward < forward;
+        let junction = std::hint::select_unpredictable(enters, backward, forward);
+        Self { junction, enters, palindrome: forward == backward }
+    }
+
+    /// The touch at one end of a piece.
+    #[inline]
+    pub fn at(piece: &Piece, end: usize, k: usize) -> Self {
+        let kmer = piece.inward(end, k);
+        Self::before(kmer, kmer.reverse_complement(k), k)
+    }
+}

@@ -1,0 +1,166 @@
+//! Sends records to *buckets*: the cache-sized shares of a node in which the graph phases do all their work.
+//!
+//! A sender fills one block with records for all destinations, sorts it by bucket, and cuts it into parcels. A parcel
+//! is a series of *runs*, each a header word (bucket and length) and then records. The receiver never copies them: a
+//! bucket is the list of its runs. The order of records in a bucket is arbitrary.
+
+use parking_lot::Mutex;
+use thresh_exchange::{Parcel, Result, Team};
+
+use crate::sequence::Word;
+
+/// A bucket aims at this many words: with its hash table and its output, it stays in the second-level cache.
+const BUCKET_WORDS: u64 = 24 << 10;
+/// With more buckets than this in all, a sender's counters would outgrow the block that they sort.
+const BUCKETS_MAX: u64 = 1 << 16;
+/// A thread sorts and sends when it has this many words.
+const BLOCK_WORDS: usize = 128 << 10;
+/// A parcel is sent once it has this many words.
+const PARCEL_WORDS: usize = 24 << 10;
+
+/// A bucket's number among those of all nodes. Each node has a contiguous range.
+pub(crate) type Address = u32;
+
+/// How many buckets there are. Every node of a team must use the same.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Routes {
+    nodes: usize,
+    pub buckets_per_node: usize,
+}
+
+impl Routes {
+    /// Buckets that suit `words` words, over the whole team.
+    pub fn for_words(team: &Team, words: u64) -> Self {
+        let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
+        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1) }
+    }
+
+    /// The bucket for a uniform hash. A greater hash never has a lesser address.
+    #[inline]
+    pub fn address_of(self, hash: u64) -> Address {
+        ((u128::from(hash) * self.addresses() as u128) >> 64) as Address
+    }
+
+    /// The address of one node's bucket.
+    #[inline]
+    pub fn address(self, rank: usize, bucket: usize) -> Address {
+        (rank * self.buckets_per_node + bucket) as Address
+    }
+
+    fn addresses(self) -> usize {
+        self.nodes * self.buckets_per_node
+    }
+}
+
+/// One thread's unsent records.
+pub(crate) struct Outbox<'a> {
+    routes: Routes,
+    send: &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync),
+    words: Vec<Word>,
+    /// The address and the length of each record.
+    records: Vec<(Address, u32)>,
+    sorted: Vec<Word>,
+}
+
+impl Outbox<'_> {
+    /// Sends a record, sooner or later.
+    #[inline]
+    pub fn push(&mut self, address: Address, record: &[Word]) -> Result<()> {
+        self.words.extend_from_slice(record);
+        self.records.push((address, record.len() as u32));
+        if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
+    }
+
+    #[inline(never)]
+    fn flush(&mut self) -> Result<()> {
+        if self.records.is_empty() {
+            return Ok(());
+        }
+        let ends = self.sort();
+        let mut start = 0;
+        for (rank, ends) in ends.chunks(self.routes.buckets_per_node).enumerate() {
+            for (bucket, &end) in ends.iter().enumerate() {
+                if end - start >= PARCEL_WORDS || (bucket + 1 == ends.len() && end > start) {
+                    (self.send)(rank, self.sorted[start..end].as_flattened())?;
+                    start = end;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the records into runs in `sorted`, and gives the end of each address's run.
+    fn sort(&mut self) -> Vec<usize> {
+        let mut places = vec![0; self.routes.addresses()];
+        for &(address, len) in &self.records {
+            places[address as usize] += len as usize;
+        }
+        let needed = self.words.len() + self.records.len().min(places.len());
+        self.sorted.resize(needed.max(self.sorted.len()), Word::default());
+        let mut next = 0;
+        for (address, place) in places.iter_mut().enumerate() {
+            let len = *place;
+            if len > 0 {
+                self.sorted[next] = ((address as u64) << 32 | len as u64).to_le_bytes();
+                next += 1;
+            }
+            *place = next;
+            next += len;
+        }
+        let mut words = &self.words[..];
+        for (address, len) in self.records.drain(..) {
+            let (record, place) =
+                (words.split_off(..len as usize).expect("it was pushed"), &mut places[address as usize]);
+            self.sorted[*place..][..record.len()].copy_from_slice(record);
+            *place += record.len();
+        }
+        self.words.clear();
+        places
+    }
+}
+
+/// What one node received.
+pub(crate) struct Inbox {
+    pub routes: Routes,
+    parcels: Vec<Parcel>,
+}
+
+impl Inbox {
+    /// The runs of each of this node's buckets.
+    pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
+        let mut buckets = vec![Vec::new(); self.routes.buckets_per_node];
+        for parcel in &self.parcels {
+            let (mut words, _) = parcel.bytes.as_chunks();
+            while let Some(&header) = words.split_off_first() {
+                let header = u64::from_le_bytes(header);
+                let run = words.split_off(..header as u32 as usize).expect("a parcel holds whole runs");
+                buckets[(header >> 32) as usize % self.routes.buckets_per_node].push(run);
+            }
+        }
+        buckets
+    }
+}
+
+/// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
+pub(crate) fn shuffle<I: Send, T: Send>(
+    team: &Team,
+    routes: Routes,
+    items: Vec<I>,
+    produce: impl Fn(I, &mut Outbox) -> Result<T> + Sync,
+) -> Result<(Vec<T>, Inbox)> {
+    let mut results = Vec::new();
+    let parcels = team.exchange(|post| {
+        let send = |rank, bytes: &[u8]| post.send(rank, 0, bytes);
+        let fresh = || Outbox { routes, send: &send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() };
+        let idle = Mutex::new(Vec::new());
+        results = team.map(items, |item| {
+            let mut outbox = idle.lock().pop().unwrap_or_else(fresh);
+            let result = produce(item, &mut outbox);
+            idle.lock().push(outbox);
+            result
+        })?;
+        team.map(idle.into_inner(), |mut outbox| outbox.flush())?;
+        Ok(())
+    })?;
+    Ok((results, Inbox { routes, parcels }))
+}

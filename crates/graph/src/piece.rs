@@ -1,0 +1,104 @@
+//! A piece of a unitig, and the flat record in which it is kept and sent.
+//!
+//! A record is a header word, then the packed bases. The header holds, from the lowest bit: two bits for the open
+//! ends, the length in 22 bits and the total count in 40. If either number does not fit, the length field is zero and
+//! both follow in a word each.
+
+use thresh_dna::Kmer;
+
+use crate::sequence::{Packer, Sequence, Word};
+
+const LEN_BITS: u32 = 22;
+const COUNT_SHIFT: u32 = 2 + LEN_BITS;
+
+/// A path of k-mers without branches. Its ends are numbered: 0 is the front and 1 the back.
+#[derive(Clone, Copy, Debug)]
+pub struct Piece<'a> {
+    /// Its bases.
+    pub sequence: Sequence<'a>,
+    /// The sum of its k-mers' counts.
+    pub total_count: u64,
+    /// Whether the unitig goes on, in another piece, beyond each end.
+    pub(crate) open: [bool; 2],
+    /// The record that it was read from.
+    pub(crate) record: &'a [Word],
+}
+
+impl<'a> Piece<'a> {
+    /// Reads the record at the start of `words`.
+    #[inline]
+    pub(crate) fn read(words: &'a [Word]) -> Self {
+        let word = |at: usize| u64::from_le_bytes(words[at]);
+        let header = word(0);
+        let (start, len, total_count) = match header >> 2 & ((1 << LEN_BITS) - 1) {
+            0 => (3, word(1) as usize, word(2)),
+            len => (1, len as usize, header >> COUNT_SHIFT),
+        };
+        let record = &words[..start + len.div_ceil(32)];
+        let open = [header & 1 != 0, header & 2 != 0];
+        Self { sequence: Sequence::new(&record[start..], len), total_count, open, record }
+    }
+
+    /// Reads records that follow one another.
+    #[inline]
+    pub(crate) fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let piece = (!words.is_empty()).then(|| Self::read(words))?;
+            words = &words[piece.record.len()..];
+            Some(piece)
+        })
+    }
+
+    /// The k-mer at one end, on the strand that points into the piece.
+    #[inline]
+    pub(crate) fn inward<const W: usize>(&self, end: usize, k: usize) -> Kmer<W> {
+        self.sequence.reversed_if(end == 1).kmer(0, k)
+    }
+}
+
+/// Appends a record, given the words of its `len` bases.
+#[inline]
+pub(crate) fn write(
+    out: &mut Vec<Word>,
+    open: [bool; 2],
+    total_count: u64,
+    len: usize,
+    words: impl Iterator<Item = u64>,
+) {
+    let ends = u64::from(open[0]) | u64::from(open[1]) << 1;
+    if len >> LEN_BITS == 0 && total_count >> (64 - COUNT_SHIFT) == 0 {
+        out.push((ends | (len as u64) << 2 | total_count << COUNT_SHIFT).to_le_bytes());
+    } else {
+        out.extend([ends, len as u64, total_count].map(u64::to_le_bytes));
+    }
+    out.extend(words.map(u64::to_le_bytes));
+}
+
+/// Appends the record of a whole unitig that is not a cycle, on its canonical strand.
+#[inline]
+pub(crate) fn write_linear<const W: usize>(out: &mut Vec<Word>, sequence: Sequence, total_count: u64, k: usize) {
+    let rank = |reverse| thresh_rules::rank::<W>(sequence.reversed_if(reverse).kmer(0, k));
+    write(out, [false; 2], total_count, sequence.bases(), sequence.reversed_if(rank(true) < rank(false)).words());
+}
+
+/// Appends the record of a cycle in canonical form. `sequence` spells its `period` k-mers, and may go on beyond them.
+#[cold]
+pub(crate) fn write_cycle<const W: usize>(
+    out: &mut Vec<Word>,
+    sequence: Sequence,
+    period: usize,
+    total_count: u64,
+    k: usize,
+) {
+    let first_kmer_on = |reverse| {
+        let rank = |at| thresh_rules::rank::<W>(sequence.reversed_if(reverse).kmer(at, k));
+        (0..period).map(|at| (rank(at), at, reverse)).min().expect("a cycle has a k-mer")
+    };
+    let ((_, first), start, reverse) = first_kmer_on(false).min(first_kmer_on(true));
+    let mut packer = Packer::default();
+    packer.restart(first, k);
+    for at in k..period + k - 1 {
+        packer.push(sequence.reversed_if(reverse).base((start + at) % period));
+    }
+    write(out, [false; 2], total_count, period + k - 1, packer.sequence().words());
+}
