@@ -1,1 +1,39 @@
 //! Synthetic genomes with known repeats, and their reads.
+//!
+//! Everything is a pure function of a [`Recipe`]: any stretch of the [`Genome`] follows from its position, and any pair
+//! of reads from its number. Nothing is held in memory, so a host can make its [`Shard`] of the reads of a 16 Gb genome
+//! as cheaply as those of a small one, and no result depends on threads or on how the work is divided.
+//!
+//! ```
+//! use thresh_simulate::{Profile, Recipe, Simulation};
+//!
+//! let recipe = Recipe { coverage: 30.0, ..Recipe::new(Profile::Wheat, 9_000, 1) };
+//! let simulation = Simulation::new(&recipe)?;
+//! assert_eq!(simulation.reads().len(), 1_800);
+//! assert_eq!(simulation.genome().chromosomes().len(), 3);
+//! # anyhow::Ok(())
+//! ```
+
+mod chance;
+mod command;
+mod genome;
+mod needles;
+mod ordered;
+mod output;
+mod probes;
+mod recipe;
+mod sequencer;
+mod shard;
+mod strand;
+mod truth;
+mod verify;
+
+pub use command::{Args, run};
+pub use genome::Genome;
+pub use output::{Layout, write_genome, write_reads};
+pub use probes::{Probe, ProbeKind};
+pub use recipe::{Profile, Recipe};
+pub use sequencer::Simulation;
+pub use shard::Shard;
+pub use truth::{Tally, Truth};
+pub use verify::{Verdict, verify_contigs};

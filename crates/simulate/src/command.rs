@@ -1,0 +1,244 @@
+//! `thresh simulate`.
+
+use std::fs;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::RangedU64ValueParser;
+use clap::value_parser;
+
+use crate::output::Sink;
+use crate::{Layout, Profile, Recipe, Shard, Simulation, Tally, Truth, verify_contigs, write_genome, write_reads};
+
+/// Make a synthetic genome with known repeats, and paired reads from it
+///
+/// Writes the reads (L1_R1.fq, L1_R2.fq, ...), genome.fa, repeats.bed and truth.json. The same options give the same
+/// reads on any machine.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The folder to write into
+    #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "sum_truth"])]
+    out: Option<PathBuf>,
+    /// The kind of genome and reads. The options under "Genome" and "Reads" override it
+    #[arg(long, value_enum, default_value = "wheat")]
+    profile: Profile,
+    /// The length of all chromosomes together, such as 50k, 100M or 16G
+    #[arg(long, value_name = "BASES", default_value = "1M", value_parser = parse_bases)]
+    genome_size: u64,
+    /// The source of all randomness
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Make only part I of N (from 0) of the reads. Each part is drawn from the whole genome
+    #[arg(long, value_name = "I/N")]
+    shard: Option<Shard>,
+    /// Threads to use [default: all cores]
+    #[arg(short, long)]
+    threads: Option<NonZero<usize>>,
+    #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
+    files: Files,
+    #[command(flatten)]
+    checks: Checks,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Genome")]
+struct Overrides {
+    /// Chromosomes, all descended from one ancestor
+    #[arg(long, value_name = "N")]
+    ploidy: Option<u64>,
+    /// Substitutions per base between two chromosomes
+    #[arg(long, value_name = "RATE")]
+    divergence: Option<f64>,
+    /// The share of the genome in transposons
+    #[arg(long, value_name = "SHARE")]
+    transposons: Option<f64>,
+    /// Transposon families for each megabase
+    #[arg(long, value_name = "N")]
+    families_per_mb: Option<f64>,
+    /// Substitutions per base in the oldest copies of a transposon
+    #[arg(long, value_name = "RATE")]
+    transposon_age: Option<f64>,
+    /// The share of the genome in tandem arrays
+    #[arg(long, value_name = "SHARE")]
+    satellites: Option<f64>,
+    /// Monomers that the arrays are made of
+    #[arg(long, value_name = "N")]
+    satellite_families: Option<u64>,
+    /// The share of a chromosome's repeats that the others lack
+    #[arg(long, value_name = "SHARE")]
+    private_repeats: Option<f64>,
+    /// Up to 32 letters to plant all over the genome, at --motif-rate
+    #[arg(long, value_name = "SEQ")]
+    motif: Option<String>,
+    /// The share of 32-base words that begin with the motif
+    #[arg(long, value_name = "SHARE")]
+    motif_rate: Option<f64>,
+    /// Bases read for each base of the genome [default: 40]
+    #[arg(long, value_name = "X", help_heading = "Reads")]
+    coverage: Option<f64>,
+    /// How much coverage varies along the genome, from 0 to 0.99
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    unevenness: Option<f64>,
+    /// The length of every read [default: 150]
+    #[arg(long, value_name = "BASES", help_heading = "Reads")]
+    read_length: Option<usize>,
+    /// The mean length of a fragment [default: 400]
+    #[arg(long, value_name = "BASES", help_heading = "Reads")]
+    insert_size: Option<u64>,
+    /// Miscalls per base
+    #[arg(long, value_name = "RATE", help_heading = "Reads")]
+    error_rate: Option<f64>,
+    /// The share of fragments whose reads run into the adapter and poly-G
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    short_inserts: Option<f64>,
+    /// The share of fragments with no insert
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    adapter_dimers: Option<f64>,
+    /// Sort the reads by position. A shard is then a slice of the genome
+    #[arg(long, help_heading = "Reads")]
+    sorted: bool,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Files")]
+struct Files {
+    /// Files of reads: pairs of R1 and R2 if even, interleaved if odd [default: 2, or 16 when lopsided]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    files: Option<u64>,
+    /// Make the first lane this many times as large as each other one
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 32))]
+    file_ratio: Option<u64>,
+    /// Compress the reads
+    #[arg(long)]
+    gzip: bool,
+    /// Write genome.fa and repeats.bed even with --shard
+    #[arg(long)]
+    genome: bool,
+    /// Do not write genome.fa and repeats.bed
+    #[arg(long, conflicts_with = "genome")]
+    no_genome: bool,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Checking an assembly")]
+struct Checks {
+    /// The k-mer lengths whose occurrences truth.json totals
+    #[arg(short, value_name = "K", value_delimiter = ',', default_value = "31,63,127")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(15..=127))]
+    k: Vec<usize>,
+    /// Count the hot k-mers and N each of genomic, miscalled and random ones, for the first K. They go to probes.fa,
+    /// and their counts to truth.json
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    probes: u64,
+    /// Make no reads: add up the truth files of all shards, and print the sum
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs"])]
+    sum_truth: Vec<PathBuf>,
+    /// Make no reads: look for a sample of these contigs in the genome, and print the verdict. With --shard, search
+    /// only that part of the genome
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "out")]
+    verify_contigs: Vec<PathBuf>,
+    /// Contigs to look for
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    sample: usize,
+    /// Pass over shorter contigs, which are often made of recurring miscalls
+    #[arg(long, value_name = "BASES", default_value_t = 150)]
+    min_len: usize,
+    /// Fail if a smaller share of the sample is found. Ignored with --shard
+    #[arg(long, value_name = "SHARE", default_value_t = 0.99)]
+    min_found: f64,
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> Result<()> {
+    if !args.checks.sum_truth.is_empty() {
+        let shards = args.checks.sum_truth.iter().map(|path| read_truth(path)).collect::<Result<_>>()?;
+        println!("{}", serde_json::to_string_pretty(&Truth::sum(shards)?)?);
+        return Ok(());
+    }
+    let recipe = args.overrides.clone().apply(Recipe::new(args.profile, args.genome_size, args.seed));
+    let simulation = Simulation::new(&recipe)?;
+    let threads = args.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    match &args.out {
+        Some(dir) => write(&simulation, &args, dir, threads),
+        None => verify(&simulation, &args, threads),
+    }
+}
+
+fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Result<()> {
+    let (files, file_ratio) = if args.profile == Profile::Lopsided { (16, 1000) } else { (2, 1) };
+    let layout = Layout {
+        shard: args.shard.unwrap_or(Shard::WHOLE),
+        files: args.files.files.unwrap_or(files),
+        file_ratio: args.files.file_ratio.unwrap_or(file_ratio),
+        gzip: args.files.gzip,
+    };
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    if args.files.genome || (args.shard.is_none() && !args.files.no_genome) {
+        write_genome(simulation.genome(), dir, threads)?;
+    }
+    let tally = Tally::new(simulation, &args.checks.k, args.checks.probes);
+    let truth = write_reads(simulation, layout, &tally, dir, threads)?;
+    if !truth.probes.is_empty() {
+        let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));
+        Sink::create(dir.join("probes.fa"))?.write(records.collect::<String>().as_bytes())?;
+    }
+    Sink::create(dir.join(format!("{}truth.json", layout.prefix())))?.write(&serde_json::to_vec_pretty(&truth)?)?;
+    eprintln!("wrote {} reads ({} bases) to {}", truth.reads, truth.bases, dir.display());
+    Ok(())
+}
+
+fn verify(simulation: &Simulation, args: &Args, threads: usize) -> Result<()> {
+    let Checks { verify_contigs: ref files, sample, min_len, min_found, .. } = args.checks;
+    let shard = args.shard.unwrap_or(Shard::WHOLE);
+    let verdict = verify_contigs(simulation.genome(), files, sample, min_len, shard, threads)?;
+    println!("{}", serde_json::to_string_pretty(&verdict)?);
+    let (found, sampled) = (verdict.found, verdict.sampled);
+    ensure!(sampled > 0, "no contig has {min_len} bases or more: lower --min-len");
+    ensure!(
+        shard != Shard::WHOLE || found as f64 >= min_found * sampled as f64,
+        "only {found} of {sampled} contigs are in the genome: the assembly is wrong, or the reads had other options"
+    );
+    Ok(())
+}
+
+fn read_truth(path: &Path) -> Result<Truth> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl Overrides {
+    fn apply(self, recipe: Recipe) -> Recipe {
+        Recipe {
+            ploidy: self.ploidy.unwrap_or(recipe.ploidy),
+            divergence: self.divergence.unwrap_or(recipe.divergence),
+            transposons: self.transposons.unwrap_or(recipe.transposons),
+            families_per_mb: self.families_per_mb.unwrap_or(recipe.families_per_mb),
+            transposon_age: self.transposon_age.unwrap_or(recipe.transposon_age),
+            satellites: self.satellites.unwrap_or(recipe.satellites),
+            satellite_families: self.satellite_families.unwrap_or(recipe.satellite_families),
+            private_repeats: self.private_repeats.unwrap_or(recipe.private_repeats),
+            motif: self.motif.unwrap_or(recipe.motif),
+            motif_rate: self.motif_rate.unwrap_or(recipe.motif_rate),
+            coverage: self.coverage.unwrap_or(recipe.coverage),
+            unevenness: self.unevenness.unwrap_or(recipe.unevenness),
+            read_length: self.read_length.unwrap_or(recipe.read_length),
+            insert_size: self.insert_size.unwrap_or(recipe.insert_size),
+            error_rate: self.error_rate.unwrap_or(recipe.error_rate),
+            short_inserts: self.short_inserts.unwrap_or(recipe.short_inserts),
+            adapter_dimers: self.adapter_dimers.unwrap_or(recipe.adapter_dimers),
+            sorted: self.sorted || recipe.sorted,
+            ..recipe
+        }
+    }
+}
+
+/// Reads `4600`, `50k`, `2.5Mb` or `16G`. The units are powers of ten.
+fn parse_bases(text: &str) -> Result<u64, &'static str> {
+    let number =
+        text.to_ascii_lowercase().trim_end_matches('b').replace('k', "e3").replace('m', "e6").replace('g', "e9");
+    let bases = number.parse::<f64>().ok().filter(|bases| (1.0..=1e13).contains(bases));
+    bases.map(|bases| bases.round() as u64).ok_or("give a number of bases, such as 50k, 100M or 16G")
+}

@@ -1,0 +1,171 @@
+//! The files: reads as FASTQ, the genome as FASTA and its repeats as BED.
+//!
+//! Threads make blocks of a fixed number of pairs, and the blocks are written in order. With gzip each is one member.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+
+use crate::chance::Dice;
+use crate::ordered::map_in_order;
+use crate::sequencer::Read;
+use crate::shard::pieces;
+use crate::{Genome, Shard, Simulation, Tally, Truth};
+
+const BLOCK_PAIRS: u64 = 4096;
+const FASTA_LINE: usize = 80;
+
+/// How one shard's reads are laid out in files.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// The reads to write.
+    pub shard: Shard,
+    /// If even, each lane is a file of first mates and one of second mates. If odd, each is one interleaved file.
+    pub files: u64,
+    /// The size of the first lane over that of each other one.
+    pub file_ratio: u64,
+    /// Whether to compress.
+    pub gzip: bool,
+}
+
+impl Layout {
+    /// The ends of the names of a lane's files.
+    fn mates(&self) -> &'static [&'static str] {
+        if self.files.is_multiple_of(2) { &["_R1", "_R2"] } else { &[""] }
+    }
+
+    /// The pairs of each lane.
+    fn lanes(&self, pairs: u64) -> impl Iterator<Item = Range<u64>> {
+        let (lanes, pairs, ratio) = (self.files / self.mates().len() as u64, self.shard.of(pairs), self.file_ratio);
+        let end = move |lane| {
+            pairs.start + Shard { index: ratio - 1 + lane, count: ratio - 1 + lanes }.of(pairs.end - pairs.start).end
+        };
+        (0..lanes).map(move |lane| if lane == 0 { pairs.start } else { end(lane - 1) }..end(lane))
+    }
+
+    /// What the names of files begin with, so that different shards can share a folder.
+    pub(crate) fn prefix(&self) -> String {
+        if self.shard == Shard::WHOLE { String::new() } else { format!("S{}_", self.shard.index) }
+    }
+
+    /// The files of a lane.
+    fn paths(&self, dir: &Path, lane: usize) -> Vec<PathBuf> {
+        let (prefix, extension) = (self.prefix(), if self.gzip { "fq.gz" } else { "fq" });
+        self.mates().iter().map(|mate| dir.join(format!("{prefix}L{}{mate}.{extension}", lane + 1))).collect()
+    }
+}
+
+/// Writes a shard's reads into an existing folder, and gives their totals.
+pub fn write_reads(
+    simulation: &Simulation,
+    layout: Layout,
+    tally: &Tally,
+    dir: &Path,
+    threads: usize,
+) -> Result<Truth> {
+    let qualities = Qualities::new(simulation.recipe().seed);
+    let make_block = |pairs: Range<u64>| {
+        let files = layout.mates().len();
+        let capacity = (pairs.end - pairs.start) as usize * (2 * simulation.recipe().read_length + 24) * 2 / files;
+        let mut texts: Vec<_> = (0..files).map(|_| Vec::with_capacity(capacity)).collect();
+        let mut totals = tally.blank_totals();
+        simulation.sequence(pairs, |pair, mates| {
+            for (mate, read) in mates.iter().enumerate() {
+                tally.count(read, &mut totals);
+                qualities.write_record(pair, mate, read, &mut texts[mate % files]);
+            }
+        });
+        (if layout.gzip { texts.iter().map(|text| gzip(text)).collect() } else { texts }, totals)
+    };
+    let mut truth = tally.blank_truth(layout.shard);
+    for (lane, pairs) in layout.lanes(simulation.pairs()).enumerate() {
+        let mut files = layout.paths(dir, lane).into_iter().map(Sink::create).collect::<Result<Vec<_>>>()?;
+        // An empty lane still gets a block, since a gzip file needs a member.
+        let blocks = pieces(pairs.clone(), BLOCK_PAIRS).chain(pairs.is_empty().then_some(pairs));
+        map_in_order(blocks, threads, make_block, |(texts, totals)| {
+            truth.add(&totals);
+            files.iter_mut().zip(&texts).try_for_each(|(file, text)| file.write(text))
+        })?;
+    }
+    Ok(truth)
+}
+
+/// Writes `genome.fa` and `repeats.bed` into an existing folder.
+pub fn write_genome(genome: &Genome, dir: &Path, threads: usize) -> Result<()> {
+    let mut fasta = Sink::create(dir.join("genome.fa"))?;
+    for chromosome in 0..genome.ploidy() {
+        fasta.write(format!(">chr{}\n", chromosome + 1).as_bytes())?;
+        let make_lines = |range| {
+            genome.letters(chromosome, range).chunks(FASTA_LINE).chain([&[][..]]).collect::<Vec<_>>().join(&b'\n')
+        };
+        let blocks = pieces(0..genome.chromosome_len(), 10_000 * FASTA_LINE as u64);
+        map_in_order(blocks, threads, make_lines, |lines| fasta.write(&lines))?;
+    }
+    let Sink { file, path } = Sink::create(dir.join("repeats.bed"))?;
+    let mut bed = BufWriter::new(file);
+    genome.write_repeats(&mut bed).and_then(|()| bed.flush()).with_context(|| cannot_write(&path))
+}
+
+/// A file that names itself in its errors.
+pub struct Sink {
+    file: File,
+    path: PathBuf,
+}
+
+impl Sink {
+    /// Creates or empties the file.
+    pub fn create(path: PathBuf) -> Result<Self> {
+        Ok(Self { file: File::create(&path).with_context(|| cannot_write(&path))?, path })
+    }
+
+    /// Appends to it.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
+    encoder.write_all(text).and_then(|()| encoder.finish()).expect("writing to memory cannot fail")
+}
+
+/// Binned quality scores like a NovaSeq's, cut from a tape that is too long for gzip to notice the reuse.
+struct Qualities {
+    tape: Vec<u8>,
+    dice: Dice,
+}
+
+impl Qualities {
+    fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed, "qualities");
+        let score = |_| match dice.below(100) {
+            0 => b',',
+            1..6 => b':',
+            _ => b'F',
+        };
+        Self { tape: (0..1 << 19).map(score).collect(), dice }
+    }
+
+    fn write_record(&self, pair: u64, mate: usize, Read { letters, miscalls }: &Read, out: &mut Vec<u8>) {
+        out.push(b'@');
+        out.extend_from_slice(itoa::Buffer::new().format(pair).as_bytes());
+        out.extend_from_slice([b"/1\n", b"/2\n"][mate]);
+        out.extend_from_slice(letters);
+        out.extend_from_slice(b"\n+\n");
+        let (start, mut dice) = (out.len(), self.dice.child(2 * pair + mate as u64));
+        out.extend_from_slice(&self.tape[dice.index(self.tape.len() - letters.len())..][..letters.len()]);
+        for &at in miscalls {
+            out[start + at] = if letters[at] == b'N' { b'#' } else { b",,:F"[dice.index(4)] };
+        }
+        out.push(b'\n');
+    }
+}

@@ -1,0 +1,160 @@
+//! Everything that the genome and the multiset of reads depend on.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// A named starting point for a [`Recipe`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// A hexaploid that is mostly transposons; 0.18% errors, adapters and poly-G
+    Wheat,
+    /// Wheat with 20% satellite and 10% adapter dimers
+    Skew,
+    /// Wheat with 0.5% errors
+    Noisy,
+    /// One chromosome with a few repeats, like a bacterium's
+    Haploid,
+    /// Two haplotypes 0.5% apart, with 30% repeats
+    Diploid,
+    /// One random chromosome and perfect reads
+    Clean,
+    /// Hostile: two thousand k-mers make up most of the input
+    Hot,
+    /// Hostile: wheat in which one minimizer is shared by several percent of all distinct k-mers
+    Motif,
+    /// Hostile: wheat with its reads sorted by position
+    Sorted,
+    /// Hostile: wheat in files whose sizes differ a thousandfold
+    Lopsided,
+}
+
+/// A genome and how it is sequenced. Shares and rates are fractions of 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The source of all randomness.
+    pub seed: u64,
+    /// The length of all chromosomes together.
+    pub genome_size: u64,
+    /// The number of chromosomes, which all descend from one ancestor.
+    pub ploidy: u64,
+    /// Substitutions per base between two chromosomes, where both kept the ancestor's sequence.
+    pub divergence: f64,
+    /// The share of the genome in transposons.
+    pub transposons: f64,
+    /// Transposon families for each megabase of genome.
+    pub families_per_mb: f64,
+    /// Substitutions per base between the oldest copy of a transposon and its family. Most copies are far younger.
+    pub transposon_age: f64,
+    /// The share of the genome in tandem arrays.
+    pub satellites: f64,
+    /// The number of monomers that those arrays are made of.
+    pub satellite_families: u64,
+    /// The share of a chromosome's repeats that are its own rather than the ancestor's.
+    pub private_repeats: f64,
+    /// Up to 32 letters that are planted all over the genome.
+    pub motif: String,
+    /// The share of 32-base words that begin with the motif.
+    pub motif_rate: f64,
+    /// Bases read for each base of the genome.
+    pub coverage: f64,
+    /// Local coverage lies between `1 / (1 + unevenness)` and `1 / (1 - unevenness)` of the mean.
+    pub unevenness: f64,
+    /// The length of every read.
+    pub read_length: usize,
+    /// The mean length of a normal fragment.
+    pub insert_size: u64,
+    /// Miscalls per base. One in a hundred is an N.
+    pub error_rate: f64,
+    /// The share of fragments that are shorter than a read, which then runs into the adapter and poly-G.
+    pub short_inserts: f64,
+    /// The share of fragments with no insert at all.
+    pub adapter_dimers: f64,
+    /// Whether fragments come in order of position. A shard then covers only a slice of the genome.
+    pub sorted: bool,
+}
+
+impl Recipe {
+    /// The profile's recipe, at 40x.
+    pub fn new(profile: Profile, genome_size: u64, seed: u64) -> Self {
+        let wheat = Self::wheat(genome_size, seed);
+        let simple = Self { ploidy: 1, satellites: 0.0, private_repeats: 0.0, ..wheat.clone() };
+        match profile {
+            Profile::Wheat | Profile::Lopsided => wheat,
+            Profile::Skew => {
+                Self { transposons: 0.59, satellites: 0.2, short_inserts: 0.05, adapter_dimers: 0.1, ..wheat }
+            }
+            Profile::Noisy => Self { error_rate: 0.005, ..wheat },
+            Profile::Haploid => Self { transposons: 0.03, ..simple },
+            Profile::Diploid => {
+                Self { ploidy: 2, divergence: 0.005, transposons: 0.3, private_repeats: 0.02, ..simple }
+            }
+            Profile::Clean => Self {
+                transposons: 0.0,
+                unevenness: 0.0,
+                error_rate: 0.0,
+                short_inserts: 0.0,
+                adapter_dimers: 0.0,
+                ..simple
+            },
+            Profile::Hot => Self { transposons: 0.0, satellites: 0.85, satellite_families: 8, ..wheat },
+            Profile::Motif => Self { motif_rate: 0.1, ..wheat },
+            Profile::Sorted => Self { sorted: true, ..wheat },
+        }
+    }
+
+    fn wheat(genome_size: u64, seed: u64) -> Self {
+        Self {
+            seed,
+            genome_size,
+            ploidy: 3,
+            divergence: 0.03,
+            transposons: 0.72,
+            families_per_mb: 1.4,
+            transposon_age: 0.055,
+            satellites: 0.02,
+            satellite_families: 4,
+            private_repeats: 1.0,
+            motif: "AAAAAAAAAAAAAAAA".into(),
+            motif_rate: 0.0,
+            coverage: 40.0,
+            unevenness: 0.2,
+            read_length: 150,
+            insert_size: 400,
+            error_rate: 0.0018,
+            short_inserts: 0.02,
+            adapter_dimers: 0.005,
+            sorted: false,
+        }
+    }
+
+    /// Refuses what cannot be simulated, naming the option to change.
+    pub(crate) fn check(&self) -> Result<()> {
+        let ranges = [
+            ("--ploidy", self.ploidy as f64, 1.0..=64.0),
+            ("--divergence", self.divergence, 0.0..=0.5),
+            ("--transposons", self.transposons, 0.0..=1.0),
+            ("--satellites", self.satellites, 0.0..=1.0),
+            ("--transposons plus --satellites", self.transposons + self.satellites, 0.0..=1.0),
+            ("--families-per-mb", self.families_per_mb, 0.0..=10_000.0),
+            ("--transposon-age", self.transposon_age, 0.0..=0.25),
+            ("--satellite-families", self.satellite_families as f64, 1.0..=10_000.0),
+            ("--private-repeats", self.private_repeats, 0.0..=1.0),
+            ("--motif-rate", self.motif_rate, 0.0..=1.0),
+            ("--coverage", self.coverage, 0.0..=1e9),
+            ("--unevenness", self.unevenness, 0.0..=0.99),
+            ("--read-length", self.read_length as f64, 1.0..=2_000.0),
+            ("--insert-size", self.insert_size as f64, self.read_length as f64..=100_000.0),
+            ("--error-rate", self.error_rate, 0.0..=0.25),
+            ("--short-inserts", self.short_inserts, 0.0..=1.0),
+            ("--adapter-dimers", self.adapter_dimers, 0.0..=1.0),
+        ];
+        for (option, value, range) in ranges {
+            ensure!(range.contains(&value), "{option} is {value}: give {} to {}", range.start(), range.end());
+        }
+        let least = 2 * self.insert_size * self.ploidy;
+        ensure!(self.genome_size >= least, "--genome-size must be at least {least}: two inserts for each chromosome");
+        let is_dna = self.motif.bytes().all(|letter| b"ACGT".contains(&letter));
+        ensure!(is_dna && (1..=32).contains(&self.motif.len()), "--motif must be 1 to 32 letters of ACGT");
+        Ok(())
+    }
+}
