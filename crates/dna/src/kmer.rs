@@ -19,6 +19,14 @@ pub fn mix(word: u64) -> u64 {
     word ^ word >> 32
 }
 
+/// The other strand of 32 bases.
+#[inline]
+pub fn reverse_complement_word(word: u64) -> u64 {
+    let word = (!word).swap_bytes();
+    let word = (word & 0x0f0f_0f0f_0f0f_0f0f) << 4 | word >> 4 & 0x0f0f_0f0f_0f0f_0f0f;
+    (word & 0x3333_3333_3333_3333) << 2 | word >> 2 & 0x3333_3333_3333_3333
+}
+
 impl<const W: usize> Kmer<W> {
     /// Packs letters, or gives `None` if one is not of ACGT.
     pub fn from_letters(letters: &[u8]) -> Option<Self> {
@@ -40,10 +48,10 @@ impl<const W: usize> Kmer<W> {
         (self.0[at / 32] >> (at % 32 * 2)) as u8 & 3
     }
 
-    /// The first `len` bases. Like every length here, `len` must reach into the last word.
+    /// The first `len` bases. Like every length here, `len` must fill all words but the last.
     #[inline]
     pub fn prefix(mut self, len: usize) -> Self {
-        self.0[W - 1] &= u64::MAX >> (64 * W - 2 * len);
+        self.0[W - 1] &= u64::MAX.unbounded_shr((64 * W - 2 * len) as u32);
         self
     }
 
@@ -71,12 +79,7 @@ impl<const W: usize> Kmer<W> {
     /// The other strand.
     #[inline]
     pub fn reverse_complement(self, len: usize) -> Self {
-        let reversed = std::array::from_fn(|i| {
-            let word = (!self.0[W - 1 - i]).swap_bytes();
-            let word = (word & 0x0f0f_0f0f_0f0f_0f0f) << 4 | word >> 4 & 0x0f0f_0f0f_0f0f_0f0f;
-            (word & 0x3333_3333_3333_3333) << 2 | word >> 2 & 0x3333_3333_3333_3333
-        });
-        Self(reversed).shifted_down(64 * W - 2 * len)
+        Self(std::array::from_fn(|i| reverse_complement_word(self.0[W - 1 - i]))).shifted_down(64 * W - 2 * len)
     }
 
     /// The lesser of the two strands.
@@ -91,10 +94,11 @@ impl<const W: usize> Kmer<W> {
         self.0.iter().fold(0x9e37_79b9_7f4a_7c15, |state, &word| mix(state ^ word))
     }
 
-    /// Shifts by 1 to 63 bits.
+    /// Shifts by 1 to 64 bits.
     #[inline]
     fn shifted_down(self, bits: usize) -> Self {
-        Self(std::array::from_fn(|i| self.0[i] >> bits | if i + 1 < W { self.0[i + 1] << (64 - bits) } else { 0 }))
+        let carry = |i: usize| if i + 1 < W { self.0[i + 1] << (64 - bits) } else { 0 };
+        Self(std::array::from_fn(|i| self.0[i] >> 1 >> (bits - 1) | carry(i)))
     }
 }
 
@@ -109,5 +113,45 @@ impl<const W: usize> PartialOrd for Kmer<W> {
     #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::with_width;
+
+    fn other_strand(letters: &[u8]) -> Vec<u8> {
+        letters.iter().rev().map(|&letter| LETTERS[usize::from(base_of(letter).unwrap() ^ 3)]).collect()
+    }
+
+    fn check_against_letters<const W: usize>(k: usize) {
+        let letters: Vec<u8> = (0..=k).map(|at| LETTERS[mix((k << 8 | at) as u64) as usize % 4]).collect();
+        let pack = |letters: &[u8]| Kmer::<W>::from_letters(letters).unwrap();
+        let (first, second, junction) = (pack(&letters[..k]), pack(&letters[1..]), pack(&letters[1..k]));
+        assert_eq!(first.letters(k), &letters[..k]);
+        assert_eq!((first.suffix(), second.prefix(k - 1)), (junction, junction));
+        assert_eq!(first.successor(second.base(k - 1), k), second);
+        assert_eq!(second.predecessor(first.base(0), k), first);
+        assert_eq!(first.reverse_complement(k), pack(&other_strand(&letters[..k])));
+        assert_eq!(junction.reverse_complement(k - 1), pack(&other_strand(&letters[1..k])));
+        assert_eq!(first.canonical(k), first.reverse_complement(k).canonical(k));
+    }
+
+    #[test]
+    fn words_agree_with_letters_at_every_k() {
+        (15..=127).step_by(2).for_each(|k| with_width!(k, W => check_against_letters::<W>(k)));
+    }
+
+    #[test]
+    fn only_acgt_is_packed_in_either_case() {
+        assert_eq!(Kmer::from_letters(b"acGT"), Some(Kmer([0b11_10_01_00])));
+        assert_eq!(Kmer::<1>::from_letters(b"ACNT"), None);
+    }
+
+    #[test]
+    fn the_digest_is_pinned() {
+        assert_eq!(Kmer([0]).digest(), 0x4e17_cf67_001b_3979);
+        assert_eq!(Kmer([1, 2, 3, 4]).digest(), 0x171f_28d4_c725_2467);
     }
 }

@@ -9,7 +9,7 @@ mod spectrum;
 
 use std::ops::Range;
 
-pub use kmer::{Kmer, mix};
+pub use kmer::{Kmer, mix, reverse_complement_word};
 pub use spectrum::Spectrum;
 
 /// The letter of each base.
