@@ -1,1 +1,41 @@
-//! The partitioned k-mer table.
+//! The partitioned k-mer table: reads are cut into super-k-mers, piled up at their owners, counted and looked up.
+//!
+//! ```text
+//! Sample -> Plan -> Routes
+//! batch --Cutter--> one parcel per lane --> Pile --Counter--> solid k-mers by partition, a Tally, a Shard for lookups
+//! ```
+//!
+//! What is partitioned is the *junctions*, the (k-1)-mers at which k-mers meet. A partition receives every occurrence
+//! of every k-mer that touches one of its junctions exactly once, so it can be counted, and then compacted, with no
+//! word from any other. Partitions are sized for the cache. They are grouped in *shards*, the unit of placement and
+//! recovery, and the shards that go to one owner make a *lane*.
+//!
+//! The [`Plan`] decides only where work is done. No count depends on it, however poor the sample behind it.
+//! Nothing here opens a socket or starts a thread.
+
+mod anchors;
+mod budget;
+mod count;
+mod counts;
+mod cut;
+mod hot;
+mod kernel;
+mod layout;
+mod parcel;
+mod pile;
+mod plan;
+mod record;
+mod sample;
+mod scan;
+mod shard;
+mod tally;
+mod unroll;
+
+pub use budget::Budget;
+pub use count::{Counted, Counter};
+pub use cut::{Cutter, Origin, Routes};
+pub use pile::Pile;
+pub use plan::{Place, Plan};
+pub use sample::{Remedies, Sample};
+pub use shard::Shard;
+pub use tally::Tally;

@@ -1,0 +1,113 @@
+//! Finds a junction in a partition's distinct super-k-mers, without a table of their k-mers.
+//!
+//! An *anchor* is a junction less seven bases, and every eighth one of a record is indexed. Whichever junction of the
+//! record is sought, one of its eight anchors is in the index. An index by minimizer would be smaller, but all the
+//! copies of a repeat share their minimizers, and few share an anchor.
+
+use std::io;
+
+use thresh_dna::Kmer;
+
+use crate::counts::hash;
+use crate::record::{HEADER_BASES, SLACK, Stream, bases_at};
+
+const STRIDE: usize = 8;
+
+/// Numbers filed by a hash, in buckets that lie end to end.
+pub struct Buckets {
+    starts: Vec<u32>,
+    values: Vec<u32>,
+    /// A byte of each value's hash, which spares most looks at what the value points to.
+    tags: Vec<u8>,
+}
+
+impl Buckets {
+    pub fn new(entries: &[(u64, u32)]) -> Self {
+        let starts = vec![0; entries.len() / 4 + 2];
+        let mut buckets = Self { starts, values: vec![0; entries.len()], tags: vec![0; entries.len()] };
+        for &(hash, _) in entries {
+            let bucket = buckets.bucket(hash);
+            buckets.starts[bucket] += 1;
+        }
+        (1..buckets.starts.len()).for_each(|bucket| buckets.starts[bucket] += buckets.starts[bucket - 1]);
+        for &(hash, value) in entries {
+            let bucket = buckets.bucket(hash);
+            buckets.starts[bucket] -= 1;
+            let at = buckets.starts[bucket] as usize;
+            (buckets.values[at], buckets.tags[at]) = (value, tag(hash));
+        }
+        buckets
+    }
+
+    pub fn bytes(&self) -> usize {
+        4 * self.starts.len() + 5 * self.values.len()
+    }
+
+    /// Every value filed under a hash, and a few others.
+    #[inline]
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let bucket = self.bucket(hash);
+        let range = self.starts[bucket] as usize..self.starts[bucket + 1] as usize;
+        range.filter(move |&at| self.tags[at] == tag(hash)).map(|at| self.values[at] as usize)
+    }
+
+    #[inline]
+    fn bucket(&self, hash: u64) -> usize {
+        (((hash >> 32) * (self.starts.len() as u64 - 1)) >> 32) as usize
+    }
+}
+
+fn tag(hash: u64) -> u8 {
+    (hash >> 32) as u8
+}
+
+fn anchor_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
+    hash(&bases_at::<W>(packed, first, k - STRIDE))
+}
+
+/// Files each indexed anchor as its record's offset and its number within the record.
+pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
+    if records.len() > u32::MAX as usize / STRIDE {
+        return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
+    }
+    let mut entries = Vec::new();
+    for (offset, entry) in records.entries() {
+        for number in 0..=entry.header.kmers() / STRIDE {
+            let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
+            entries.push((anchor_hash::<W>(records.padded, first, records.k), (offset * STRIDE + number) as u32));
+        }
+    }
+    Ok(Buckets::new(&entries))
+}
+
+/// The counts of the k-mers that enter a junction, by first base, then of those that leave it, by last base.
+pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> [u64; 8] {
+    let forward = around_strand(records, index, junction);
+    let reverse = around_strand(records, index, junction.reverse_complement(records.k - 1));
+    // What enters one strand leaves the other, with the complementary base.
+    std::array::from_fn(|at| forward[at] + reverse[7 - at])
+}
+
+fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> [u64; 8] {
+    let mut packed = [0; SLACK];
+    packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
+    let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
+    let mut counts = [0; 8];
+    for skipped in 0..STRIDE {
+        for candidate in index.candidates(anchor_hash::<W>(&packed, skipped, records.k)) {
+            let entry = records.entry(candidate / STRIDE);
+            let at = candidate % STRIDE * STRIDE + STRIDE - 1 - skipped;
+            let first = 4 * entry.start + HEADER_BASES + at;
+            if at > entry.header.kmers() || bases_at(records.padded, first, records.k - 1) != junction {
+                continue;
+            }
+            if at > 0 {
+                counts[base(first - 1)] += entry.weight;
+            }
+            if at < entry.header.kmers() {
+                counts[4 + base(first + records.k - 1)] += entry.weight;
+            }
+        }
+    }
+    counts
+}

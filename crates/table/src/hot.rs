@@ -1,0 +1,98 @@
+//! The sender's remedies for hot minimizers: combining equal records, and splitting a record by its junctions.
+//!
+//! Records are combined first, so that only distinct ones pay for being split, and their pieces are combined again,
+//! since the variants of a repeat share most of their junctions.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::counts::{Counts, FLAG_BITS};
+use crate::plan::{Heat, Place, Plan};
+use crate::record::{HEADER_BASES, Header, Record, bases_at};
+
+/// Distinct records held back at most. It bounds a sender's memory whatever the batch.
+const HELD_MAX: usize = 1 << 14;
+
+/// A record and its home or shard.
+#[derive(Clone, Copy, PartialEq, Eq, Zeroable)]
+#[repr(C)]
+struct Addressed<const W: usize>(Record<W>, u64);
+
+// SAFETY: both fields are plain words, so there is no padding and every bit pattern is valid.
+unsafe impl<const W: usize> Pod for Addressed<W> {}
+
+/// Holds back the hot records of one batch, and gives them to a `send(shard, record, times)`.
+pub struct Combiner<'a, const W: usize> {
+    plan: &'a Plan,
+    held_max: usize,
+    by_home: Counts<Addressed<W>>,
+    pieces_by_shard: Counts<Addressed<W>>,
+}
+
+impl<'a, const W: usize> Combiner<'a, W> {
+    pub fn new(plan: &'a Plan) -> Self {
+        let held_max = if plan.combine { HELD_MAX } else { 0 };
+        Self { plan, held_max, by_home: Counts::default(), pieces_by_shard: Counts::default() }
+    }
+
+    /// Takes a trimmed record.
+    #[inline(always)]
+    pub fn add(&mut self, home: u32, record: Record<W>, send: &mut impl FnMut(u32, Record<W>, u64)) {
+        self.by_home.reserve(1);
+        self.by_home.add(Addressed(record, home.into()), 1 << FLAG_BITS);
+        if self.by_home.len() > self.held_max {
+            self.flush(send);
+        }
+    }
+
+    /// Sends all that is held back.
+    pub fn flush(&mut self, send: &mut impl FnMut(u32, Record<W>, u64)) {
+        let (plan, pieces) = (self.plan, &mut self.pieces_by_shard);
+        self.by_home.drain(|Addressed(record, home), state| {
+            let home = home as u32;
+            if plan.heat[plan.layout.slot_of(home)] != Heat::Split {
+                return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
+            }
+            split(plan, home, record, |shard, piece| {
+                pieces.reserve(1);
+                pieces.add(Addressed(piece, shard.into()), state);
+            });
+            if pieces.len() > self.held_max {
+                pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+            }
+        });
+        pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+    }
+}
+
+/// Cuts a record whose home is split wherever the place of its junctions changes.
+fn split<const W: usize>(plan: &Plan, home: u32, record: Record<W>, mut visit: impl FnMut(u32, Record<W>)) {
+    let (bytes, header) = (record.bytes(), record.header());
+    let junction = |at: usize| bases_at::<W>(&bytes, HEADER_BASES + at, plan.k() - 1);
+    // `None` is a junction that the neighbouring run answers for.
+    let mut places: [Option<Place>; 64] = [None; 64];
+    let (mut first, mut last) = (0, header.kmers());
+    (first..=last).for_each(|at| places[at] = Some(plan.split_place(junction(at))));
+    for (side, (flank, inner)) in [(first, first + 1), (last, last - 1)].into_iter().enumerate() {
+        if !header.foreign()[side] {
+            continue;
+        }
+        if places[flank] != places[inner] || Some(plan.locate_junction(junction(flank))) != places[inner] {
+            places[flank] = None;
+        } else if plan.layout.home(junction(flank)) < home {
+            // The neighbouring run is split too, and the k-mer that both hold lies within one partition after all.
+            // It must arrive there once, so it is left to the run with the lesser home.
+            (first, last) = if side == 0 { (inner, last) } else { (first, inner) };
+        }
+    }
+    let mut start = first;
+    for run in places[first..=last].chunk_by(|a, b| a == b) {
+        let foreign = [start > first, start + run.len() <= last];
+        let kmers = run.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]);
+        if let Some(place) = run[0].filter(|_| kmers > 0) {
+            let header = Header::new(kmers, foreign, place.partition);
+            let piece = Record::untrimmed(&bytes, HEADER_BASES + start - usize::from(foreign[0]), header);
+            visit(place.shard, piece.trimmed(plan.k()));
+        }
+        start += run.len();
+    }
+}

@@ -1,0 +1,123 @@
+//! The table's dimensions, and the hashes that take a junction to its *home* partition.
+//!
+//! A home is a number whose high bits are the shard and whose low bits are the partition within it. Heat is sampled
+//! per *slot*, a prefix of the home, so that the sample stays small however many partitions there are.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::Kmer;
+
+/// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
+const PARTITION_KMERS: u64 = 200_000;
+/// K-mer occurrences in a shard, unless there would be too many shards for a sender's cache.
+const SHARD_KMERS: u64 = 8_000_000;
+const CACHED_SHARD_BITS: u32 = 10;
+const SHARDS_PER_NODE: u64 = 16;
+/// A parcel names a shard in two bytes.
+const SHARD_BITS_MAX: u32 = 16;
+/// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
+const PARTITION_BITS_MAX: u32 = 7;
+
+pub const RANK_SALT: u32 = 0x5bd1_e995;
+pub const RANK_FACTOR: u32 = 0x2c1b_3c6d;
+pub const HOME_FACTOR: u32 = 0x9e37_79b1;
+
+/// Dimensions, which follow from k, the size of the input and the number of nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub k: usize,
+    /// The length of a minimizer, at most 16.
+    pub m: usize,
+    pub shard_bits: u32,
+    pub partition_bits: u32,
+    /// The low bits of a home that its slot leaves out.
+    pub slot_shift: u32,
+}
+
+impl Layout {
+    pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
+        assert!(k % 2 == 1 && (15..=127).contains(&k), "k is odd, from 15 to 127");
+        let bits_for = |count: u64| count.next_power_of_two().ilog2();
+        // Long k-mers are fewer, but each takes more room and more of them hold an error.
+        let load = total_kmers.saturating_mul(k.div_ceil(32).pow(2) as u64);
+        let home_bits = bits_for(load / PARTITION_KMERS);
+        let shard_bits = bits_for(SHARDS_PER_NODE * nodes.max(1) as u64)
+            .max(bits_for(load / SHARD_KMERS).min(CACHED_SHARD_BITS))
+            .max(home_bits.saturating_sub(PARTITION_BITS_MAX + 1))
+            .min(SHARD_BITS_MAX);
+        let partition_bits = home_bits.saturating_sub(shard_bits).min(PARTITION_BITS_MAX);
+        let home_bits = shard_bits + partition_bits;
+        // Short minimizers make long super-k-mers, but of the 4^m / 2 only about one in k - m is often chosen, and
+        // every partition needs a few of those.
+        let longest = (k - 3).min(16);
+        let m = (7..longest).find(|&m| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << home_bits).unwrap_or(longest);
+        Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(14)) }
+    }
+
+    pub fn shards(&self) -> usize {
+        1 << self.shard_bits
+    }
+
+    pub fn home_bits(&self) -> u32 {
+        self.shard_bits + self.partition_bits
+    }
+
+    /// The home of a position at which no junction starts: one past the real ones, so that it has a slot to itself.
+    pub fn nowhere(&self) -> u32 {
+        1 << self.home_bits()
+    }
+
+    pub fn slots(&self) -> usize {
+        self.slot_of(self.nowhere())
+    }
+
+    pub fn slot_of(&self, home: u32) -> usize {
+        (home >> self.slot_shift) as usize
+    }
+
+    pub fn shard_of_slot(&self, slot: usize) -> usize {
+        slot >> (self.partition_bits - self.slot_shift)
+    }
+
+    pub fn shard_of(&self, home: u32) -> u32 {
+        home >> self.partition_bits
+    }
+
+    pub fn partition_of(&self, home: u32) -> u32 {
+        home & ((1 << self.partition_bits) - 1)
+    }
+
+    /// The number of m-mers in a junction.
+    pub fn window(&self) -> usize {
+        self.k - self.m
+    }
+
+    pub fn mmer_mask(&self) -> u32 {
+        u32::MAX >> (32 - 2 * self.m)
+    }
+
+    /// The home of a junction, on either strand.
+    pub fn home<const W: usize>(&self, junction: Kmer<W>) -> u32 {
+        let (mut forward, mut reverse, mut least) = (0, 0, u32::MAX);
+        for at in 0..self.k - 1 {
+            let base = u32::from(junction.base(at));
+            forward = forward >> 2 | base << (2 * self.m - 2);
+            reverse = (reverse << 2 | base ^ 3) & self.mmer_mask();
+            if at + 1 >= self.m {
+                least = least.min(rank(forward, reverse));
+            }
+        }
+        self.home_of_rank(least)
+    }
+
+    /// The least rank of a window is a small number, so it is hashed again.
+    #[inline(always)]
+    pub fn home_of_rank(&self, rank: u32) -> u32 {
+        rank.wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
+    }
+}
+
+/// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
+#[inline(always)]
+pub fn rank(forward: u32, reverse: u32) -> u32 {
+    (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR)
+}

@@ -1,0 +1,173 @@
+//! The owner's side of the exchange: appends each shard's records as they arrive, in memory or else on disk.
+//!
+//! A shard is a list of chunks of whole records. When the budget refuses a new chunk, the shard's open one is written
+//! out and filled again. A shard that was never granted one gets a small buffer beyond the budget.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+
+use crate::budget::{Budget, Extent, Lease};
+use crate::parcel;
+use crate::plan::Plan;
+use crate::record::SLACK;
+
+const HUGE_PAGE: usize = 2 << 20;
+/// Chunks of this size or more are mapped, so that dropping one gives its memory back to the system at once.
+const MAPPED_MIN: usize = 32 << 10;
+
+/// The records that one lane has received.
+pub struct Pile {
+    /// Ascending by shard. A heap is taken when its shard is counted.
+    heaps: Vec<(u32, Mutex<Option<Heap>>)>,
+    budget: Arc<Budget>,
+    chunk_bytes: usize,
+    bytes: AtomicU64,
+}
+
+/// The records of one shard.
+#[derive(Default)]
+pub(crate) struct Heap {
+    /// The last is open.
+    chunks: Vec<Chunk>,
+    spilled: Vec<Extent>,
+}
+
+impl Pile {
+    /// An empty pile for these shards.
+    pub fn new(plan: &Plan, shards: &[u32], budget: &Arc<Budget>) -> Self {
+        let mut heaps: Vec<_> = shards.iter().map(|&shard| (shard, Mutex::new(Some(Heap::default())))).collect();
+        heaps.sort_by_key(|heap| heap.0);
+        // Half of each shard's last chunk is wasted, and every shard should get a chunk before the budget runs out.
+        let share = budget.bytes_max() / shards.len().max(1) as u64;
+        let chunk_bytes = match (plan.shard_bytes / 2).min(share / 4) as usize {
+            HUGE_PAGE.. => HUGE_PAGE,
+            bytes => (bytes / 4).next_power_of_two(),
+        };
+        Self { heaps, budget: budget.clone(), chunk_bytes, bytes: AtomicU64::new(0) }
+    }
+
+    /// Takes a parcel of this lane. After an error the pile may hold part of it, and must be dropped.
+    pub fn add(&self, mut parcel: &[u8]) -> io::Result<()> {
+        self.bytes.fetch_add(parcel.len() as u64, Relaxed);
+        while !parcel.is_empty() {
+            let (shard, records) = parcel::take(&mut parcel)?;
+            let mut heap = self.heap(shard)?.lock();
+            self.append(heap.as_mut().ok_or_else(|| already_counted(shard))?, records)?;
+        }
+        Ok(())
+    }
+
+    /// The size of all parcels added.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Removes a shard's records.
+    pub(crate) fn take(&self, shard: u32) -> io::Result<Heap> {
+        self.heap(shard)?.lock().take().ok_or_else(|| already_counted(shard))
+    }
+
+    fn heap(&self, shard: u32) -> io::Result<&Mutex<Option<Heap>>> {
+        let found = self.heaps.binary_search_by_key(&shard, |heap| heap.0);
+        Ok(&self.heaps[found.map_err(|_| io::Error::other(format!("shard {shard} is not in this pile")))?].1)
+    }
+
+    pub(crate) fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
+    fn append(&self, heap: &mut Heap, records: &[u8]) -> io::Result<()> {
+        if heap.chunks.last_mut().is_some_and(|open| open.append(records)) {
+            return Ok(());
+        }
+        let capacity = self.chunk_bytes.max(records.len() + SLACK);
+        if let Some(lease) = self.budget.lease(capacity) {
+            heap.chunks.push(Chunk::new(capacity, Some(lease))?);
+        } else if let Some(open) = heap.chunks.last_mut().filter(|open| open.len > 0) {
+            heap.spilled.push(self.budget.spill(open.padded())?);
+            open.len = 0;
+        } else if heap.chunks.is_empty() {
+            heap.chunks.push(Chunk::new(self.chunk_bytes.min(MAPPED_MIN), None)?);
+        }
+        if !heap.chunks.last_mut().is_some_and(|open| open.append(records)) {
+            heap.spilled.push(self.budget.spill(&[records, &[0; SLACK]].concat())?);
+        }
+        Ok(())
+    }
+}
+
+fn already_counted(shard: u32) -> io::Error {
+    io::Error::other(format!("shard {shard} has been counted, and its records are gone"))
+}
+
+impl Heap {
+    /// Visits all records, in pieces followed by [`SLACK`] bytes, and frees each piece after its visit.
+    pub fn drain(self, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        self.chunks.into_iter().filter(|chunk| chunk.len > 0).for_each(|chunk| visit(chunk.padded()));
+        let mut buffer = Vec::new();
+        for extent in self.spilled {
+            extent.read(&mut buffer)?;
+            visit(&buffer);
+        }
+        Ok(())
+    }
+}
+
+struct Chunk {
+    memory: Memory,
+    /// Where in the memory the chunk lies.
+    start: usize,
+    capacity: usize,
+    len: usize,
+    _lease: Option<Lease>,
+}
+
+enum Memory {
+    Allocated(Vec<u8>),
+    Mapped(MmapMut),
+}
+
+impl Chunk {
+    fn new(capacity: usize, lease: Option<Lease>) -> io::Result<Self> {
+        let (memory, start) = match capacity {
+            ..MAPPED_MIN => (Memory::Allocated(vec![0; capacity]), 0),
+            HUGE_PAGE => {
+                // Twice the addresses are sure to hold one aligned page. The rest is never touched.
+                let map = MmapMut::map_anon(2 * HUGE_PAGE)?;
+                // Only a hint: without huge pages the chunk is slower to fill.
+                #[cfg(target_os = "linux")]
+                let _ = map.advise(memmap2::Advice::HugePage);
+                let start = map.as_ptr().align_offset(HUGE_PAGE);
+                (Memory::Mapped(map), start)
+            }
+            _ => (Memory::Mapped(MmapMut::map_anon(capacity)?), 0),
+        };
+        Ok(Self { memory, start, capacity, len: 0, _lease: lease })
+    }
+
+    /// Appends all the records, or none if they do not fit.
+    fn append(&mut self, records: &[u8]) -> bool {
+        let fits = self.len + records.len() + SLACK <= self.capacity;
+        if fits {
+            let memory = match &mut self.memory {
+                Memory::Allocated(bytes) => &mut bytes[..],
+                Memory::Mapped(map) => &mut map[..],
+            };
+            memory[self.start + self.len..][..records.len()].copy_from_slice(records);
+            self.len += records.len();
+        }
+        fits
+    }
+
+    fn padded(&self) -> &[u8] {
+        let memory = match &self.memory {
+            Memory::Allocated(bytes) => &bytes[..],
+            Memory::Mapped(map) => &map[..],
+        };
+        &memory[self.start..][..self.len + SLACK]
+    }
+}

@@ -1,0 +1,170 @@
+//! Guesses from a sample of the reads which minimizers are hot and what each shard will weigh.
+//!
+//! A sample is three sums per slot, so merging is addition and its size does not grow with the input. Besides how many
+//! records a slot has, the sums tell how many would be left after combining: within a *window* of up to a batch's worth
+//! of bases, records seen once stand for as many again in the rest of a batch, and records seen twice do not.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::{Stretches, with_width};
+
+use crate::counts::{Counts, FLAG_BITS, hash};
+use crate::layout::Layout;
+use crate::plan::{Heat, Plan};
+use crate::record::{encoded_len, kmers_max};
+use crate::scan::Block;
+
+/// The usual size of a batch, within which senders combine.
+const BATCH_BASES: u64 = 4_000_000;
+/// A slot with fewer sampled records is cold, whatever its share.
+const EVIDENCE_MIN: f64 = 32.0;
+/// Combining must leave at most this share of a slot's records to repay its cost.
+const COMBINED_SHARE_MAX: f64 = 0.6;
+/// No slot may outweigh one part in so many of the job, or one thread would be left counting it alone.
+const PARTS_MIN: f64 = 200.0;
+
+/// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remedies {
+    /// Senders send the repeats of a hot super-k-mer in a batch as one, with a weight.
+    pub combine: bool,
+    /// The junctions of a minimizer that is too heavy for one owner are dealt out over all shards.
+    pub split: bool,
+    /// Shards carry their sampled weights, and not equal ones.
+    pub weigh: bool,
+}
+
+impl Default for Remedies {
+    fn default() -> Self {
+        Self { combine: true, split: true, weigh: true }
+    }
+}
+
+/// The sampled records of a slot.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Sightings {
+    all: u32,
+    /// Those that were the first of their kind in their window.
+    first: u32,
+    /// Those that were the second.
+    second: u32,
+}
+
+/// What some of the reads say about all of them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sample {
+    layout: Layout,
+    total_kmers: u64,
+    nodes: usize,
+    slots: Vec<Sightings>,
+    bases: u64,
+    windows: u64,
+    #[serde(skip)]
+    window: Window,
+}
+
+/// The hashes of the records sampled lately on this thread.
+#[derive(Clone, Default)]
+struct Window {
+    seen: Counts<u64>,
+    bases: u64,
+}
+
+impl Sample {
+    /// An empty sample of a job with about `total_kmers` k-mer occurrences.
+    pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
+        let layout = Layout::new(k, total_kmers, nodes);
+        let slots = vec![Sightings::default(); layout.slots()];
+        Self { layout, total_kmers, nodes, slots, bases: 0, windows: 0, window: Window::default() }
+    }
+
+    /// How many bases the whole job should sample. A small job may have fewer.
+    pub fn wanted_bases(total_kmers: u64, nodes: usize) -> u64 {
+        (500_000 * nodes as u64).max(16_000_000).min((total_kmers / 8).max(100_000))
+    }
+
+    /// Samples every span given.
+    pub fn add(&mut self, stretches: Stretches) {
+        let mut block = Block::new(self.layout);
+        for spans in stretches.spans.chunks(1024) {
+            if self.window.bases >= BATCH_BASES {
+                self.window = Window::default();
+            }
+            let bases: u64 = spans.iter().map(|span| span.len() as u64).sum();
+            self.windows += u64::from(self.window.bases == 0 && bases > 0);
+            self.window.bases += bases;
+            self.bases += bases;
+            with_width!(self.layout.k, W => block.scan(Stretches { spans, ..stretches }, |block| self.note::<W>(block)));
+        }
+    }
+
+    fn note<const W: usize>(&mut self, block: &Block) {
+        let layout = self.layout;
+        let runs = (0..block.homes().len()).filter(|&index| block.homes()[index] != layout.nowhere());
+        for run in runs.flat_map(|index| block.run(index).chopped(kmers_max(layout.k))) {
+            self.window.seen.reserve(1);
+            let record = block.record::<W>(run).trimmed(layout.k);
+            let before = self.window.seen.add(hash(&record), 1 << FLAG_BITS) >> FLAG_BITS;
+            let sighting = Sightings { all: 1, first: u32::from(before == 0), second: u32::from(before == 1) };
+            self.slots[layout.slot_of(run.home)].add(sighting);
+        }
+    }
+
+    /// Both samples as one. The order of merging does not matter.
+    pub fn merge(mut self, other: Self) -> Self {
+        assert_eq!(self.layout, other.layout, "samples of one job have one layout");
+        self.slots.iter_mut().zip(other.slots).for_each(|(slot, other)| slot.add(other));
+        let (bases, windows) = (self.bases + other.bases, self.windows + other.windows);
+        Self { bases, windows, window: Window::default(), ..self }
+    }
+
+    /// Decides the heat of every slot and the weight of every shard.
+    pub fn into_plan(self, remedies: Remedies) -> Plan {
+        let layout = self.layout;
+        let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
+        let total: f64 = loads.iter().sum();
+        let load_max = (total / PARTS_MIN.max(self.nodes as f64)).max(8.0 * total / loads.len() as f64);
+        let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
+        for (slot, &load) in loads.iter().enumerate() {
+            if remedies.split && load > load_max.max(EVIDENCE_MIN) {
+                heat[slot] = Heat::Split;
+                // A record is split into one for each junction.
+                split_load += load * layout.window() as f64 / 2.0;
+            } else {
+                weights[layout.shard_of_slot(slot)] += load;
+            }
+        }
+        let split_share = split_load / layout.shards() as f64;
+        let weight = |load: &f64| if remedies.weigh { (load + split_share) as u64 + 1 } else { 1 };
+        let split_partitions = (split_load / total.max(1.0)).min(1.0) * f64::from(1 << layout.partition_bits);
+        let run_kmers = layout.window().min(150 - layout.k) / 2;
+        Plan {
+            layout,
+            heat,
+            weights: weights.iter().map(weight).collect(),
+            combine: remedies.combine,
+            split_partitions: split_partitions.ceil() as u32,
+            shard_bytes: self.total_kmers / (layout.shards() * run_kmers) as u64
+                * encoded_len(run_kmers, layout.k) as u64,
+        }
+    }
+
+    /// Whether a slot is worth combining, and how many of its sampled records would then be sent.
+    fn combined(&self, slot: &Sightings, remedies: Remedies) -> (Heat, f64) {
+        let window_share = (self.bases as f64 / (self.windows.max(1) * BATCH_BASES) as f64).min(1.0);
+        let (all, repeated) = (f64::from(slot.all), f64::from(slot.second));
+        let left = f64::from(slot.first) - repeated + repeated * window_share;
+        if remedies.combine && all >= EVIDENCE_MIN && left <= COMBINED_SHARE_MAX * all {
+            (Heat::Combined, left)
+        } else {
+            (Heat::Cold, all)
+        }
+    }
+}
+
+impl Sightings {
+    fn add(&mut self, other: Self) {
+        self.all = self.all.saturating_add(other.all);
+        self.first = self.first.saturating_add(other.first);
+        self.second = self.second.saturating_add(other.second);
+    }
+}

@@ -1,0 +1,224 @@
+//! What stays of a counted shard to answer lookups.
+//!
+//! Each partition keeps its solid k-mers, never singletons, and its distinct super-k-mers, from which any other count
+//! is recomputed exactly. Both are plain bytes, in memory if the budget allows and on disk if not. They are indexed when
+//! first asked, and the index stays if the budget allows that too.
+
+use std::borrow::Cow;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use thresh_dna::{Kmer, Solid};
+
+use crate::anchors::{self, Buckets};
+use crate::budget::{Budget, Extent, Lease};
+use crate::counts::{FLAG_BITS, State, hash};
+use crate::plan::Place;
+use crate::record::{Stream, word_at};
+use crate::tally::Tallier;
+use crate::unroll::{Unroller, solid_of, state_of_solid};
+
+/// The counts of one shard.
+pub struct Shard {
+    k: usize,
+    number: u32,
+    /// The solid tables hold the k-mers seen this often, and the carried ones.
+    kept_min: u64,
+    budget: Arc<Budget>,
+    partitions: Vec<Partition>,
+}
+
+struct Partition {
+    /// Rows of a k-mer and its state.
+    solids: Stored,
+    records: Stored,
+}
+
+impl Shard {
+    pub(crate) fn new(k: usize, number: u32, min_count: u64, budget: &Arc<Budget>) -> Self {
+        Self { k, number, kept_min: min_count.max(2), budget: budget.clone(), partitions: Vec::new() }
+    }
+
+    /// Keeps the next partition.
+    pub(crate) fn push<const W: usize>(&mut self, padded_records: &[u8], solids: &[Solid<W>]) -> io::Result<()> {
+        let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
+        for solid in solids.iter().filter(|solid| solid.count >= self.kept_min || solid.carried) {
+            solid.kmer.0.iter().for_each(|word| rows.extend_from_slice(&word.to_le_bytes()));
+            rows.extend_from_slice(&state_of_solid(solid).to_le_bytes());
+        }
+        let records = Stored::new(padded_records.into(), &self.budget)?;
+        self.partitions.push(Partition { solids: Stored::new(rows.into(), &self.budget)?, records });
+        Ok(())
+    }
+
+    /// Hands over each partition's solid k-mers again, and returns the number and checksum of the owned ones.
+    ///
+    /// This only filters, unless `min_count` is 1 or below the one that the shard was counted with.
+    pub fn solids<const W: usize>(
+        &self,
+        min_count: u64,
+        mut on_partition: impl FnMut(&[Solid<W>]),
+    ) -> io::Result<(u64, u64)> {
+        let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::default(), Vec::new());
+        for partition in &self.partitions {
+            let solids = if min_count < self.kept_min {
+                unroller.solids(Stream { padded: &partition.records.bytes()?, k: self.k }, min_count, &mut tallier)
+            } else {
+                let rows = partition.solids.bytes()?;
+                let all = rows.chunks_exact(row_bytes::<W>()).map(row).map(|(kmer, state)| solid_of(kmer, state));
+                filtered.clear();
+                filtered.extend(all.filter(|solid| solid.count >= min_count || solid.carried));
+                tallier.add_solids(&filtered);
+                &filtered
+            };
+            if !solids.is_empty() {
+                on_partition(solids);
+            }
+        }
+        let tally = tallier.finish(self.k);
+        Ok((tally.solid, tally.solid_checksum))
+    }
+
+    /// Appends the count of each k-mer, given on either strand with the place that the plan locates it in.
+    pub fn lookup<const W: usize>(&self, queries: &[(Place, Kmer<W>)], counts: &mut Vec<u64>) -> io::Result<()> {
+        let first = counts.len();
+        counts.resize(first + queries.len(), 0);
+        let counts = &mut counts[first..];
+        self.by_partition(queries, |partition, asked| {
+            let mut missed = Vec::new();
+            partition.solids.with_index(&self.budget, index_rows::<W>, |rows, index| {
+                for &at in asked {
+                    let kmer = queries[at].1.canonical(self.k);
+                    let mut candidates = index.candidates(hash(&kmer)).map(|n| row(&rows[n * row_bytes::<W>()..]));
+                    match candidates.find(|row| row.0 == kmer) {
+                        Some((_, state)) => counts[at] = state >> FLAG_BITS,
+                        None => missed.push((at, kmer)),
+                    }
+                }
+            })?;
+            if missed.is_empty() {
+                return Ok(());
+            }
+            self.with_records::<W>(partition, |records, index| {
+                for (at, kmer) in missed {
+                    let leaving = 4 + usize::from(kmer.base(self.k - 1));
+                    counts[at] = anchors::around(records, index, kmer.prefix(self.k - 1))[leaving];
+                }
+            })
+        })
+    }
+
+    /// The counts of the four k-mers that enter a junction, by their first base, then of the four that leave it, by
+    /// their last base. The strand is the one given.
+    pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<[u64; 8]> {
+        let mut counts = [0; 8];
+        let partition = self.partition(place)?;
+        self.with_records::<W>(partition, |records, index| counts = anchors::around(records, index, junction))?;
+        Ok(counts)
+    }
+
+    /// Appends [`Shard::around`] of each junction. A partition that is on disk is read once for all of them.
+    pub fn around_each<const W: usize>(
+        &self,
+        queries: &[(Place, Kmer<W>)],
+        counts: &mut Vec<[u64; 8]>,
+    ) -> io::Result<()> {
+        let first = counts.len();
+        counts.resize(first + queries.len(), [0; 8]);
+        self.by_partition(queries, |partition, asked| {
+            self.with_records::<W>(partition, |records, index| {
+                asked.iter().for_each(|&at| counts[first + at] = anchors::around(records, index, queries[at].1));
+            })
+        })
+    }
+
+    /// Visits each partition that is asked about, with the numbers of its queries.
+    fn by_partition<T>(
+        &self,
+        queries: &[(Place, T)],
+        mut visit: impl FnMut(&Partition, &[usize]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut order: Vec<usize> = (0..queries.len()).collect();
+        order.sort_unstable_by_key(|&at| queries[at].0);
+        let mut groups = order.chunk_by(|&a, &b| queries[a].0 == queries[b].0);
+        groups.try_for_each(|asked| visit(self.partition(queries[asked[0]].0)?, asked))
+    }
+
+    fn partition(&self, place: Place) -> io::Result<&Partition> {
+        let partition = self.partitions.get(place.partition as usize).filter(|_| place.shard == self.number);
+        partition.ok_or_else(|| io::Error::other(format!("{place:?} is not in shard {}", self.number)))
+    }
+
+    fn with_records<const W: usize>(
+        &self,
+        partition: &Partition,
+        visit: impl FnOnce(Stream, &Buckets),
+    ) -> io::Result<()> {
+        let index = |padded: &[u8]| anchors::index::<W>(Stream { padded, k: self.k });
+        partition.records.with_index(&self.budget, index, |padded, index| visit(Stream { padded, k: self.k }, index))
+    }
+}
+
+const fn row_bytes<const W: usize>() -> usize {
+    8 * (W + 1)
+}
+
+fn row<const W: usize>(bytes: &[u8]) -> (Kmer<W>, State) {
+    (Kmer(std::array::from_fn(|at| word_at(bytes, 8 * at))), word_at(bytes, 8 * W))
+}
+
+fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<Buckets> {
+    let hashes = rows.chunks_exact(row_bytes::<W>()).map(|bytes| hash(&row::<W>(bytes).0));
+    Ok(Buckets::new(&hashes.zip(0..).collect::<Vec<_>>()))
+}
+
+/// Bytes under the budget, and their index once there is one.
+struct Stored {
+    content: Content,
+    index: OnceLock<(Buckets, Lease)>,
+}
+
+enum Content {
+    Memory { bytes: Vec<u8>, _lease: Lease },
+    Disk(Extent),
+}
+
+impl Stored {
+    fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
+        let content = match budget.lease(bytes.len()) {
+            Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
+            None => Content::Disk(budget.spill(&bytes)?),
+        };
+        Ok(Self { content, index: OnceLock::new() })
+    }
+
+    fn bytes(&self) -> io::Result<Cow<'_, [u8]>> {
+        match &self.content {
+            Content::Memory { bytes, .. } => Ok(bytes.into()),
+            Content::Disk(extent) => {
+                let mut bytes = Vec::new();
+                extent.read(&mut bytes)?;
+                Ok(bytes.into())
+            }
+        }
+    }
+
+    fn with_index(
+        &self,
+        budget: &Arc<Budget>,
+        build: impl FnOnce(&[u8]) -> io::Result<Buckets>,
+        visit: impl FnOnce(&[u8], &Buckets),
+    ) -> io::Result<()> {
+        let bytes = self.bytes()?;
+        if let Some((index, _)) = self.index.get() {
+            visit(&bytes, index);
+            return Ok(());
+        }
+        let index = build(&bytes)?;
+        visit(&bytes, &index);
+        if let Some(lease) = budget.lease(index.bytes()) {
+            self.index.get_or_init(|| (index, lease));
+        }
+        Ok(())
+    }
+}

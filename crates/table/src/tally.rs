@@ -1,0 +1,94 @@
+//! The totals of counting, which add up over shards and nodes in any order.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::{Kmer, Solid, Spectrum};
+
+const HOTTEST: usize = 10;
+/// Counts below this are tallied in an array.
+const COMMON: usize = 256;
+
+/// What some shards hold. Each k-mer is in it once, for its owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Of the k-mers in the reads.
+    pub spectrum: Spectrum,
+    /// The number of k-mers that are solid or carried.
+    pub solid: u64,
+    /// The wrapping sum of their digests.
+    pub solid_checksum: u64,
+    /// The work done: super-k-mers and k-mers put into tables. Unlike the rest, it depends on the plan.
+    pub inserts: u64,
+    /// The ten solid k-mers with the highest counts, highest first.
+    pub hottest: Vec<(String, u64)>,
+}
+
+impl Tally {
+    /// Adds the tally of other shards.
+    pub fn merge(&mut self, other: &Tally) {
+        self.spectrum.merge(&other.spectrum);
+        self.solid += other.solid;
+        self.solid_checksum = self.solid_checksum.wrapping_add(other.solid_checksum);
+        self.inserts += other.inserts;
+        self.hottest.extend_from_slice(&other.hottest);
+        // Ties are broken as `Kmer` orders them: by the last base first.
+        self.hottest.sort_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.bytes().rev().cmp(b.0.bytes().rev())));
+        self.hottest.truncate(HOTTEST);
+    }
+}
+
+/// A tally in the making.
+pub(crate) struct Tallier<const W: usize> {
+    tally: Tally,
+    common: [u64; COMMON],
+    hottest: Vec<(Reverse<u64>, Kmer<W>)>,
+    /// No lower count can be among the hottest.
+    hot_min: u64,
+}
+
+impl<const W: usize> Tallier<W> {
+    pub fn new() -> Self {
+        Self { tally: Tally::default(), common: [0; COMMON], hottest: Vec::new(), hot_min: 1 }
+    }
+
+    pub fn add_inserts(&mut self, inserts: usize) {
+        self.tally.inserts += inserts as u64;
+    }
+
+    /// Notes a sighting of any k-mer, solid or not.
+    #[inline(always)]
+    pub fn add_count(&mut self, count: u64, owned: bool) {
+        match self.common.get_mut(count as usize) {
+            Some(kmers) => *kmers += u64::from(owned),
+            None => self.tally.spectrum.add(count, owned.into()),
+        }
+    }
+
+    #[inline(always)]
+    pub fn add_solids(&mut self, solids: &[Solid<W>]) {
+        for solid in solids {
+            self.tally.solid += u64::from(solid.owned);
+            let digest = solid.kmer.digest() * u64::from(solid.owned);
+            self.tally.solid_checksum = self.tally.solid_checksum.wrapping_add(digest);
+            if solid.count >= self.hot_min && solid.owned {
+                self.add_hot(solid);
+            }
+        }
+    }
+
+    #[cold]
+    fn add_hot(&mut self, solid: &Solid<W>) {
+        let entry = (Reverse(solid.count), solid.kmer);
+        self.hottest.insert(self.hottest.partition_point(|hotter| *hotter < entry), entry);
+        self.hottest.truncate(HOTTEST);
+        self.hot_min = self.hottest.get(HOTTEST - 1).map_or(1, |last| last.0.0);
+    }
+
+    pub fn finish(mut self, k: usize) -> Tally {
+        (0..).zip(self.common).for_each(|(count, kmers)| self.tally.spectrum.add(count, kmers));
+        let spell = |kmer: Kmer<W>| kmer.letters(k).into_iter().map(char::from).collect();
+        self.tally.hottest = self.hottest.into_iter().map(|(count, kmer)| (spell(kmer), count.0)).collect();
+        self.tally
+    }
+}

@@ -1,0 +1,264 @@
+//! The whole table against its naive twin, a map from every k-mer to its count.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
+use thresh_table::{Budget, Counter, Cutter, Origin, Pile, Plan, Remedies, Routes, Sample, Shard, Tally};
+
+const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
+
+/// Reads of bases from 0 to 3, and their packed form.
+struct Batch {
+    origin: Origin,
+    reads: Vec<Vec<u8>>,
+    packed: Vec<u8>,
+    spans: Vec<Range<u32>>,
+}
+
+impl Batch {
+    /// Packs the reads, some end to end and some with other bases between them.
+    fn new(origin: Origin, reads: Vec<Vec<u8>>, rng: &mut Rng) -> Self {
+        let (mut bases, mut spans) = (Vec::new(), Vec::new());
+        for read in &reads {
+            bases.extend(random([0, 0, 0, 1, 7, 300][rng.usize(..6)], rng));
+            spans.push(bases.len() as u32..(bases.len() + read.len()) as u32);
+            bases.extend(read);
+        }
+        let mut packed: Vec<u8> = bases.chunks(4).map(|four| four.iter().rfold(0, |byte, b| byte << 2 | b)).collect();
+        packed.extend([0xa7; Stretches::PADDING]);
+        Self { origin, reads, packed, spans }
+    }
+
+    fn stretches(&self) -> Stretches<'_> {
+        Stretches { packed: &self.packed, spans: &self.spans }
+    }
+}
+
+fn random(len: usize, rng: &mut Rng) -> Vec<u8> {
+    (0..len).map(|_| rng.u8(..4)).collect()
+}
+
+fn other_strand(bases: &[u8]) -> Vec<u8> {
+    bases.iter().rev().map(|base| base ^ 3).collect()
+}
+
+/// Reads of a genome with homopolymers, satellites and hairpins; a long one; an empty batch; carried contigs.
+fn hostile_batches(k: usize, rng: &mut Rng) -> Vec<Batch> {
+    let arm = random(200, rng);
+    let repeats = [[0].repeat(300), [0, 3].repeat(150), [2, 0, 0].repeat(200), random(37, rng).repeat(20)];
+    let genome = [random(3000, rng), repeats.concat(), arm.clone(), other_strand(&arm), random(1500, rng)].concat();
+    let reads = |count: usize, rng: &mut Rng| -> Vec<Vec<u8>> {
+        let read = |_| {
+            let len = [0, k - 1, k, k + 1, 150, 150, 150, 260][rng.usize(..8)];
+            let mut read = genome[rng.usize(..genome.len() - len)..][..len].to_vec();
+            read.iter_mut().for_each(|base| *base ^= u8::from(rng.u8(..) == 0));
+            if rng.bool() { other_strand(&read) } else { read }
+        };
+        (0..count).map(read).collect()
+    };
+    let contents = [
+        (Origin::Reads, reads(500, rng)),
+        (Origin::Reads, vec![]),
+        (Origin::Reads, [reads(50, rng), vec![genome.clone()], vec![vec![2; 150]; 40]].concat()),
+        (Origin::Repeated(3 << 31), reads(5, rng)),
+        (Origin::Carried, vec![genome[2500..4000].to_vec(), random(300, rng), genome[2600..2900].to_vec()]),
+    ];
+    contents.into_iter().map(|(origin, reads)| Batch::new(origin, reads, rng)).collect()
+}
+
+/// The count of each canonical k-mer, and whether it is carried.
+type Twin<const W: usize> = BTreeMap<Kmer<W>, (u64, bool)>;
+
+fn kmer_of<const W: usize>(bases: &[u8]) -> Kmer<W> {
+    let mut words = [0; W];
+    bases.iter().enumerate().for_each(|(at, &base)| words[at / 32] |= u64::from(base) << (at % 32 * 2));
+    Kmer(words)
+}
+
+fn twin_of<const W: usize>(batches: &[Batch], k: usize) -> Twin<W> {
+    let mut twin = Twin::new();
+    for batch in batches {
+        for bases in batch.reads.iter().flat_map(|read| read.windows(k)) {
+            let (count, carried) = twin.entry(kmer_of(bases).canonical(k)).or_default();
+            match batch.origin {
+                Origin::Reads => *count += 1,
+                Origin::Repeated(times) => *count += times,
+                Origin::Carried => *carried = true,
+            }
+        }
+    }
+    twin
+}
+
+fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, remedies: Remedies) -> Plan {
+    let mut sample = Sample::new(k, claimed_kmers, nodes);
+    batches.iter().for_each(|batch| sample.add(batch.stretches()));
+    sample.into_plan(remedies)
+}
+
+/// Scatters in two passes over three lanes, as a job does that loses some shards, and gives each shard's pile.
+fn scatter(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Pile>> {
+    let shards = 0..plan.shards() as u32;
+    let pile = |lane| Pile::new(plan, &shards.clone().filter(|shard| shard % 3 == lane).collect::<Vec<_>>(), budget);
+    let piles = [0, 1, 2].map(pile).map(Arc::new);
+    let mut cutter = Cutter::new(plan);
+    for lost in [false, true] {
+        let lanes: Vec<_> = shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
+        let routes = Routes::new(plan, &lanes, 3);
+        for batch in batches {
+            let mut emitted = Vec::new();
+            let Ok(()) = cutter.cut(batch.stretches(), batch.origin, &routes, |lane, parcel| {
+                emitted.push(lane);
+                piles[lane as usize].add(parcel).unwrap();
+                Ok::<_, Infallible>(())
+            });
+            assert_eq!(emitted, [0, 1, 2]);
+        }
+    }
+    shards.map(|shard| piles[shard as usize % 3].clone()).collect()
+}
+
+/// The solid k-mers of each partition that has any, in order.
+type Partitions<const W: usize> = Vec<Vec<Solid<W>>>;
+
+fn sorted<const W: usize>(solids: &[Solid<W>]) -> Vec<Solid<W>> {
+    let mut solids = solids.to_vec();
+    solids.sort_by_key(|solid| solid.kmer);
+    solids
+}
+
+fn expected_partitions<const W: usize>(plan: &Plan, twin: &Twin<W>, min_count: u64) -> Partitions<W> {
+    let mut partitions = BTreeMap::<_, Vec<_>>::new();
+    for (&kmer, &(count, carried)) in twin.iter().filter(|(_, (count, carried))| *count >= min_count || *carried) {
+        let ends = [kmer.prefix(plan.k() - 1), kmer.suffix()].map(|junction| plan.locate_junction(junction));
+        for &place in &ends[..if ends[0] == ends[1] { 1 } else { 2 }] {
+            let (foreign, owned) = (ends.map(|end| end != place), place == plan.locate_kmer(kmer));
+            partitions.entry(place).or_default().push(Solid { kmer, count, foreign, owned, carried });
+        }
+    }
+    partitions.into_values().collect()
+}
+
+fn check_tally<const W: usize>(tally: &Tally, twin: &Twin<W>, k: usize, min_count: u64) {
+    let mut spectrum = Spectrum::default();
+    twin.values().for_each(|&(count, _)| spectrum.add(count, 1));
+    assert_eq!(tally.spectrum, spectrum);
+    let mut solid: Vec<_> = twin.iter().filter(|(_, (count, carried))| *count >= min_count || *carried).collect();
+    assert_eq!(tally.solid, solid.len() as u64);
+    assert_eq!(tally.solid_checksum, solid.iter().fold(0, |sum: u64, (kmer, _)| sum.wrapping_add(kmer.digest())));
+    solid.sort_by_key(|(_, (count, _))| std::cmp::Reverse(*count));
+    let spell = |(kmer, (count, _)): &(&Kmer<W>, &(u64, bool))| (String::from_utf8(kmer.letters(k)).unwrap(), *count);
+    assert_eq!(tally.hottest, solid[..10].iter().map(spell).collect::<Vec<_>>());
+    assert!(tally.hottest[0].1 > 1 << 32);
+}
+
+/// Asks for k-mers of the reads and for their neighbours, most of which are in none.
+fn check_lookups<const W: usize>(plan: &Plan, shards: &[Shard], twin: &Twin<W>, rng: &mut Rng) {
+    let k = plan.k();
+    let count_of = |kmer: Kmer<W>| twin.get(&kmer.canonical(k)).map_or(0, |entry| entry.0);
+    let (mut kmers, mut junctions) = (vec![Vec::new(); shards.len()], vec![Vec::new(); shards.len()]);
+    for &kmer in twin.keys() {
+        let kmer = if rng.bool() { kmer.reverse_complement(k) } else { kmer };
+        for kmer in [kmer, kmer.successor(rng.u8(..4), k)] {
+            let place = plan.locate_kmer(kmer);
+            kmers[place.shard as usize].push((place, kmer));
+        }
+        let place = plan.locate_junction(kmer.suffix());
+        junctions[place.shard as usize].push((place, kmer.suffix()));
+    }
+    for ((shard, kmers), junctions) in shards.iter().zip(kmers).zip(junctions) {
+        let (mut counts, mut arounds) = (Vec::new(), Vec::new());
+        shard.lookup(&kmers, &mut counts).unwrap();
+        assert_eq!(counts, kmers.iter().map(|query| count_of(query.1)).collect::<Vec<_>>());
+        shard.around_each(&junctions, &mut arounds).unwrap();
+        for (&(_, junction), around) in junctions.iter().zip(&arounds) {
+            let entering = |base| junction.predecessor(base, k);
+            let expected = [[0, 1, 2, 3].map(entering), [0, 1, 2, 3].map(|base| entering(0).successor(base, k))];
+            assert_eq!(around, expected.map(|kmers| kmers.map(count_of)).as_flattened());
+        }
+        assert_eq!(junctions.first().map(|query| shard.around(query.0, query.1).unwrap()), arounds.first().copied());
+    }
+}
+
+fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_count: u64, rng: &mut Rng) {
+    let dir = tempfile::tempdir().unwrap();
+    let budget = Arc::new(Budget::new(budget_bytes, dir.path()));
+    let twin = twin_of::<W>(batches, plan.k());
+    let (mut counter, mut tally) = (Counter::<W>::new(plan), Tally::default());
+    let (mut partitions, mut shards) = (Vec::new(), Vec::new());
+    for (shard, pile) in (0..).zip(scatter(plan, batches, &budget)) {
+        let counted = counter.count(&pile, shard, min_count, true, |solids| partitions.push(sorted(solids))).unwrap();
+        assert!(counter.count(&pile, shard, min_count, false, |_| ()).is_err(), "a shard is counted once");
+        tally.merge(&counted.tally);
+        shards.push(counted.kept.unwrap());
+    }
+    assert!(partitions == expected_partitions(plan, &twin, min_count), "k = {}", plan.k());
+    check_tally(&tally, &twin, plan.k(), min_count);
+    check_lookups(plan, &shards, &twin, rng);
+    for again in [1, min_count + 1] {
+        let mut partitions = Vec::new();
+        let solid = shards.iter().map(|shard| shard.solids(again, |solids| partitions.push(sorted(solids))).unwrap().0);
+        assert_eq!(solid.sum::<u64>(), twin.values().filter(|entry| entry.0 >= again || entry.1).count() as u64);
+        assert!(partitions == expected_partitions(plan, &twin, again));
+    }
+    assert_eq!(budget.spilled_bytes() > 0, budget_bytes < u64::MAX);
+    assert!(budget.held_bytes() <= budget_bytes);
+    drop(shards);
+    assert_eq!(budget.held_bytes(), 0);
+}
+
+/// Checks every k on fresh reads.
+fn check_each_k(seed: u64, budget_bytes: u64, min_count: u64, plan: impl Fn(&[Batch], usize) -> Plan) {
+    let rng = &mut Rng::with_seed(seed);
+    for k in KS {
+        let batches = hostile_batches(k, rng);
+        with_width!(k, W => check::<W>(&plan(&batches, k), &batches, budget_bytes, min_count, rng));
+    }
+}
+
+#[test]
+fn counts_are_exact_in_few_partitions() {
+    check_each_k(1, u64::MAX, 2, |batches, k| plan_from(batches, k, 0, 1, Remedies::default()));
+}
+
+#[test]
+fn counts_are_exact_in_many_partitions_with_no_sample() {
+    check_each_k(2, u64::MAX, 1, |_, k| plan_from(&[], k, 30_000_000, 3, Remedies::default()));
+}
+
+#[test]
+fn counts_are_exact_on_disk() {
+    check_each_k(3, 0, 3, |batches, k| plan_from(batches, k, 100_000, 2, Remedies::default()));
+    check_each_k(4, 20_000, 2, |batches, k| plan_from(batches, k, 100_000, 1, Remedies::default()));
+}
+
+/// The sample holds one stretch of the genome over and over, so that neighbouring minimizers are split.
+#[test]
+fn counts_are_exact_when_heat_is_guessed_wrong() {
+    for combine in [false, true] {
+        check_each_k(5, u64::MAX, 2, |batches, k| {
+            let reads = vec![batches[4].reads[0][..k + 60].to_vec(); 20_000];
+            let sampled = [Batch::new(Origin::Reads, reads, &mut Rng::with_seed(6))];
+            plan_from(&sampled, k, 10_000_000, 1, Remedies { combine, ..Remedies::default() })
+        });
+    }
+}
+
+#[test]
+fn samples_merge_in_any_order_and_survive_the_wire() {
+    let batches = hostile_batches(31, &mut Rng::with_seed(7));
+    let sample_of = |batch: &Batch| {
+        let mut sample = Sample::new(31, 1 << 20, 4);
+        sample.add(batch.stretches());
+        postcard::from_bytes::<Sample>(&postcard::to_stdvec(&sample).unwrap()).unwrap()
+    };
+    let forward = batches.iter().map(sample_of).reduce(Sample::merge).unwrap().into_plan(Remedies::default());
+    let backward = batches.iter().rev().map(sample_of).reduce(Sample::merge).unwrap().into_plan(Remedies::default());
+    assert_eq!(forward, backward);
+    assert_eq!(forward, postcard::from_bytes(&postcard::to_stdvec(&forward).unwrap()).unwrap());
+    assert!((1..forward.shards() as u32).any(|shard| forward.weight(shard) != forward.weight(0)));
+}
