@@ -71,7 +71,9 @@ pub(crate) fn write(
     } else {
         out.extend([ends, len as u64, total_count].map(u64::to_le_bytes));
     }
-    out.extend(words.map(u64::to_le_bytes));
+    for word in words {
+        out.push(word.to_le_bytes());
+    }
 }
 
 /// Appends the record of a whole unitig that is not a cycle, on its canonical strand.

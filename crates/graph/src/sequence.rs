@@ -46,7 +46,7 @@ impl<'a> Sequence<'a> {
     }
 
     /// The 32 bases from `at` on. Those that lie outside the sequence are arbitrary, which spares all branches.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn window(self, at: isize) -> u64 {
         let start = std::hint::select_unpredictable(self.reversed, self.len as isize - 32 - at, at);
         let load = |index: isize| u64::from_le_bytes(self.words[(index as usize).min(self.words.len() - 1)]);
