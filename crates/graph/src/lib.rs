@@ -10,6 +10,7 @@
 
 mod compact;
 mod contigs;
+mod doubling;
 mod fragments;
 mod join;
 mod junction;
@@ -21,6 +22,7 @@ mod sequence;
 
 pub use compact::Compactor;
 pub use contigs::{Chunk, Contigs};
+pub use doubling::join_by_doubling;
 pub use fragments::Fragments;
 pub use join::{Linked, join, link};
 pub use piece::Piece;
