@@ -10,7 +10,6 @@
 
 mod compact;
 mod contigs;
-mod doubling;
 mod fragments;
 mod join;
 mod junction;
@@ -22,7 +21,6 @@ mod sequence;
 
 pub use compact::Compactor;
 pub use contigs::{Chunk, Contigs};
-pub use doubling::join_by_doubling;
 pub use fragments::Fragments;
 pub use join::{Linked, join, link};
 pub use piece::Piece;

@@ -35,11 +35,6 @@ impl Routes {
         Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1) }
     }
 
-    /// The same number of buckets on each node.
-    pub fn with_buckets(team: &Team, buckets_per_node: usize) -> Self {
-        Self { nodes: team.size(), buckets_per_node }
-    }
-
     /// The bucket for a uniform hash. A greater hash never has a lesser address.
     #[inline]
     pub fn address_of(self, hash: u64) -> Address {

@@ -50,8 +50,6 @@ pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layo
         let own: Vec<_> = shards.iter().skip(team.rank()).step_by(team.size()).collect();
         let contigs = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
         let text = render::<W>(team, &contigs, true).unwrap();
-        let doubled = thresh_graph::join_by_doubling::<W>(team, k, &own).unwrap();
-        assert!(render::<W>(team, &doubled, false).unwrap().fasta == text.fasta);
         let printer = Printer::new::<W>(team, &contigs, false).unwrap();
         assert!(text.fasta.iter().enumerate().all(|(piece, text)| text.len() as u64 == printer.fasta_bytes(piece)));
         (text, contigs.census(team).unwrap(), contigs.join_rounds(), contigs.lengths().count())
