@@ -1,15 +1,42 @@
 //! The record of a run, for programs and for people.
+//!
+//! The report is written while the user waits, so it is plain text formatting: inline SVG, no scripts and no fonts.
 
+mod chart;
+mod estimate;
+mod multiqc;
+mod page;
+mod plots;
 mod run;
+mod text;
 
 use std::path::Path;
 use std::{fs, io};
 
 use thresh_dna::Spectrum;
 
+pub use estimate::Estimate;
 pub use run::*;
 
-/// Writes the record of a run into an existing folder. The spectrum is that of the first round.
-pub fn write(out_dir: &Path, run: &Run, _spectrum: &Spectrum) -> io::Result<()> {
-    fs::write(out_dir.join("run.json"), serde_json::to_vec_pretty(run)?)
+/// Writes `run.json`, `report.html` and `thresh_mqc.json` into an existing folder. The spectrum is the first round's.
+pub fn write(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> io::Result<()> {
+    let estimate = run.rounds.first().and_then(|round| Estimate::of(spectrum, round.k));
+    let name = sample_name(out_dir);
+    let files = [
+        ("run.json", serde_json::to_string_pretty(run)?),
+        ("report.html", page::page(&name, run, spectrum, estimate)),
+        ("thresh_mqc.json", format!("{:#}", multiqc::table(&name, run, estimate))),
+    ];
+    files.into_iter().try_for_each(|(file, text)| {
+        let path = out_dir.join(file);
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()));
+        fs::write(&path, text + "\n").map_err(named)
+    })
+}
+
+/// People tell their runs apart by the name of the output folder.
+fn sample_name(out_dir: &Path) -> String {
+    let path = out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned());
+    path.file_name().map_or("assembly".into(), |name| name.to_string_lossy().into_owned())
 }

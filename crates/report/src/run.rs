@@ -50,6 +50,14 @@ pub struct Run {
     pub per_node: Vec<NodeLoad>,
 }
 
+impl Run {
+    /// Each phase once, in the order in which they first ran.
+    pub fn phase_names(&self) -> Vec<&str> {
+        let mut seen = std::collections::BTreeSet::new();
+        self.phases.iter().map(|time| time.phase.as_str()).filter(|name| seen.insert(*name)).collect()
+    }
+}
+
 /// The assembly at one k.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Round {

@@ -1,0 +1,115 @@
+//! The report's charts. Their size is bounded whatever the spectrum's tail, and grows by one box for each node.
+
+use std::collections::BTreeMap;
+
+use thresh_dna::Spectrum;
+
+use crate::chart::{Axis, Chart};
+use crate::{Estimate, NodeLoad, Run, text};
+
+const TALL: f64 = 250.0;
+const SHORT: f64 = 160.0;
+const MOST_BARS: u64 = 240;
+
+/// The spectrum around its peak, which the errors are allowed to overshoot.
+pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>) -> String {
+    let end = estimate.map_or(40, |it| (3.5 * it.coverage) as u64).max(min_count.saturating_mul(2)).min(1 << 48);
+    let width = end.div_ceil(MOST_BARS);
+    let mut bars = BTreeMap::<u64, f64>::new();
+    for (count, kmers) in spectrum.rows().take_while(|&(count, _)| count <= end) {
+        *bars.entry(count - (count - 1) % width).or_default() += kmers as f64 / width as f64;
+    }
+    let near_peak = bars.range(estimate.map_or(0, |it| (it.coverage / 2.0) as u64)..);
+    let y = Axis::linear(1.25 * largest(near_peak.map(|(_, &kmers)| kmers)), text::count);
+    let x = Axis::linear(end as f64 + 1.0, text::count);
+    let mut chart = Chart::new("K-mer spectrum", TALL, "times seen", x, y);
+    let bar = |(&count, &kmers): (&u64, &f64)| [(count as f64 - 0.42, 0.0), ((count + width) as f64 - 0.58, kmers)];
+    chart.boxes("weak", bars.range(..min_count).map(bar));
+    chart.boxes("solid", bars.range(min_count..).map(bar));
+    chart.mark("threshold", min_count as f64 - 0.5, &format!("min-count {min_count}"));
+    if let Some(Estimate { coverage, .. }) = estimate {
+        chart.mark("guide", coverage, &format!("{}×", text::rounded(coverage)));
+    }
+    chart.finish()
+}
+
+/// The number of k-mers seen at least so many times, out to the hottest.
+pub fn tail(spectrum: &Spectrum) -> String {
+    let distinct = spectrum.at_least(1);
+    let (mut left, mut hottest, mut points) = (distinct, 1.0, Vec::<(f64, f64)>::new());
+    for (count, kmers) in spectrum.rows() {
+        // A step narrower than a pixel is passed over.
+        if points.last().is_none_or(|&(last, _)| count as f64 > 1.04 * last) || left == kmers {
+            points.extend([(hottest, left as f64), (count as f64, left as f64)]);
+        }
+        (left, hottest) = (left - kmers, count as f64);
+    }
+    let [x, y] = [hottest, distinct as f64].map(|end| Axis::logarithmic(end, text::count));
+    let mut chart = Chart::new("The tail of the spectrum", TALL, "times seen, at least", x, y);
+    curve(&mut chart, &points);
+    chart.finish()
+}
+
+/// N0 to N100.
+pub fn nx(nx: &[u64]) -> String {
+    let points: Vec<_> = nx.iter().enumerate().map(|(percent, &len)| (percent as f64, len as f64)).collect();
+    let x = Axis::linear(100.0, |percent| format!("{percent}%"));
+    let y = Axis::logarithmic(largest(points.iter().map(|&(_, len)| len)), text::bases);
+    let mut chart = Chart::new("Nx curve", TALL, "share of the assembly in contigs at least this long", x, y);
+    curve(&mut chart, &points);
+    if let Some(&n50) = nx.get(50) {
+        chart.mark("guide", 50.0, &format!("N50 {}", text::bases(n50 as f64)));
+    }
+    chart.finish()
+}
+
+/// A row for each phase, with a box for each time that it ran, and a line at each fault.
+pub fn timeline(run: &Run) -> String {
+    let names = run.phase_names();
+    let end = largest(run.phases.iter().map(|phase| phase.start_seconds + phase.seconds).chain([run.wall_seconds]));
+    let y = Axis::slots(names.len(), names.iter().rev().map(|name| name.to_string()).enumerate());
+    let mut chart = Chart::new("Time per phase", TALL, "since the start", Axis::linear(end, text::seconds), y);
+    for (row, name) in names.iter().rev().enumerate() {
+        let (row, times) = (row as f64, run.phases.iter().filter(|phase| phase.phase == *name));
+        chart.boxes(
+            "solid",
+            times.map(|it| [(it.start_seconds, row + 0.2), (it.start_seconds + it.seconds, row + 0.8)]),
+        );
+    }
+    let mut labelled_at = f64::MIN;
+    for (number, fault) in (1..).zip(&run.faults) {
+        let has_room = fault.at_seconds > labelled_at + end / 25.0;
+        labelled_at = if has_room { fault.at_seconds } else { labelled_at };
+        chart.mark("fault", fault.at_seconds, &if has_room { number.to_string() } else { String::new() });
+    }
+    chart.finish()
+}
+
+/// A box for each node, and a line at their mean.
+pub fn load(title: &str, nodes: &[NodeLoad], values: &[f64], label: fn(f64) -> String) -> String {
+    let step = [1, 2, 5, 10, 20, 50, 100, 200].into_iter().find(|step| nodes.len() <= 12 * step);
+    let numbers = nodes.iter().map(|load| load.node.to_string()).enumerate().step_by(step.unwrap_or(nodes.len() / 10));
+    let y = Axis::linear(1.1 * largest(values.iter().copied()), label);
+    let mut chart = Chart::new(title, SHORT, "node", Axis::slots(nodes.len(), numbers), y);
+    let gap = if nodes.len() <= 100 { 0.1 } else { 0.0 };
+    let bar = |(slot, &value): (usize, &f64)| [(slot as f64 + gap, 0.0), (slot as f64 + 1.0 - gap, value)];
+    chart.boxes("load", values.iter().enumerate().map(bar));
+    chart.line("guide", [0.0, nodes.len() as f64].map(|x| (x, mean(values))));
+    chart.finish()
+}
+
+/// Zero if there are none.
+pub fn largest(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+/// Zero if there are none.
+pub fn mean(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len().max(1) as f64
+}
+
+fn curve(chart: &mut Chart, points: &[(f64, f64)]) {
+    let floor = [points.last(), points.first()].into_iter().flatten().map(|&(x, _)| (x, 0.0));
+    chart.line("area", points.iter().copied().chain(floor));
+    chart.line("curve", points.iter().copied());
+}

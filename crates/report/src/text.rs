@@ -1,0 +1,61 @@
+//! Numbers and names as people read them.
+
+/// Makes text safe as the content of an element or of a quoted attribute.
+pub fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;").replace('\'', "&#39;")
+}
+
+/// Every digit, in groups of three.
+pub fn exact(number: u64) -> String {
+    if number < 1000 { number.to_string() } else { format!("{},{:03}", exact(number / 1000), number % 1000) }
+}
+
+/// Three significant digits, without trailing zeros.
+pub fn rounded(value: f64) -> String {
+    let decimals = (2.0 - value.abs().log10().floor()).clamp(0.0, 4.0) as usize;
+    let text = format!("{value:.decimals$}");
+    if decimals == 0 { text } else { text.trim_end_matches('0').trim_end_matches('.').to_string() }
+}
+
+/// `1.5M`.
+pub fn count(value: f64) -> String {
+    scaled(value, &["", "k", "M", "G", "T", "P"])
+}
+
+/// `1.5 Mb`.
+pub fn bases(value: f64) -> String {
+    scaled(value, &[" bp", " kb", " Mb", " Gb", " Tb"])
+}
+
+/// `1.5 MB`, in powers of ten.
+pub fn bytes(value: f64) -> String {
+    scaled(value, &[" B", " kB", " MB", " GB", " TB"])
+}
+
+/// `1.5 s`.
+pub fn seconds(value: f64) -> String {
+    format!("{} s", rounded(value))
+}
+
+/// `1 node`, `2 nodes`.
+pub fn plural(number: usize, noun: &str) -> String {
+    format!("{} {noun}{}", exact(number as u64), if number == 1 { "" } else { "s" })
+}
+
+fn scaled(value: f64, units: &[&str]) -> String {
+    match units {
+        [_, larger @ ..] if value >= 999.5 && !larger.is_empty() => scaled(value / 1000.0, larger),
+        _ => rounded(value) + units[0],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_keep_three_digits_across_units() {
+        assert_eq!([0.0, 0.0123, 100.0, 999.4, 999.6, 7.5e9].map(count), ["0", "0.0123", "100", "999", "1k", "7.5G"]);
+        assert_eq!([0, 999, 1_000, 5_000_000_017].map(exact), ["0", "999", "1,000", "5,000,000,017"]);
+    }
+}

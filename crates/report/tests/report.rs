@@ -1,0 +1,141 @@
+//! The files of the report, for ordinary, empty, huge and hostile runs.
+
+use std::fs;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use thresh_dna::Spectrum;
+use thresh_reference::{Reads, assemble};
+use thresh_report::{Estimate, Fault, NodeLoad, PhaseTime, Round, Run};
+use thresh_rules::Options;
+use thresh_simulate::{Profile, Recipe, Simulation};
+
+fn options() -> Options {
+    Options { ks: vec![31], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false }
+}
+
+fn spectrum_of(recipe: Recipe) -> Spectrum {
+    assemble(&Reads::from_letters(Simulation::new(&recipe).unwrap().reads()), &options()).spectrum
+}
+
+fn empty_run() -> Run {
+    Run {
+        version: "1.2.3".into(),
+        options: options(),
+        sources: vec![],
+        nodes: 1,
+        hosts: 1,
+        copies: 1,
+        reads: 0,
+        bases: 0,
+        kmers_total: 0,
+        kmers_distinct: 0,
+        kmers_solid: 0,
+        rounds: vec![Round { k: 31, min_count: 2, ..Round::default() }],
+        contigs: 0,
+        contig_bases: 0,
+        contigs_crc32: 0,
+        nx: vec![],
+        hottest: vec![],
+        wall_seconds: 0.0,
+        phases: vec![],
+        faults: vec![],
+        per_node: vec![NodeLoad::default()],
+    }
+}
+
+/// A run in which every piece of text is `name`, and node 7 receives three times as much as each other one.
+fn full_run(nodes: usize, name: &str) -> Run {
+    let load = |node| NodeLoad {
+        node,
+        host: name.into(),
+        received_bytes: if node == 7 { 3_000_000 } else { 1_000_000 },
+        inserts: 5_000 + node as u64,
+        peak_rss_bytes: 80 << 20,
+        cpu_seconds: 1.5,
+        busy_seconds: [(name.into(), 0.5)].into(),
+        ..NodeLoad::default()
+    };
+    Run {
+        version: name.into(),
+        sources: vec![name.into(); nodes],
+        nodes,
+        contigs: 5_000_000_017,
+        nx: (0..=100).map(|percent| 10_100 - 100 * percent).collect(),
+        hottest: vec![(name.into(), 1 << 33)],
+        wall_seconds: 9.0,
+        phases: vec![PhaseTime { phase: name.into(), k: 31, start_seconds: 1.0, seconds: 7.0 }],
+        faults: vec![Fault { at_seconds: 4.0, phase: name.into(), node: Some(3), what: name.into() }; 2],
+        per_node: (0..nodes).map(load).collect(),
+        ..empty_run()
+    }
+}
+
+/// The page, then `run.json` and the MultiQC file.
+fn report(run: &Run, spectrum: &Spectrum) -> (String, Value, Value) {
+    let dir = TempDir::new().unwrap();
+    let out = dir.path().join("sample<1>");
+    fs::create_dir(&out).unwrap();
+    thresh_report::write(&out, run, spectrum).unwrap();
+    let read = |file| fs::read_to_string(out.join(file)).unwrap();
+    let page = read("report.html");
+    for broken in ["NaN", "inf", "http", "<script", "src=", "url(", "<1>"] {
+        assert!(!page.contains(broken), "the page holds {broken}");
+    }
+    (page, read("run.json").parse().unwrap(), read("thresh_mqc.json").parse().unwrap())
+}
+
+#[test]
+fn the_estimates_are_near_the_truth() {
+    for (profile, coverage) in
+        [(Profile::Wheat, 40.0), (Profile::Noisy, 25.0), (Profile::Haploid, 90.0), (Profile::Clean, 30.0)]
+    {
+        let recipe = Recipe { coverage, ..Recipe::new(profile, 150_000, 3) };
+        let estimate = Estimate::of(&spectrum_of(recipe.clone()), 31).unwrap();
+        assert!((135e3..165e3).contains(&estimate.genome_size), "{profile:?}: {estimate:?}");
+        assert!(
+            (estimate.error_rate - recipe.error_rate).abs() < 0.1 * recipe.error_rate + 1e-5,
+            "{profile:?}: {estimate:?}"
+        );
+    }
+}
+
+#[test]
+fn nothing_is_estimated_without_a_peak() {
+    let thin = spectrum_of(Recipe { coverage: 1.5, ..Recipe::new(Profile::Wheat, 300_000, 3) });
+    assert_eq!(Estimate::of(&thin, 31), None);
+    assert_eq!(Estimate::of(&Spectrum::default(), 31), None);
+}
+
+#[test]
+fn an_empty_assembly_has_a_report() {
+    for run in [empty_run(), Run { nx: vec![0; 101], rounds: vec![], per_node: vec![], ..empty_run() }] {
+        let (page, ..) = report(&run, &Spectrum::default());
+        assert!(page.contains("There are no contigs"));
+    }
+}
+
+#[test]
+fn the_files_agree_with_the_run() {
+    let (page, json, multiqc) = report(&full_run(8, "count"), &spectrum_of(Recipe::new(Profile::Haploid, 20_000, 1)));
+    for expected in ["5,000,000,017", "N50 5.1 kb", "min-count 2", "2.40× the mean, on node 7", "8,589,934,592"] {
+        assert!(page.contains(expected), "the page lacks {expected}");
+    }
+    assert_eq!(page.matches("<polyline class=\"fault\"").count(), 2);
+    assert_eq!(json["per_node"][7]["received_bytes"], 3_000_000);
+    assert_eq!(multiqc["data"]["sample<1>"]["n50"], 5_100);
+}
+
+#[test]
+fn text_from_the_run_is_never_markup() {
+    let (page, ..) = report(&full_run(8, "\"'><b>&"), &Spectrum::default());
+    assert!(!page.contains("<b>") && page.contains("&quot;&#39;&gt;&lt;b&gt;&amp;"));
+}
+
+#[test]
+fn the_page_stays_small_with_a_thousand_nodes_and_a_long_tail() {
+    let mut spectrum = spectrum_of(Recipe::new(Profile::Haploid, 20_000, 1));
+    (1..200_000).for_each(|row| spectrum.add(row * row, 1));
+    let (page, ..) = report(&full_run(1_000, "count"), &spectrum);
+    assert!(page.len() < 250_000, "{} bytes", page.len());
+}
