@@ -3,6 +3,10 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+/// Holds, for every m from 9 to 16, an m-mer that the table ranks before nearly all others. It was found by trying
+/// random sequences. Under another ranking it would be the minimizer of fewer of the k-mers that hold it.
+const WINNING_MOTIF: &str = "TGGCTTAAGCTCAAAAAAAA";
+
 /// A named starting point for a [`Recipe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
@@ -114,7 +118,7 @@ impl Recipe {
             satellites: 0.02,
             satellite_families: 4,
             private_repeats: 1.0,
-            motif: "AAAAAAAAAAAAAAAA".into(),
+            motif: WINNING_MOTIF.into(),
             motif_rate: 0.0,
             coverage: 40.0,
             unevenness: 0.2,

@@ -7,7 +7,7 @@ use thresh_dna::LETTERS;
 
 use crate::chance::{Binomial, Dice};
 use crate::strand::reverse_complement;
-use crate::{Genome, Recipe};
+use crate::{Genome, Recipe, Shard};
 
 /// What a read runs into after a short insert: Illumina's TruSeq adapter with one index. Dark cycles follow, as G.
 pub const ADAPTER: &[u8] = b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCACCGATGTATCTCGTATGCCGTCTTCTGCTTG";
@@ -63,8 +63,13 @@ impl Simulation {
 
     /// All reads, in memory, with mates side by side.
     pub fn reads(&self) -> Vec<Vec<u8>> {
+        self.shard_reads(Shard::WHOLE)
+    }
+
+    /// One part of [`reads`](Self::reads).
+    pub fn shard_reads(&self, shard: Shard) -> Vec<Vec<u8>> {
         let mut reads = Vec::new();
-        self.sequence(0..self.pairs(), |_, mates| reads.extend(mates.iter().map(|read| read.letters.clone())));
+        self.sequence(shard.of(self.pairs()), |_, mates| reads.extend(mates.iter().map(|read| read.letters.clone())));
         reads
     }
 
