@@ -16,7 +16,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use thresh_dna::{Kmer, LETTERS};
+use thresh_dna::{Kmer, LETTERS, reverse_complement_word};
 
 use crate::Recipe;
 use crate::chance::{Binomial, Dice};
@@ -208,7 +208,7 @@ impl Genome {
             self.families.child(repeat.family).child(in_family).word()
         };
         let word = substitute(word, &repeat.substitutions, &mut repeat.dice.child(at));
-        if repeat.reversed { Kmer([word]).reverse_complement(WORD_BASES as usize).0[0] } else { word }
+        if repeat.reversed { reverse_complement_word(word) } else { word }
     }
 }
 
