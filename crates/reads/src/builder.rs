@@ -102,31 +102,33 @@ impl BatchBuilder {
         self.extend_with(letters, |letters| pack::avx2::pack(letters))
     }
 
+    /// As [`Self::extend`], for a caller that has chosen the kernel.
     #[inline(always)]
-    fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
+    pub(crate) fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
         let (chunks, tail) = letters.as_chunks();
-        let mut others = 0;
+        let (held_bits, mut partial_word, mut others) = (2 * (self.bases % LANES), self.partial_word, 0);
         for chunk in chunks {
-            others |= self.append_letters(pack(chunk), LANES);
+            let packed = pack(chunk);
+            let shifted = u128::from(packed.bases) << held_bits;
+            self.words.push((partial_word | shifted as u64).to_le());
+            partial_word = (shifted >> 64) as u64;
+            others |= packed.others;
         }
-        if let (Some(last), 1..) = (letters.last_chunk(), tail.len()) {
+        self.partial_word = partial_word;
+        self.bases += chunks.len() * LANES;
+        if !tail.is_empty() {
             // Packing some letters twice is faster than copying the tail.
-            let (last, done) = (pack(last), LANES - tail.len());
-            let tail_only = Packed { bases: last.bases >> (2 * done), others: last.others >> done };
-            others |= self.append_letters(tail_only, tail.len());
-        } else if !tail.is_empty() {
-            others |= self.append_letters(pack(&padded(tail, b'A')), tail.len());
+            let (packed, done) = match letters.last_chunk() {
+                Some(last) => (pack(last), LANES - tail.len()),
+                None => (pack(&padded(tail, b'A')), 0),
+            };
+            self.append(packed.bases >> (2 * done), tail.len());
+            others |= packed.others;
+        }
+        if others != 0 {
+            self.mark_gaps(letters, pack);
         }
         others == 0
-    }
-
-    #[inline(always)]
-    fn append_letters(&mut self, packed: Packed, count: usize) -> u32 {
-        if packed.others != 0 {
-            self.mark_gaps(packed.others);
-        }
-        self.append(packed.bases, count);
-        packed.others
     }
 
     /// Appends the first `count` bases of a word: from 1 to 32.
@@ -143,17 +145,20 @@ impl BatchBuilder {
         self.bases += count;
     }
 
-    /// Notes which of the next 32 letters are not ACGT.
+    /// Notes which of the letters just added are not ACGT.
     #[cold]
-    fn mark_gaps(&mut self, mut others: u32) {
-        while others != 0 {
-            let at = self.bases + others.trailing_zeros() as usize;
-            if self.open_gap.end != at {
-                self.close_gap();
-                self.open_gap.start = at;
+    fn mark_gaps(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) {
+        for (chunk_start, chunk) in (self.bases - letters.len()..).step_by(LANES).zip(letters.chunks(LANES)) {
+            let mut others = pack(&chunk.try_into().unwrap_or_else(|_| padded(chunk, b'A'))).others;
+            while others != 0 {
+                let at = chunk_start + others.trailing_zeros() as usize;
+                if self.open_gap.end != at {
+                    self.close_gap();
+                    self.open_gap.start = at;
+                }
+                self.open_gap.end = at + 1;
+                others &= others - 1;
             }
-            self.open_gap.end = at + 1;
-            others &= others - 1;
         }
     }
 

@@ -17,6 +17,8 @@ mod input;
 mod layout;
 mod pack;
 mod parse;
+#[cfg(target_arch = "x86_64")]
+mod scan;
 mod stream;
 mod summary;
 mod window;

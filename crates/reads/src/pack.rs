@@ -12,6 +12,11 @@ pub struct Packed {
     pub others: u32,
 }
 
+/// Whether a byte may stand in a sequence: the alphabet, and the signs that some tools write for an unknown base.
+pub fn is_letter(byte: &u8) -> bool {
+    byte.is_ascii_alphabetic() || matches!(byte, b'.' | b'-' | b'*' | b'?')
+}
+
 /// The portable kernel.
 pub fn pack(letters: &[u8; LANES]) -> Packed {
     const OTHER: u8 = 4;

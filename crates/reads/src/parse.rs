@@ -6,6 +6,7 @@
 
 use crate::builder::BatchBuilder;
 use crate::error::{Cause, Damage, Place};
+use crate::pack::is_letter;
 use crate::window::{Text, Then, Window};
 
 /// Longer header lines are cut, so that a file without line breaks cannot fill the memory.
@@ -88,7 +89,6 @@ impl Sink for () {
 }
 
 fn check_letters(letters: &[u8]) -> Result<(), Damage> {
-    let is_letter = |byte: &&u8| byte.is_ascii_alphabetic() || matches!(byte, b'.' | b'-' | b'*' | b'?');
     letters.iter().find(|byte| !is_letter(byte)).map_or(Ok(()), |&byte| Err(Damage::NotALetter(byte)))
 }
 
@@ -133,6 +133,23 @@ impl<'a, T: Text> Parser<'a, T> {
         while self.offset() < limit && !self.is_at_end()? {
             self.record(builder)?;
             builder.end_read();
+            #[cfg(target_arch = "x86_64")]
+            self.pack_quickly(limit, builder)?;
+        }
+        Ok(())
+    }
+
+    /// Packs as many records as the fast path will take.
+    #[cfg(target_arch = "x86_64")]
+    fn pack_quickly(&mut self, limit: u64, builder: &mut BatchBuilder) -> Result<(), Cause> {
+        let (limit, reads_before) = (limit.saturating_sub(self.offset()) as usize, builder.reads());
+        let text = self.window.peek(0)?;
+        let fits = builder.bases() + text.len() <= BatchBuilder::MAX_BASES;
+        if self.format == Format::Fastq && fits && crate::pack::avx2::is_available() {
+            // SAFETY: the CPU has the features that the function is compiled for.
+            let taken = unsafe { crate::scan::pack_records(text, limit, builder) };
+            self.window.consume(taken);
+            self.count_records(builder.reads() - reads_before);
         }
         Ok(())
     }

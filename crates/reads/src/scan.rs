@@ -1,0 +1,54 @@
+//! The fast path for FASTQ: packs, with AVX2, the well-formed records that lie whole inside the window.
+//!
+//! It stops at anything else and reports nothing. [`crate::parse`], which defines the grammar, takes over for a record.
+
+use std::arch::x86_64::*;
+
+use crate::builder::BatchBuilder;
+use crate::pack::{LANES, avx2, is_letter};
+
+/// Packs the leading records of `text` that start before `limit`, and returns their size in bytes. Leaves the builder
+/// in the middle of a read if it stops at one that holds something other than letters.
+#[target_feature(enable = "avx2,bmi2")]
+pub fn pack_records(text: &[u8], limit: usize, builder: &mut BatchBuilder) -> usize {
+    let mut rest = text;
+    while text.len() - rest.len() < limit
+        && let Some((letters, after)) = record(rest)
+        && (builder.extend_with(letters, |letters| avx2::pack(letters)) || letters.iter().all(is_letter))
+    {
+        builder.end_read();
+        rest = after;
+    }
+    text.len() - rest.len()
+}
+
+/// The letters of the first record, and the text from the next record's `@` on.
+#[inline]
+#[target_feature(enable = "avx2,bmi2")]
+fn record(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (_, rest) = line(text.strip_prefix(b"@")?)?;
+    let (letters, rest) = line(rest)?;
+    let rest = match rest.strip_prefix(b"+\n") {
+        Some(rest) => rest,
+        None => line(rest.strip_prefix(b"+")?)?.1,
+    };
+    let (qualities, rest) = line(rest)?;
+    (qualities.len() == letters.len() && rest.starts_with(b"@")).then_some((letters, rest))
+}
+
+/// The first line without its ending, and the text after it. Gives up at a zero byte and near the end of the text.
+#[inline]
+#[target_feature(enable = "avx2,bmi2")]
+fn line(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    for (index, chunk) in text.as_chunks::<LANES>().0.iter().enumerate() {
+        let bytes: __m256i = bytemuck::cast(*chunk);
+        // A byte becomes zero here if it was zero or a line feed.
+        let lowest = _mm256_min_epu8(bytes, _mm256_xor_si256(bytes, _mm256_set1_epi8(b'\n' as i8)));
+        let stops = _mm256_movemask_epi8(_mm256_cmpeq_epi8(lowest, _mm256_setzero_si256()));
+        if stops != 0 {
+            let (line, rest) = text.split_at(index * LANES + stops.trailing_zeros() as usize);
+            return Some((line.strip_suffix(b"\r").unwrap_or(line), rest.strip_prefix(b"\n")?));
+        }
+    }
+    None
+}
