@@ -32,8 +32,22 @@ fn record(text: &[u8]) -> Option<(&[u8], &[u8])> {
         Some(rest) => rest,
         None => line(rest.strip_prefix(b"+")?)?.1,
     };
-    let (qualities, rest) = line(rest)?;
-    (qualities.len() == letters.len() && rest.starts_with(b"@")).then_some((letters, rest))
+    // The qualities' length is known, so the search for the next record need not wait for a pass over them.
+    let (qualities, rest) = rest.split_at_checked(letters.len())?;
+    let rest = rest.strip_prefix(b"\n").or_else(|| rest.strip_prefix(b"\r\n"))?;
+    (rest.starts_with(b"@") && has_no_controls(qualities)).then_some((letters, rest))
+}
+
+/// Whether no byte is a control character, as zero, CR and LF are.
+#[inline]
+#[target_feature(enable = "avx2,bmi2")]
+fn has_no_controls(bytes: &[u8]) -> bool {
+    let Some(last) = bytes.last_chunk::<LANES>() else { return bytes.iter().all(|&byte| byte >= b' ') };
+    let mut lowest: __m256i = bytemuck::cast(*last);
+    for chunk in bytes.as_chunks::<LANES>().0 {
+        lowest = _mm256_min_epu8(lowest, bytemuck::cast(*chunk));
+    }
+    _mm256_movemask_epi8(_mm256_cmpeq_epi8(lowest, _mm256_max_epu8(lowest, _mm256_set1_epi8(b' ' as i8)))) == -1
 }
 
 /// The first line without its ending, and the text after it. Gives up at a zero byte and near the end of the text.
