@@ -34,7 +34,7 @@ pub struct Input {
     file: File,
     size: u64,
     fingerprint: u64,
-    codec: Codec,
+    pub(crate) codec: Codec,
     format: Format,
 }
 

@@ -11,13 +11,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use crate::ahead::ReadAhead;
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
-use crate::compression::Decompressed;
+use crate::compression::{Codec, Decompressed};
 use crate::error::{Cause, InputError};
 use crate::input::{Input, Scratch};
 use crate::parse::Parser;
-use crate::window::{WINDOW_BYTES, Window, sized_buffer};
+use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
 /// Calls `deliver` with every batch of a file or named pipe and its ordinal, and returns how many there were.
 ///
@@ -35,7 +36,7 @@ pub fn for_each_batch<E: From<InputError> + Send>(
     }
     let input = Input::open(path)?;
     let Some(batches) = input.batches(batch_bytes) else {
-        return for_each_batch_of(&name, input.stream(), batch_bytes, threads, deliver);
+        return cut_compressed(&input, path, batch_bytes, threads, deliver);
     };
     let next = AtomicU64::new(0);
     let make = |scratch: &mut Scratch| {
@@ -53,9 +54,41 @@ pub fn for_each_batch_of<E: From<InputError> + Send>(
     threads: usize,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
+    let text = Decompressed::new(stream).map_err(|cause| cause.in_file(name))?;
+    cut_text(name, text, batch_bytes, threads, deliver)
+}
+
+fn cut_compressed<E: From<InputError> + Send>(
+    input: &Input,
+    path: &Path,
+    batch_bytes: u64,
+    threads: usize,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
+    let name = &path.display().to_string();
+    let in_file = |cause: Cause| cause.in_file(name);
+    if input.codec == Codec::Gzip && threads >= 8 {
+        let text = Decompressed::parallel_gzip(open(path, name)?, threads).map_err(in_file)?;
+        return cut_text(name, text, batch_bytes, 3, deliver);
+    }
+    let text = Decompressed::new(input.stream()).map_err(in_file)?;
+    if threads < 2 {
+        return cut_text(name, text, batch_bytes, 1, deliver);
+    }
+    std::thread::scope(|scope| cut_text(name, ReadAhead::spawn(scope, text), batch_bytes, threads - 1, deliver))
+}
+
+fn cut_text<E: From<InputError> + Send>(
+    name: &str,
+    text: impl Text + Send,
+    batch_bytes: u64,
+    threads: usize,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
     assert!(batch_bytes > 0, "a batch spans at least one byte");
     let mut buffer = Vec::new();
-    let parser = parser(stream, sized_buffer(&mut buffer, batch_bytes)).map_err(|cause| cause.in_file(name))?;
+    let window = Window::new(text, 0, sized_buffer(&mut buffer, batch_bytes));
+    let parser = Parser::from_start(window).map_err(|cause| cause.in_file(name))?;
     let cutter = Mutex::new(Cutter { parser, builder: BatchBuilder::default(), batch_bytes, next: Some(0) });
     let make = |_: &mut Scratch| cutter.lock().next().map(|made| made.map_err(|cause| cause.in_file(name)));
     share(threads, make, deliver)
@@ -78,7 +111,8 @@ pub fn for_each_record_of<E: From<InputError>>(
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(name);
     let (mut buffer, mut letters) = (vec![0; WINDOW_BYTES], Vec::new());
-    let mut parser = parser(stream, &mut buffer).map_err(in_file)?;
+    let text = Decompressed::new(stream).map_err(in_file)?;
+    let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     while !parser.is_at_end().map_err(in_file)? {
         letters.clear();
         parser.record(&mut letters).map_err(in_file)?;
@@ -91,19 +125,15 @@ fn open(path: &Path, name: &str) -> Result<File, InputError> {
     File::open(path).map_err(|error| Cause::from(error).in_file(name))
 }
 
-fn parser<'a>(stream: impl Read + Send + 'a, buffer: &'a mut [u8]) -> Result<Parser<'a, Decompressed<'a>>, Cause> {
-    Parser::from_start(Window::new(Decompressed::new(stream)?, 0, buffer))
-}
-
 /// Cuts a stream into its batches. Ends after the last one, or after an error.
-struct Cutter<'a> {
-    parser: Parser<'a, Decompressed<'a>>,
+struct Cutter<'a, T> {
+    parser: Parser<'a, T>,
     builder: BatchBuilder,
     batch_bytes: u64,
     next: Option<u64>,
 }
 
-impl Cutter<'_> {
+impl<T: Text> Cutter<'_, T> {
     fn cut(&mut self, ordinal: u64) -> Result<(u64, Batch), Cause> {
         let limit = (ordinal + 1) * self.batch_bytes;
         self.parser.pack_until(limit, &mut self.builder)?;
@@ -113,7 +143,7 @@ impl Cutter<'_> {
     }
 }
 
-impl Iterator for Cutter<'_> {
+impl<T: Text> Iterator for Cutter<'_, T> {
     type Item = Result<(u64, Batch), Cause>;
 
     fn next(&mut self) -> Option<Self::Item> {
