@@ -1,11 +1,8 @@
 //! Recognises compressed streams by their first bytes, and decompresses them.
 
-use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read};
 
 use flate2::bufread::MultiGzDecoder;
-
-use rapidgzip_core::DecodeError;
 
 use crate::error::Cause;
 use crate::window::Text;
@@ -57,35 +54,17 @@ impl<'a> Decompressed<'a> {
         };
         Ok(Self { codec, reader })
     }
-
-    /// Inflates a gzip file on several threads: BGZF block by block, ordinary gzip by guessing where blocks start.
-    pub fn parallel_gzip(file: File, threads: usize) -> Result<Self, Cause> {
-        let decoder = rapidgzip_core::Decoder::builder().decoder_threads(threads).build().expect("a thread or more");
-        let reader = decoder.reader(file).map_err(|error| blame(io::Error::other(error), Codec::Gzip, 0))?;
-        reader.request_workers(threads).expect("within the configured threads");
-        Ok(Self { codec: Codec::Gzip, reader: Box::new(reader) })
-    }
 }
 
 impl Text for Decompressed<'_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
-        self.reader.read(buffer).map_err(|error| blame(error, self.codec, offset))
-    }
-}
-
-/// Decides whether an error that came out of a decoder is the fault of the machine or of the content.
-fn blame(error: io::Error, codec: Codec, offset: u64) -> Cause {
-    match error.downcast() {
-        Ok(RawError(error)) => Cause::Unreadable(error),
-        Err(error)
-            if matches!(error.get_ref().and_then(|inner| inner.downcast_ref()), Some(DecodeError::Io { .. })) =>
-        {
-            Cause::Unreadable(error)
-        }
-        Err(error) => {
-            let codec = if codec == Codec::Gzip { "gzip" } else { "zstd" };
-            Cause::Compression { codec, offset, detail: error.to_string() }
-        }
+        self.reader.read(buffer).map_err(|error| match error.downcast() {
+            Ok(RawError(error)) => Cause::Unreadable(error),
+            Err(error) => {
+                let codec = if self.codec == Codec::Gzip { "gzip" } else { "zstd" };
+                Cause::Compression { codec, offset, detail: error.to_string() }
+            }
+        })
     }
 }
 

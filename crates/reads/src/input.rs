@@ -34,7 +34,7 @@ pub struct Input {
     file: File,
     size: u64,
     fingerprint: u64,
-    pub(crate) codec: Codec,
+    codec: Codec,
     format: Format,
 }
 
@@ -63,7 +63,7 @@ impl Input {
         let (codec, head_hash) = (Codec::detect(&sample)?, xxh3_64_with_seed(&sample, size));
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
-        let text = Decompressed::new(FromStart { file: &file, offset: 0 })?;
+        let text = Decompressed::new(FromStart::new(&file))?;
         let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(GLANCE_BYTES))))?;
         Ok(Self { name, file, size, fingerprint, codec, format })
     }
@@ -88,7 +88,7 @@ impl Input {
         if self.codec == Codec::Plain {
             return self.size;
         }
-        let (mut stream, mut buffer, mut text_bytes) = (self.stream(), Vec::new(), 0);
+        let (mut stream, mut buffer, mut text_bytes) = (FromStart::new(&self.file), Vec::new(), 0);
         let buffer = sized_buffer(&mut buffer, self.size);
         // Damage only cuts the sample short here. Reading the batches will report it.
         if let Ok(mut text) = Decompressed::new(&mut stream) {
@@ -128,8 +128,12 @@ impl Input {
         Ok(())
     }
 
-    pub(crate) fn stream(&self) -> FromStart<'_> {
-        FromStart { file: &self.file, offset: 0 }
+    pub(crate) fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub(crate) fn codec(&self) -> Codec {
+        self.codec
     }
 }
 
@@ -156,6 +160,12 @@ impl Text for Section<'_> {
 pub(crate) struct FromStart<'a> {
     file: &'a File,
     offset: u64,
+}
+
+impl<'a> FromStart<'a> {
+    pub fn new(file: &'a File) -> Self {
+        Self { file, offset: 0 }
+    }
 }
 
 impl Read for FromStart<'_> {

@@ -9,11 +9,11 @@
 //! and the last says that it is. So batches depend on the text and on `B` alone: not on compression, threads, or who
 //! reads them. [`Input::read_batch`] makes any one batch of a plain file; [`for_each_batch`] makes all of any source.
 
-mod ahead;
 mod batch;
 mod builder;
 mod compression;
 mod error;
+mod gzip;
 mod input;
 mod layout;
 mod pack;

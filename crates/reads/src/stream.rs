@@ -11,14 +11,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use crate::ahead::ReadAhead;
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::{Codec, Decompressed};
 use crate::error::{Cause, InputError};
-use crate::input::{Input, Scratch};
+use crate::gzip::{ParallelGzip, SLICE_BYTES};
+use crate::input::{FromStart, Input, Scratch};
 use crate::parse::Parser;
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
+
+/// Inflating in parallel takes twice the work, so fewer threads than this gain nothing by it.
+const PARALLEL_GZIP_THREADS: usize = 4;
+/// More would only wait for the parser.
+const MAX_GZIP_WORKERS: usize = 8;
 
 /// Calls `deliver` with every batch of a file or named pipe and its ordinal, and returns how many there were.
 ///
@@ -35,9 +40,26 @@ pub fn for_each_batch<E: From<InputError> + Send>(
         return for_each_batch_of(&name, open(path, &name)?, batch_bytes, threads, deliver);
     }
     let input = Input::open(path)?;
-    let Some(batches) = input.batches(batch_bytes) else {
-        return cut_compressed(&input, path, batch_bytes, threads, deliver);
-    };
+    if let Some(batches) = input.batches(batch_bytes) {
+        share_file(&input, batches, batch_bytes, threads, deliver)
+    } else if input.codec() == Codec::Gzip && threads >= PARALLEL_GZIP_THREADS && input.size() >= 2 * SLICE_BYTES {
+        std::thread::scope(|scope| {
+            // One thread's worth is left for parsing. Two take turns at it, so that it goes on during a delivery.
+            let text = ParallelGzip::spawn(scope, &input, SLICE_BYTES, (threads - 1).min(MAX_GZIP_WORKERS));
+            cut_text(&name, text, batch_bytes, 2, deliver)
+        })
+    } else {
+        for_each_batch_of(&name, FromStart::new(input.file()), batch_bytes, threads, deliver)
+    }
+}
+
+fn share_file<E: From<InputError> + Send>(
+    input: &Input,
+    batches: u64,
+    batch_bytes: u64,
+    threads: usize,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
     let next = AtomicU64::new(0);
     let make = |scratch: &mut Scratch| {
         let ordinal = next.fetch_add(1, Ordering::Relaxed);
@@ -56,26 +78,6 @@ pub fn for_each_batch_of<E: From<InputError> + Send>(
 ) -> Result<u64, E> {
     let text = Decompressed::new(stream).map_err(|cause| cause.in_file(name))?;
     cut_text(name, text, batch_bytes, threads, deliver)
-}
-
-fn cut_compressed<E: From<InputError> + Send>(
-    input: &Input,
-    path: &Path,
-    batch_bytes: u64,
-    threads: usize,
-    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
-) -> Result<u64, E> {
-    let name = &path.display().to_string();
-    let in_file = |cause: Cause| cause.in_file(name);
-    if input.codec == Codec::Gzip && threads >= 8 {
-        let text = Decompressed::parallel_gzip(open(path, name)?, threads).map_err(in_file)?;
-        return cut_text(name, text, batch_bytes, 3, deliver);
-    }
-    let text = Decompressed::new(input.stream()).map_err(in_file)?;
-    if threads < 2 {
-        return cut_text(name, text, batch_bytes, 1, deliver);
-    }
-    std::thread::scope(|scope| cut_text(name, ReadAhead::spawn(scope, text), batch_bytes, threads - 1, deliver))
 }
 
 fn cut_text<E: From<InputError> + Send>(

@@ -1,0 +1,110 @@
+//! The bits of deflate (RFC 1951): how to find a block, and the blocks that let a decoder start and stop at one.
+
+use sirocco::Format;
+use sirocco::inflate::Decoder;
+
+use super::history::HISTORY_BYTES;
+
+/// More than any block's header takes.
+pub const HEADER_BYTES: usize = 320;
+
+/// A stored block that is not final, and gives a decoder a history.
+pub fn history_block(history: impl Iterator<Item = u8>) -> Vec<u8> {
+    let size = HISTORY_BYTES as u16;
+    [0].into_iter().chain(size.to_le_bytes()).chain((!size).to_le_bytes()).chain(history).collect()
+}
+
+/// Empty blocks that lead from a byte boundary to the block at bit `shift` of `first_byte`, which they end with.
+///
+/// We cannot shift the stream instead, because its stored blocks and trailers are aligned to bytes.
+pub fn lead_in(first_byte: u8, shift: u64) -> Vec<u8> {
+    // Pairs of a value and its width. The block is 93 bits long, so some number of them ends at any bit of a byte.
+    const EMPTY_BLOCK: [(u64, u32); 7] = [
+        (0b100, 3),             // not final, with its own codes
+        (15 << 10, 14),         // 257 literals, 1 distance, 19 lengths for the code of their code lengths
+        (1 << 6 | 1 << 51, 57), // in which "some zeros" and "one" get a bit each
+        (127 << 1 | 1, 8),      // 138 zeros
+        (107 << 1 | 1, 8),      // 118 zeros
+        (0, 2),                 // a bit for the end of the block, and one for the distance
+        (0, 1),                 // the end of the block
+    ];
+    let block = EMPTY_BLOCK.into_iter().flat_map(|(value, width)| (0..width).map(move |bit| (value >> bit) as u8 & 1));
+    // 93 * 5 is 1 modulo 8.
+    let blocks = block.cycle().take(93 * (shift as usize * 5 % 8));
+    let bits: Vec<u8> = blocks.chain((shift..8).map(|bit| first_byte >> bit & 1)).collect();
+    bits.chunks(8).map(|bits| bits.iter().rfold(0, |byte, bit| byte << 1 | bit)).collect()
+}
+
+/// Overwrites `bytes`, from bit `shift` of the last one on, with a final empty stored block.
+///
+/// A decoder ends exactly there only if a block did begin at that bit, short of a fluke in 35 bits.
+pub fn lead_out(bytes: &mut Vec<u8>, shift: u64) {
+    let last = bytes.last_mut().expect("the bit lies in a byte");
+    *last = *last & ((1 << shift) - 1) | 1 << shift;
+    bytes.extend((shift + 3 > 8).then_some(0));
+    bytes.extend([0, 0, 0xff, 0xff]);
+}
+
+/// Finds blocks that have codes of their own, as nearly all do.
+pub struct Finder {
+    decoder: Box<Decoder>,
+    history_block: Vec<u8>,
+    text: Vec<u8>,
+}
+
+impl Finder {
+    pub fn new() -> Self {
+        let (decoder, text) = (Box::new(Decoder::new(Format::Deflate)), vec![0; HISTORY_BYTES + 512]);
+        Self { decoder, history_block: history_block(std::iter::repeat_n(0, HISTORY_BYTES)), text }
+    }
+
+    /// The first bit at which a valid header starts. The last [`HEADER_BYTES`] are only looked ahead to.
+    ///
+    /// Three sieves, each slower and finer: the header's fixed fields, for 32 bits at once; whether its first code is
+    /// complete; and the decoder itself.
+    pub fn first_block(&mut self, bytes: &[u8]) -> Option<u64> {
+        for at in (0..bytes.len().saturating_sub(HEADER_BYTES)).step_by(4) {
+            let word = u128::from_le_bytes(*bytes[at..].first_chunk()?);
+            let mut starts = plausible_starts(word as u64);
+            while starts != 0 {
+                let bit = starts.trailing_zeros();
+                if has_complete_code(word >> bit) && self.decodes(&bytes[at + bit as usize / 8..], bit % 8) {
+                    return Some(at as u64 * 8 + u64::from(bit));
+                }
+                starts &= starts - 1;
+            }
+        }
+        None
+    }
+
+    fn decodes(&mut self, bytes: &[u8], shift: u32) -> bool {
+        let pairs = bytes.windows(2).take(HEADER_BYTES);
+        let aligned: Vec<u8> = pairs.map(|pair| (u16::from_le_bytes([pair[0], pair[1]]) >> shift) as u8).collect();
+        self.decoder.reset();
+        [&self.history_block, &aligned]
+            .iter()
+            .all(|input| self.decoder.decompress(input, &mut self.text, false).is_ok())
+    }
+}
+
+/// The bits followed by block type 2 and by counts of literals and distances that are in range.
+fn plausible_starts(word: u64) -> u32 {
+    let four_ones = word & word >> 1 & word >> 2 & word >> 3;
+    (!(word >> 1) & word >> 2 & !(four_ones >> 4) & !(four_ones >> 9)) as u32
+}
+
+/// Whether the code for the code lengths uses every bit pattern exactly once.
+fn has_complete_code(header: u128) -> bool {
+    /// For four lengths of three bits, how many of the 128 patterns they take.
+    static PATTERNS: [u16; 1 << 12] = {
+        let (mut table, mut lengths) = ([0; 1 << 12], 1);
+        while lengths < table.len() {
+            table[lengths] = table[lengths >> 3] + (128 >> (lengths & 7)) % 128;
+            lengths += 1;
+        }
+        table
+    };
+    let count = 4 + (header >> 13) as u32 % 16;
+    let lengths = (header >> 17) as u64 & ((1 << (3 * count)) - 1);
+    (0..5).map(|group| PATTERNS[(lengths >> (12 * group)) as usize % PATTERNS.len()]).sum::<u16>() == 128
+}

@@ -1,0 +1,165 @@
+//! Inflates one gzip file on several threads, with a stock decoder.
+//!
+//! Deflate cannot be entered in the middle: its blocks start at unmarked bits, and copy from the 32 KiB of text before
+//! them, the *history*. So the file is cut into slices of about a megabyte, and for each a worker
+//!
+//! 1. finds the first block by the look of its header ([`blocks`]);
+//! 2. inflates up to the next slice's first block, twice, after two made-up histories ([`mod@slice`]). Bytes on which the
+//!    two texts differ were copied from the history, and their difference says from where ([`history`]);
+//! 3. waits for the true history from the worker before it, hands on the next, and fills in those bytes.
+//!
+//! Only the hand-over is serial. Members may start anywhere, so BGZF needs no code of its own, and hardly any second
+//! pass. The reader checks every member's CRC. When a worker cannot go on, for damage or because the stream is unusual,
+//! the reader starts again with the serial decoder, which has the last word on what is valid.
+
+mod blocks;
+mod history;
+mod slice;
+
+use std::fs::File;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::Scope;
+
+use crc32fast::Hasher;
+
+use self::history::History;
+use self::slice::{Piece, Slicer};
+use crate::compression::Decompressed;
+use crate::error::Cause;
+use crate::input::{FromStart, Input};
+use crate::window::Text;
+
+/// Compressed bytes per slice: enough that finding its ends takes a few percent of the time.
+pub const SLICE_BYTES: u64 = 1 << 20;
+
+/// The text of a gzip file. Its workers end with it, or soon after it is dropped.
+pub struct ParallelGzip<'a> {
+    file: &'a File,
+    /// Worker `i` of `n` has slices `i`, `i + n` and so on.
+    workers: Vec<Link>,
+    slices: u64,
+    next_slice: u64,
+    piece: Piece,
+    /// Of the text so far: of the current member, and of all.
+    member_crc: Hasher,
+    member_bytes: u32,
+    total_crc: Hasher,
+    serial: Option<Decompressed<'a>>,
+}
+
+/// The reader's connection to a worker. A worker that fails hangs up, and so in turn do all after it.
+struct Link {
+    pieces: Receiver<Piece>,
+    spent: SyncSender<Piece>,
+}
+
+impl<'a> ParallelGzip<'a> {
+    /// Starts up to `threads` workers. Each has the memory for three slices' text.
+    pub fn spawn(scope: &'a Scope<'a, '_>, input: &'a Input, slice_bytes: u64, threads: usize) -> Self {
+        let (file, slices) = (input.file(), (input.size() / slice_bytes).max(1));
+        let threads = threads.min(slices as usize);
+        let (mut to_workers, from_previous): (Vec<_>, Vec<_>) = (0..threads).map(|_| sync_channel(1)).unzip();
+        to_workers[0].send(History::default()).expect("the receiver is at hand");
+        to_workers.rotate_left(1);
+        let workers = (0..).zip(from_previous.into_iter().zip(to_workers)).map(|(first, (histories, next))| {
+            let ((to_reader, pieces), (spent, from_reader)) = (sync_channel(1), sync_channel(2));
+            let mut slicer = Slicer::new(file, input.size(), slice_bytes, slices);
+            let ring = Ring { histories, next, to_reader };
+            let pieces_to_fill = [Piece::default(), Piece::default()].into_iter().chain(from_reader);
+            let mut jobs = (first..slices).step_by(threads).zip(pieces_to_fill);
+            scope.spawn(move || jobs.try_for_each(|(slice, piece)| ring.work(&mut slicer, slice, piece)));
+            Link { pieces, spent }
+        });
+        let (workers, piece, crc) = (workers.collect(), Piece::default(), Hasher::new);
+        Self {
+            file,
+            workers,
+            slices,
+            next_slice: 0,
+            piece,
+            member_crc: crc(),
+            member_bytes: 0,
+            total_crc: crc(),
+            serial: None,
+        }
+    }
+
+    /// Gives the current piece back to its worker and waits for the next. Fails if that worker has.
+    fn next_piece(&mut self) -> Option<()> {
+        let link = |slice: u64| &self.workers[slice as usize % self.workers.len()];
+        if let Some(previous) = self.next_slice.checked_sub(1) {
+            // A worker that has no slices left takes nothing back.
+            link(previous).spent.send(std::mem::take(&mut self.piece)).ok();
+        }
+        self.piece = link(self.next_slice).pieces.recv().ok()?;
+        self.next_slice += 1;
+        Some(())
+    }
+
+    /// Replaces the workers by the serial decoder. It must agree on the text so far, which no CRC may have covered yet.
+    fn fall_back(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Cause> {
+        tracing::debug!(offset, "a gzip file cannot be inflated in parallel from here on");
+        self.workers.clear();
+        let mut serial = Decompressed::new(FromStart::new(self.file))?;
+        let (mut skipped, mut crc) = (0, Hasher::new());
+        while skipped < offset {
+            let wanted = buffer.len().min((offset - skipped) as usize);
+            let count @ 1.. = serial.read(skipped, &mut buffer[..wanted])? else { return Err(wrong_crc(offset)) };
+            crc.update(&buffer[..count]);
+            skipped += count as u64;
+        }
+        self.serial = Some(serial);
+        if crc.finalize() == self.total_crc.clone().finalize() { Ok(()) } else { Err(wrong_crc(offset)) }
+    }
+}
+
+impl Text for ParallelGzip<'_> {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        loop {
+            if let Some(serial) = &mut self.serial {
+                return serial.read(offset, buffer);
+            }
+            let count = self.piece.take_text(buffer);
+            if count > 0 {
+                self.member_crc.update(&buffer[..count]);
+                self.total_crc.update(&buffer[..count]);
+                self.member_bytes = self.member_bytes.wrapping_add(count as u32);
+                return Ok(count);
+            } else if let Some(trailer) = self.piece.take_trailer() {
+                let found = [std::mem::take(&mut self.member_crc).finalize(), std::mem::take(&mut self.member_bytes)];
+                if found != trailer {
+                    return Err(wrong_crc(offset));
+                }
+            } else if self.next_slice == self.slices {
+                return Ok(0);
+            } else if self.next_piece().is_none() {
+                self.fall_back(offset, buffer)?;
+            }
+        }
+    }
+}
+
+fn wrong_crc(offset: u64) -> Cause {
+    Cause::Compression { codec: "gzip", offset, detail: "the text does not match its checksum".into() }
+}
+
+/// A worker's connections: histories go round the ring of workers, and pieces go to the reader.
+struct Ring {
+    histories: Receiver<History>,
+    next: SyncSender<History>,
+    to_reader: SyncSender<Piece>,
+}
+
+impl Ring {
+    fn work(&self, slicer: &mut Slicer, slice: u64, mut piece: Piece) -> Option<()> {
+        let mut draft = slicer.inflate(slice, &mut piece)?;
+        let history = self.histories.recv().ok()?;
+        // Nobody waits for the history after the last slice.
+        self.next.send(draft.history_after(&history)).ok();
+        draft.fill_in(&history);
+        self.to_reader.send(piece).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests;

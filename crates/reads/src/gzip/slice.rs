@@ -1,0 +1,178 @@
+//! Inflates one slice of a gzip file without knowing the text before it.
+//!
+//! Every failure here is a `None`. The serial decoder then finds out what, if anything, is wrong.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use sirocco::Format;
+use sirocco::inflate::Decoder;
+
+use super::blocks::{self, Finder, HEADER_BYTES};
+use super::history::{self, HISTORY_BYTES, History};
+
+/// A slice with more text than this is given up. Reads compress four to eight times, and the last slice may be double.
+const MAX_TEXT_BYTES: usize = 32 << 20;
+const GROWTH_BYTES: usize = 1 << 20;
+const SEARCH_STEP_BYTES: u64 = 32 << 10;
+
+/// The text of a slice.
+#[derive(Default)]
+pub struct Piece {
+    /// Starts with a history. Keeps its length when reused, so that it is zeroed only once.
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+    /// Where members end in the buffer, with the CRC and the size that their trailers give.
+    trailers: VecDeque<(usize, [u32; 2])>,
+}
+
+impl Piece {
+    /// Copies out text, up to the end of a member.
+    pub fn take_text(&mut self, out: &mut [u8]) -> usize {
+        let end = self.trailers.front().map_or(self.unread.end, |&(end, _)| end);
+        let count = out.len().min(end - self.unread.start);
+        out[..count].copy_from_slice(&self.buffer[self.unread.start..][..count]);
+        self.unread.start += count;
+        count
+    }
+
+    /// The trailer of the member whose text has just been taken.
+    pub fn take_trailer(&mut self) -> Option<[u32; 2]> {
+        self.trailers.pop_front().map(|(_, trailer)| trailer)
+    }
+}
+
+/// The texts of both passes, each with its history. The second stops with the first member, as copying from it does.
+pub struct Draft<'a> {
+    first: &'a mut [u8],
+    second: &'a [u8],
+}
+
+impl Draft<'_> {
+    /// The history of the next slice.
+    pub fn history_after(&self, history: &History) -> History {
+        let start = self.first.len() - HISTORY_BYTES;
+        let mut end = self.first[start..].to_vec();
+        history.fill_in(&mut end, self.second.get(start..).unwrap_or_default());
+        History::new(&end)
+    }
+
+    pub fn fill_in(&mut self, history: &History) {
+        history.fill_in(self.first, self.second);
+    }
+}
+
+/// One worker's view of the file, and its memory.
+pub struct Slicer<'a> {
+    file: &'a File,
+    size: u64,
+    slice_bytes: u64,
+    slices: u64,
+    finder: Finder,
+    decoder: Box<Decoder>,
+    history_blocks: [Vec<u8>; 2],
+    compressed: Vec<u8>,
+    second_text: Vec<u8>,
+}
+
+impl<'a> Slicer<'a> {
+    pub fn new(file: &'a File, size: u64, slice_bytes: u64, slices: u64) -> Self {
+        let (finder, decoder) = (Finder::new(), Box::new(Decoder::new(Format::Deflate)));
+        let history_blocks = [0, 1].map(|pass| blocks::history_block(history::made_up(pass)));
+        let (compressed, second_text) = (Vec::new(), Vec::new());
+        Self { file, size, slice_bytes, slices, finder, decoder, history_blocks, compressed, second_text }
+    }
+
+    pub fn inflate<'b>(&'b mut self, slice: u64, piece: &'b mut Piece) -> Option<Draft<'b>> {
+        let (start, is_last) = (self.first_block(slice)?, slice + 1 == self.slices);
+        if is_last {
+            self.load(start / 8..self.size)?;
+        } else {
+            let stop = self.first_block(slice + 1).filter(|&stop| stop / 8 > start / 8)?;
+            self.load(start / 8..stop / 8 + 1)?;
+            blocks::lead_out(&mut self.compressed, stop % 8);
+        }
+        let (&first_byte, body) = self.compressed.split_first()?;
+        let lead_in = blocks::lead_in(first_byte, start % 8);
+        let [first_pass, second_pass] = self.history_blocks.each_ref().map(|block| [block, &lead_in[..], body]);
+        let (second_end, _) = inflate(&mut self.decoder, &second_pass, &mut self.second_text, 0)?;
+        let (mut end, mut rest) = inflate(&mut self.decoder, &first_pass, &mut piece.buffer, 0)?;
+        // The input runs out after the lead-out, or in the last slice after a trailer.
+        while is_last || !rest.is_empty() {
+            let (trailer, after) = rest.split_first_chunk::<8>()?;
+            piece.trailers.push_back((end, bytemuck::cast::<_, [u32; 2]>(*trailer).map(u32::from_le)));
+            if is_last && after.is_empty() {
+                break;
+            }
+            (end, rest) = inflate(&mut self.decoder, &[skip_header(after)?], &mut piece.buffer, end)?;
+        }
+        piece.unread = HISTORY_BYTES..end;
+        Some(Draft { first: &mut piece.buffer[..end], second: &self.second_text[..second_end] })
+    }
+
+    /// The bit of the file at which a slice begins. The workers on either side of it find the same.
+    fn first_block(&mut self, slice: u64) -> Option<u64> {
+        if slice == 0 {
+            self.load(0..SEARCH_STEP_BYTES)?;
+            return Some(8 * (self.compressed.len() - skip_header(&self.compressed)?.len()) as u64);
+        }
+        for offset in (slice * self.slice_bytes..(slice + 1) * self.slice_bytes).step_by(SEARCH_STEP_BYTES as usize) {
+            self.load(offset..offset + SEARCH_STEP_BYTES + HEADER_BYTES as u64)?;
+            if let Some(bit) = self.finder.first_block(&self.compressed) {
+                return Some(8 * offset + bit);
+            }
+        }
+        None
+    }
+
+    fn load(&mut self, range: Range<u64>) -> Option<()> {
+        self.compressed.resize((range.end.min(self.size) - range.start) as usize, 0);
+        self.file.read_exact_at(&mut self.compressed, range.start).ok()
+    }
+}
+
+/// Inflates a stream that comes in parts, and ends in the last, into `text` from `start` on. Returns where its text
+/// ends and what is left of that part.
+fn inflate<'a>(
+    decoder: &mut Decoder,
+    parts: &[&'a [u8]],
+    text: &mut Vec<u8>,
+    start: usize,
+) -> Option<(usize, &'a [u8])> {
+    decoder.reset();
+    let mut end = start;
+    for (index, mut input) in parts.iter().copied().enumerate() {
+        loop {
+            if end == text.len() {
+                text.resize(Some(end + GROWTH_BYTES).filter(|&size| size <= MAX_TEXT_BYTES)?, 0);
+            }
+            let progress = decoder.decompress(input, &mut text[start..], false).ok()?;
+            (end, input) = (end + progress.output.len(), &input[progress.consumed..]);
+            if progress.done {
+                return (index + 1 == parts.len()).then_some((end, input));
+            } else if !progress.full {
+                break;
+            }
+        }
+    }
+    None
+}
+
+/// What follows a member's header (RFC 1952). Headers with a checksum of their own are left to the serial decoder.
+fn skip_header(bytes: &[u8]) -> Option<&[u8]> {
+    const EXTRA: u8 = 4;
+    const NAME: u8 = 8;
+    const COMMENT: u8 = 16;
+    const IS_TEXT: u8 = 1;
+    let (&[0x1f, 0x8b, 8, flags, ..], mut rest) = bytes.split_first_chunk::<10>()? else { return None };
+    if flags & EXTRA != 0 {
+        let (size, after) = rest.split_first_chunk()?;
+        rest = after.get(u16::from_le_bytes(*size).into()..)?;
+    }
+    for _ in 0..(flags & (NAME | COMMENT)).count_ones() {
+        rest = &rest[memchr::memchr(0, rest)? + 1..];
+    }
+    (flags & !(EXTRA | NAME | COMMENT | IS_TEXT) == 0).then_some(rest)
+}
