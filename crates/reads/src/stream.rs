@@ -29,6 +29,9 @@ const MAX_GZIP_WORKERS: usize = 8;
 ///
 /// Calls come from up to `threads` threads, in any order, and stop at the first failure. The last batch is delivered
 /// only after the whole source has checked out and every other call has succeeded.
+///
+/// A thread needs about 3 MB at the default batch size. From four threads on, a gzip file is inflated in parallel, for
+/// two and a half times the CPU time and about 17 MB a thread: given many files, read them side by side instead.
 pub fn for_each_batch<E: From<InputError> + Send>(
     path: impl AsRef<Path>,
     batch_bytes: u64,
@@ -44,9 +47,9 @@ pub fn for_each_batch<E: From<InputError> + Send>(
         share_file(&input, batches, batch_bytes, threads, deliver)
     } else if input.codec() == Codec::Gzip && threads >= PARALLEL_GZIP_THREADS && input.size() >= 2 * SLICE_BYTES {
         std::thread::scope(|scope| {
-            // One thread's worth is left for parsing. Two take turns at it, so that it goes on during a delivery.
+            // One thread's worth is left for parsing. Several take turns at it, so that it goes on during deliveries.
             let text = ParallelGzip::spawn(scope, &input, SLICE_BYTES, (threads - 1).min(MAX_GZIP_WORKERS));
-            cut_text(&name, text, batch_bytes, 2, deliver)
+            cut_text(&name, text, batch_bytes, PARALLEL_GZIP_THREADS, deliver)
         })
     } else {
         for_each_batch_of(&name, FromStart::new(input.file()), batch_bytes, threads, deliver)
@@ -68,7 +71,7 @@ fn share_file<E: From<InputError> + Send>(
     share(threads.min(batches as usize), make, deliver)
 }
 
-/// As [`for_each_batch`], for a stream that errors will call `name`.
+/// As [`for_each_batch`], for a stream that errors will call `name`. A failure cannot interrupt a blocked read.
 pub fn for_each_batch_of<E: From<InputError> + Send>(
     name: &str,
     stream: impl Read + Send,

@@ -66,6 +66,19 @@ fn a_record_may_be_longer_than_many_batches() {
 }
 
 #[test]
+fn a_large_gzip_file_gives_the_same_batches_on_many_threads() {
+    let sample = Sample::new(&mut Rng::with_seed(3), 60_000, true);
+    let (ordinary, expected) = (gzip(&sample.text), sample.batches(1 << 20));
+    assert!(ordinary.len() > 3 << 20, "too small to be inflated in parallel");
+    for content in [&ordinary, &bgzf(&sample.text, 60_000)] {
+        assert_eq!(from_file(content, 1 << 20, 4).unwrap(), expected);
+        assert!(from_file(&content[..content.len() - 1], 1 << 20, 4).unwrap_err().is_bad_content());
+        let refuse = |_, _| Err(Box::<dyn std::error::Error + Send + Sync>::from("disk full"));
+        assert_eq!(for_each_batch(file(content).path(), 1000, 4, refuse).unwrap_err().to_string(), "disk full");
+    }
+}
+
+#[test]
 fn a_failed_delivery_stops_the_reading() {
     let text = b"@r\nACGT\n+\nFFFF\n".repeat(10_000);
     for (content, threads) in [(&text, 1), (&text, 4), (&gzip(&text), 1), (&gzip(&text), 4)] {
