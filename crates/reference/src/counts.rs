@@ -6,8 +6,10 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use thresh_dna::{Kmer, Spectrum};
+use thresh_reads::Batch;
 
 use crate::reads::Reads;
+use crate::unitig::kmers;
 
 /// Enough maps that threads seldom wait for each other, and that growing one needs little spare memory.
 const MAPS: usize = 256;
@@ -21,8 +23,8 @@ impl<const W: usize> Counts<W> {
     pub fn of(reads: &Reads, k: usize) -> Self {
         let maps: Vec<Mutex<HashMap<_, _, _>>> = (0..MAPS).map(|_| Mutex::default()).collect();
         let empty_piles = || vec![Vec::new(); MAPS];
-        reads.chunks.par_iter().enumerate().for_each_init(empty_piles, |piles, (ordinal, chunk)| {
-            chunk.for_each_kmer(k, |kmer| piles[map_of(kmer)].push(kmer));
+        reads.batches.par_iter().enumerate().for_each_init(empty_piles, |piles, (ordinal, batch)| {
+            for_each_kmer(batch, k, |kmer| piles[map_of(kmer)].push(kmer));
             // Threads start at different maps, or they would queue at each in turn.
             for index in (0..MAPS).map(|step| (97 * ordinal + step) % MAPS) {
                 let mut map = maps[index].lock();
@@ -52,6 +54,16 @@ impl<const W: usize> Counts<W> {
     /// The count of a canonical k-mer.
     pub fn get(&self, kmer: Kmer<W>) -> u64 {
         self.maps[map_of(kmer)].get(&kmer).copied().unwrap_or(0)
+    }
+}
+
+/// Visits every occurrence of a k-mer, in canonical form.
+fn for_each_kmer<const W: usize>(batch: &Batch, k: usize, mut visit: impl FnMut(Kmer<W>)) {
+    let mut spans = Vec::new();
+    let stretches = batch.stretches(&mut spans);
+    for span in stretches.spans {
+        let bases = span.clone().map(|at| stretches.base(at as usize));
+        kmers(bases, k).for_each(|kmer| visit(kmer.canonical(k)));
     }
 }
 

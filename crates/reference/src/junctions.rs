@@ -30,16 +30,11 @@ impl End {
     }
 }
 
-/// The last k-1 bases of a k-mer, on its strand and on the other.
-pub fn junction_after<const W: usize>(kmer: Kmer<W>, k: usize) -> [Kmer<W>; 2] {
-    [kmer.suffix(), kmer.reverse_complement(k).predecessor(0, k).suffix()]
-}
-
 /// The end of a path, at a junction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Arrival<const W: usize> {
     /// The lesser of its two strands.
-    pub junction: Kmer<W>,
+    junction: Kmer<W>,
     pub end: End,
     side: Side,
 }
@@ -57,6 +52,11 @@ impl<const W: usize> Arrival<W> {
     pub fn leads_to(&self, other: &Self) -> bool {
         self.side != other.side || self.side == Side::Both
     }
+
+    /// Whether `other`, which is at the same junction, is on the same side of it.
+    pub fn is_beside(&self, other: &Self) -> bool {
+        self.side == other.side
+    }
 }
 
 /// The ends of some paths, grouped by junction.
@@ -66,7 +66,8 @@ impl<const W: usize> Junctions<W> {
     /// `inward` gives the first k-mer of a walk that enters a path by the given end.
     pub fn of(paths: usize, k: usize, inward: impl Fn(End) -> Kmer<W> + Sync) -> Self {
         let arrival = |end| {
-            let [forward, reverse] = junction_after(inward(end).reverse_complement(k), k);
+            let reverse = inward(end).prefix(k - 1);
+            let forward = reverse.reverse_complement(k - 1);
             let side = match forward.cmp(&reverse) {
                 std::cmp::Ordering::Less => Side::Before,
                 std::cmp::Ordering::Equal => Side::Both,

@@ -1,84 +1,48 @@
 //! All the reads of a job, packed in memory.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::path::PathBuf;
 
-use thresh_dna::{Kmer, Stretches, base_of};
+use parking_lot::Mutex;
+use thresh_reads::{Batch, BatchBuilder, InputError, Summary, for_each_batch};
+
+/// A batch is one thread's task, and all its k-mers are held at once.
+const BATCH_BASES: usize = 1 << 20;
 
 /// The input of [`assemble`](crate::assemble).
-#[derive(Default)]
 pub struct Reads {
-    pub(crate) chunks: Vec<Chunk>,
-    pub(crate) reads: u64,
-    pub(crate) bases: u64,
+    pub(crate) batches: Vec<Batch>,
+    pub(crate) summary: Summary,
 }
 
 impl Reads {
     /// Takes each item as one read. Case is folded, and any letter but ACGT splits its read.
     pub fn from_letters(reads: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
-        let mut all = Self::default();
-        let mut chunk = Chunk::default();
+        let (mut batches, mut builder) = (Vec::new(), BatchBuilder::default());
         for read in reads {
-            all.reads += 1;
-            all.bases += read.as_ref().len() as u64;
-            read.as_ref().split(|&letter| base_of(letter).is_none()).for_each(|stretch| chunk.push(stretch));
-            if chunk.len() >= Chunk::TYPICAL_BASES {
-                all.chunks.push(std::mem::take(&mut chunk));
+            builder.push(read.as_ref());
+            if builder.bases() >= BATCH_BASES {
+                batches.push(builder.finish(false));
             }
         }
-        all.chunks.push(chunk);
-        all
+        batches.push(builder.finish(true));
+        Self::from_batches(batches)
     }
 
-    /// How many runs of ACGT there are of each length.
-    pub fn stretch_lengths(&self) -> BTreeMap<usize, u64> {
-        let mut lengths = BTreeMap::new();
-        for span in self.chunks.iter().flat_map(|chunk| &chunk.spans) {
-            *lengths.entry(span.len()).or_default() += 1;
+    /// Reads FASTQ and FASTA files, plain or compressed.
+    pub fn from_files(paths: &[PathBuf]) -> Result<Self, InputError> {
+        let batches = Mutex::new(Vec::new());
+        for path in paths {
+            for_each_batch(path, 2 * BATCH_BASES as u64, rayon::current_num_threads(), |_, batch| {
+                batches.lock().push(batch);
+                Ok::<_, InputError>(())
+            })?;
         }
-        lengths
-    }
-}
-
-/// Some runs of ACGT, laid out as in [`Stretches`]: one thread's task.
-#[derive(Default)]
-pub(crate) struct Chunk {
-    packed: Vec<u8>,
-    spans: Vec<Range<u32>>,
-}
-
-impl Chunk {
-    const TYPICAL_BASES: usize = 1 << 20;
-
-    fn len(&self) -> usize {
-        self.spans.last().map_or(0, |span| span.end as usize)
+        Ok(Self::from_batches(batches.into_inner()))
     }
 
-    fn push(&mut self, stretch: &[u8]) {
-        let (start, end) = (self.len(), self.len() + stretch.len());
-        self.packed.resize(end.div_ceil(4), 0);
-        for (at, base) in (start..).zip(stretch.iter().filter_map(|&letter| base_of(letter))) {
-            self.packed[at / 4] |= base << (at % 4 * 2);
-        }
-        self.spans.push(start as u32..u32::try_from(end).expect("a read is shorter than 4 Gb"));
+    fn from_batches(batches: Vec<Batch>) -> Self {
+        let mut summary = Summary::default();
+        batches.iter().for_each(|batch| summary.merge(&batch.summary()));
+        Self { batches, summary }
     }
-
-    /// Visits every occurrence of a k-mer, in canonical form.
-    pub fn for_each_kmer<const W: usize>(&self, k: usize, mut visit: impl FnMut(Kmer<W>)) {
-        let stretches = Stretches { packed: &self.packed, spans: &self.spans };
-        for span in &self.spans {
-            let bases = span.clone().map(|at| stretches.base(at as usize));
-            kmers(bases, k).for_each(|kmer| visit(kmer.canonical(k)));
-        }
-    }
-}
-
-/// The k-mers of a sequence of bases, in order and on its strand.
-pub(crate) fn kmers<const W: usize>(bases: impl Iterator<Item = u8>, k: usize) -> impl Iterator<Item = Kmer<W>> {
-    let mut window = Kmer([0; W]);
-    let windows = bases.map(move |base| {
-        window = window.successor(base, k);
-        window
-    });
-    windows.skip(k - 1)
 }

@@ -1,9 +1,17 @@
 //! Paths of the graph, and their canonical form.
 
 use thresh_dna::{Kmer, LETTERS};
-use thresh_rules::rank;
+use thresh_rules::{Weight, rank};
 
-use crate::reads::kmers;
+/// The k-mers of a sequence of bases, in order and on its strand.
+pub fn kmers<const W: usize>(bases: impl Iterator<Item = u8>, k: usize) -> impl Iterator<Item = Kmer<W>> {
+    let mut window = Kmer([0; W]);
+    let windows = bases.map(move |base| {
+        window = window.successor(base, k);
+        window
+    });
+    windows.skip(k - 1)
+}
 
 /// A path of k-mers that holds none twice.
 #[derive(Clone, Debug, Default)]
@@ -11,13 +19,15 @@ pub struct Unitig {
     /// One base to a byte.
     pub bases: Vec<u8>,
     pub total_count: u64,
-    /// How many of its k-mers a contig of the previous round holds.
-    pub carried: u64,
 }
 
 impl Unitig {
     pub fn letters(&self) -> Vec<u8> {
         self.bases.iter().map(|&base| LETTERS[usize::from(base)]).collect()
+    }
+
+    pub fn weight(&self, k: usize) -> Weight {
+        Weight { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
     }
 
     pub fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
@@ -39,7 +49,6 @@ impl Unitig {
         assert_eq!(self.bases[self.bases.len() - overlap..], next.bases[..overlap]);
         self.bases.extend(&next.bases[overlap..]);
         self.total_count += next.total_count;
-        self.carried += next.carried;
     }
 
     pub fn reversed(mut self) -> Self {

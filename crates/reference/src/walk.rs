@@ -21,7 +21,6 @@ pub trait Piece<const W: usize>: Sync {
 pub struct Single<const W: usize> {
     pub kmer: Kmer<W>,
     pub count: u64,
-    pub carried: bool,
 }
 
 impl<const W: usize> Piece<W> for Single<W> {
@@ -34,7 +33,6 @@ impl<const W: usize> Piece<W> for Single<W> {
         let overlap = walk.bases.len().min(k - 1);
         walk.bases.extend((overlap..k).map(|at| kmer.base(at)));
         walk.total_count += self.count;
-        walk.carried += u64::from(self.carried);
     }
 }
 

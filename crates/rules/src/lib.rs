@@ -14,11 +14,43 @@
 //!   k-mers on both strands.
 //! - Contigs are sorted by the [`rank`] of their first k-mer, and named 0, 1, 2 and so on. Ranks are hashes, so equal
 //!   ranges of them hold equal shares of any assembly, and nodes can sort without sampling.
+//!
+//! # Contigs
+//!
+//! An assembly is one *round* for each k: first [`Options::first_k`], then [`Options::later_ks`], which is known once
+//! the first spectrum is. A round goes as follows. With [`Options::unitigs`], steps 4, 5 and the filter of 6 are left
+//! out.
+//!
+//! 1. **Count** the k-mers of the reads. The round's [`Rules`] follow from their spectrum.
+//! 2. **Carry.** Every k-mer of every contig of the previous round, however short, is flagged as *carried*. Contigs
+//!    are read as they would be written, so no k-mer goes round a cycle's cut. Flags change no count and no spectrum.
+//! 3. **Compact** the *graph*, the k-mers that are solid or carried, into unitigs.
+//! 4. **Rescue.** A walk starts at the junction at each end of each unitig, facing away from it, and asks
+//!    [`Rules::step`] what to do there and at each junction that it comes to. All walks see the graph of step 3, and
+//!    not each other. The k-mers of those that end in [`Step::Bridge`] join the graph with their counts, each once,
+//!    though several walks may find it. Then compact again. A bridge meets the graph only at the ends of unitigs, so
+//!    this joins unitigs and never splits one.
+//! 5. **Clean**, [`CLEANING_PASSES`] times: remove, all at once, the unitigs that are [`Rules::is_suspect`] and of
+//!    which neither end [`Weight::is_held`]; then compact again. That one rule removes tips, the weak sides of
+//!    bubbles, false connections and islands. A pass that removes nothing makes the rest needless.
+//! 6. The unitigs that remain are the round's contigs. **Write** those of the last round that pass
+//!    [`Rules::is_written`], in canonical form, with links only among them.
+//!
+//! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
+//! never removed, whatever its neighbours' coverage: that keeps the subgenomes of a polyploid apart.
 
+mod clean;
 pub mod format;
+mod rescue;
+mod series;
+mod thresholds;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
+
+pub use crate::clean::{CLEANING_PASSES, Weight};
+pub use crate::rescue::{Around, RESCUE_STEPS, Step};
+pub use crate::thresholds::Rules;
 
 /// Everything that the result depends on, besides the reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
