@@ -1,5 +1,44 @@
 //! A small replicated ledger, kept by a Raft group that replaces its lost members.
+//!
+//! Every node of a job starts a [`RaftCouncil`], but only the few that hold a *seat* run Raft, which is `openraft`.
+//! A seat is a Raft identity with its vote and its log. The seeds take the founding seats. From then on the leader
+//! gives a fresh seat to a live node whenever a voter is lost (`roster`, `recruit`).
+//!
+//! Raft is safe only while no voter forgets, and a restarted process cannot tell whether its disk is current. So the
+//! seats that it finds there stay *dormant* while it asks around (`survey`), and it revives them only if no leader
+//! could be elected without doing so (`verdict`). Otherwise it waits to be recruited like any other node.
+//!
+//! # What is guaranteed
+//!
+//! Timing, partitions and pauses never cost a committed command. Nor does a crash, whatever becomes of the disk,
+//! while a quorum keeps running; nor do any number of crashes that leave the disks intact. There is a leader whenever
+//! a majority of the voters are up with their seats and can reach each other.
+//!
+//! In a job of two nodes, every committed command is on both disks, so one node may come back with an empty or an old
+//! disk provided that the other has caught up since it last did so itself. Nothing is committed while either is down.
+//!
+//! # What is not
+//!
+//! - An old copy of a disk that is revived, because no quorum was running, may undo commands.
+//! - If a majority of the voters' disks are lost and some seat survives, the council waits for ever.
+//! - A majority of the seeds, all with empty disks, found a new ledger if none of the nodes that they ask shows a
+//!   trace of the old one in time. They ask the seeds and 32 more nodes, which are also the first to be recruited.
 
 mod api;
+mod archive;
+mod bulletin;
+mod link;
+mod log;
+mod machine;
+mod node;
+mod recruit;
+mod roster;
+mod seat;
+mod survey;
+mod types;
+mod verdict;
+mod vigil;
+mod wire;
 
 pub use api::{BoxFuture, Candidate, Config, Council, Ledger, NotLeader, Peers, Rank, Slate, Standing};
+pub use node::RaftCouncil;

@@ -1,0 +1,181 @@
+//! The durable state of this node's seats.
+//!
+//! It is edited in memory, and one task writes all of it to the slate, so edits made during one write share the next.
+//! A failed write is retried until it succeeds. To Raft that is only a slow disk; meanwhile the seats stand down.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot, watch};
+
+use crate::types::{Encoded, Entry, LeaderId, LogId, Membership, SeatId, SnapshotMeta, Vote};
+use crate::wire::{SeatReport, seal, unseal};
+use crate::{Rank, Slate};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// All that one seat must remember.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub id: SeatId,
+    pub vote: Option<Vote>,
+    pub committed: Option<LogId>,
+    pub purged: Option<LogId>,
+    pub log: Vec<Entry>,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+/// The ledger as of some entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub meta: SnapshotMeta,
+    pub ledger: Encoded,
+    pub founded: bool,
+}
+
+impl Record {
+    pub fn empty(id: SeatId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    /// Every seed begins with the same first entry, so it need not be synced before the first election.
+    pub fn founding(rank: Rank, seeds: &[Rank]) -> Self {
+        let voters = seeds.iter().map(|&seed| SeatId::founding(seed)).collect();
+        let nobody = SeatId::default();
+        let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
+        let charter = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: nobody }, 0), payload };
+        Self { vote: Some(Vote::new(0, nobody)), log: vec![charter], ..Self::empty(SeatId::founding(rank)) }
+    }
+
+    pub fn last_log(&self) -> Option<LogId> {
+        self.log.last().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    fn voters(&self) -> Vec<BTreeSet<SeatId>> {
+        let checkpoint = self.checkpoint.as_ref().map(|checkpoint| &checkpoint.meta);
+        let later = self.log.iter().filter(|entry| Some(entry.log_id) > checkpoint.and_then(|meta| meta.last_log_id));
+        let logged = later.rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        let membership = logged.or(checkpoint.map(|meta| meta.last_membership.membership()));
+        membership.map(|membership| membership.get_joint_config().clone()).unwrap_or_default()
+    }
+
+    fn report(&self, running: bool) -> SeatReport {
+        // Any command in the log may be the one that founds the ledger, and may have been committed.
+        let founded = self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.founded)
+            || self.log.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
+        let last_log = self.last_log().max(self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id));
+        SeatReport { id: self.id, running, founded, last_log, voters: self.voters() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Disk {
+    Idle,
+    Writing,
+    Failing,
+}
+
+pub(crate) struct Archive {
+    job: u64,
+    slate: Arc<dyn Slate>,
+    /// Oldest first.
+    records: Mutex<Vec<Record>>,
+    waiting: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
+    wanted: Notify,
+    disk: watch::Sender<Disk>,
+}
+
+impl Archive {
+    /// A slate that is unreadable, corrupt or another job's counts as empty.
+    pub fn open(job: u64, slate: Arc<dyn Slate>) -> Self {
+        let blob = slate.load().inspect_err(|error| tracing::warn!(%error, "cannot read the council's state"));
+        let records = Mutex::new(blob.ok().flatten().and_then(|blob| unseal(job, &blob)).unwrap_or_default());
+        Self {
+            job,
+            slate,
+            records,
+            waiting: Mutex::default(),
+            wanted: Notify::new(),
+            disk: watch::Sender::new(Disk::Idle),
+        }
+    }
+
+    pub fn insert(&self, record: Record) {
+        self.records.lock().push(record);
+    }
+
+    /// Reads or edits a record. A seat that has been discarded, and is shutting down, sees `None`.
+    pub fn with<T>(&self, id: SeatId, visit: impl FnOnce(&mut Record) -> T) -> Option<T> {
+        self.records.lock().iter_mut().find(|record| record.id == id).map(visit)
+    }
+
+    /// Discards the seats older than `id` that a committed membership, which has `id`, no longer needs.
+    pub fn discard_superseded(&self, id: SeatId, committed: &Membership) {
+        let mut records = self.records.lock();
+        let is_member = |id| committed.get_node(&id).is_some();
+        if is_member(id) && records.iter().any(|record| record.id == id) {
+            let mut older = true;
+            records.retain(|record| {
+                older &= record.id != id;
+                !older || is_member(record.id)
+            });
+        }
+    }
+
+    pub fn report(&self, is_running: impl Fn(SeatId) -> bool) -> Vec<SeatReport> {
+        self.records.lock().iter().map(|record| record.report(is_running(record.id))).collect()
+    }
+
+    pub fn disk(&self) -> Disk {
+        *self.disk.borrow()
+    }
+
+    pub async fn until_failing(&self) {
+        let _ = self.disk.subscribe().wait_for(|disk| *disk == Disk::Failing).await;
+    }
+
+    /// Calls `done` once all edits so far are durable. Such calls happen in order.
+    pub fn after_sync(&self, done: impl FnOnce() + Send + 'static) {
+        self.waiting.lock().push(Box::new(done));
+        self.wanted.notify_one();
+    }
+
+    pub async fn sync(&self) {
+        let (done, synced) = oneshot::channel();
+        self.after_sync(|| done.send(()).unwrap_or(()));
+        if synced.await.is_err() {
+            // The node is being dropped, and nothing may be acknowledged.
+            std::future::pending().await
+        }
+    }
+
+    pub async fn keep_writing(self: Arc<Self>) {
+        loop {
+            let served = std::mem::take(&mut *self.waiting.lock());
+            if served.is_empty() {
+                self.disk.send_replace(Disk::Idle);
+                self.wanted.notified().await;
+                continue;
+            }
+            self.disk.send_replace(Disk::Writing);
+            while let Err(error) = self.slate.store(self.encode()).await {
+                if self.disk.send_replace(Disk::Failing) != Disk::Failing {
+                    tracing::warn!(%error, "cannot save the council's state; leaving the council until that works");
+                }
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            served.into_iter().for_each(|done| done());
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        seal(self.job, &*self.records.lock())
+    }
+}

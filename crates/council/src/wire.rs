@@ -1,0 +1,138 @@
+//! What nodes say to each other, and the checksummed encoding of that and of the slate.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::types::{Encoded, LeaderId, LogId, SeatId, SnapshotMeta, Types, Vote};
+use crate::{Peers, Rank};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Appends a checksum that is seeded by the job, so that another job's bytes are as unreadable as corrupt ones.
+pub(crate) fn seal(job: u64, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Encoded::new(&(FORMAT_VERSION, value)).0;
+    bytes.extend(xxh3_64_with_seed(&bytes, job).to_le_bytes());
+    bytes
+}
+
+pub(crate) fn unseal<T: DeserializeOwned>(job: u64, bytes: &[u8]) -> Option<T> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    if xxh3_64_with_seed(body, job) != u64::from_le_bytes(*checksum) {
+        return None;
+    }
+    postcard::from_bytes(body.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Asks for a [`Report`].
+    Probe,
+    /// Asks the process that the id names to take that seat, empty.
+    Recruit(SeatId),
+    Seat(SeatId, Message),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(Vote, SnapshotMeta, Encoded),
+    /// This leader has died or resigned, so nobody need wait for its lease to run out.
+    Vacant(LeaderId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Report(Report),
+    Appended(Option<LogId>),
+    Outvoted(Vote),
+    Conflict(LogId),
+    Vote(VoteResponse<Types>),
+    Snapshot(SnapshotResponse<Types>),
+    Done,
+    /// The seat is not running, but may be soon.
+    Busy,
+    /// The seat is not running, and should be replaced.
+    Absent,
+}
+
+/// What one process knows of the council.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub incarnation: u64,
+    /// The leader that it is, or has lately heard from.
+    pub leader: Option<Rank>,
+    pub seats: Vec<SeatReport>,
+    /// The incarnations that were waiting, as this one was, when it found that no quorum ran. They may sit down too.
+    pub companions: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SeatReport {
+    pub id: SeatId,
+    /// False while it is dormant.
+    pub running: bool,
+    /// Whether it may hold a founded ledger.
+    pub founded: bool,
+    pub last_log: Option<LogId>,
+    /// The latest voters in its log: two sets during a change, and none if the log is empty.
+    pub voters: Vec<BTreeSet<SeatId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum NoReply {
+    #[error("the process is gone")]
+    Gone,
+    #[error("no usable answer")]
+    Silent,
+}
+
+/// Typed calls with time limits.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub job: u64,
+    pub peers: Arc<dyn Peers>,
+}
+
+impl Caller {
+    pub async fn call(&self, rank: Rank, request: Request, limit: Duration) -> Result<Reply, NoReply> {
+        match tokio::time::timeout(limit, self.peers.call(rank, seal(self.job, &request))).await {
+            Ok(Ok(bytes)) => unseal(self.job, &bytes).ok_or(NoReply::Silent),
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(NoReply::Gone),
+            _ => Err(NoReply::Silent),
+        }
+    }
+
+    pub async fn probe(&self, rank: Rank, limit: Duration) -> Result<Report, NoReply> {
+        match self.call(rank, Request::Probe, limit).await? {
+            Reply::Report(report) => Ok(report),
+            _ => Err(NoReply::Silent),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_and_other_jobs_are_detected() {
+        let sealed = seal(7, &"ledger");
+        assert_eq!(unseal(7, &sealed), Some("ledger".to_owned()));
+        assert_eq!(unseal::<String>(8, &sealed), None);
+        for place in 0..sealed.len() {
+            let mut damaged = sealed.clone();
+            damaged[place] ^= 1;
+            assert_eq!(unseal::<String>(7, &damaged), None);
+            assert_eq!(unseal::<String>(7, &sealed[..place]), None);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Whole councils on an in-memory network, under tokio's paused clock. All times here are simulated.
+
+mod scenarios;
+mod seeded;
+mod world;
