@@ -20,7 +20,7 @@ use crate::input::{FromStart, Input, Scratch};
 use crate::parse::Parser;
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
-/// Inflating in parallel takes twice the work, so fewer threads than this gain nothing by it.
+/// Inflating in parallel takes twice the work, so fewer threads than this gain too little by it.
 const PARALLEL_GZIP_THREADS: usize = 4;
 /// More would only wait for the parser.
 const MAX_GZIP_WORKERS: usize = 8;
@@ -31,7 +31,7 @@ const MAX_GZIP_WORKERS: usize = 8;
 /// only after the whole source has checked out and every other call has succeeded.
 ///
 /// A thread needs about 3 MB at the default batch size. From four threads on, a gzip file is inflated in parallel, for
-/// two and a half times the CPU time and about 17 MB a thread: given many files, read them side by side instead.
+/// twice the CPU time and about 17 MB a thread: given many files, read them side by side instead.
 pub fn for_each_batch<E: From<InputError> + Send>(
     path: impl AsRef<Path>,
     batch_bytes: u64,
@@ -45,7 +45,7 @@ pub fn for_each_batch<E: From<InputError> + Send>(
     let input = Input::open(path)?;
     if let Some(batches) = input.batches(batch_bytes) {
         share_file(&input, batches, batch_bytes, threads, deliver)
-    } else if input.codec() == Codec::Gzip && threads >= PARALLEL_GZIP_THREADS && input.size() >= 2 * SLICE_BYTES {
+    } else if input.codec() == Codec::Gzip && threads >= PARALLEL_GZIP_THREADS && input.size() >= 3 * SLICE_BYTES {
         std::thread::scope(|scope| {
             // One thread's worth is left for parsing. Several take turns at it, so that it goes on during deliveries.
             let text = ParallelGzip::spawn(scope, &input, SLICE_BYTES, (threads - 1).min(MAX_GZIP_WORKERS));

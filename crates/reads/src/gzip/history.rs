@@ -33,6 +33,10 @@ impl History {
         Self(table.try_into().expect("it has just been given that size"))
     }
 
+    pub fn text(&self) -> impl Iterator<Item = u8> {
+        self.0[256..][..HISTORY_BYTES].iter().copied()
+    }
+
     /// Turns the first pass's text into the true one. Leaves alone what lies beyond the second's end.
     pub fn fill_in(&self, first: &mut [u8], second: &[u8]) {
         let (firsts, first_tail) = first[..second.len()].as_chunks_mut();

@@ -8,9 +8,11 @@
 //!    two texts differ were copied from the history, and their difference says from where ([`history`]);
 //! 3. waits for the true history from the worker before it, hands on the next, and fills in those bytes.
 //!
-//! Only the hand-over is serial. Members may start anywhere, so BGZF needs no code of its own, and hardly any second
-//! pass. The reader checks every member's CRC. When a worker cannot go on, for damage or because the stream is unusual,
-//! the reader starts again with the serial decoder, which has the last word on what is valid.
+//! The first worker instead waits for its history and inflates once, so it does twice as much as each other in the same
+//! time. Members may start anywhere: BGZF needs no code of its own, and hardly any second pass.
+//!
+//! The reader checks every member's CRC. When a worker cannot go on, for damage or because the stream is unusual, the
+//! reader starts again with the serial decoder, which has the last word on what is valid.
 
 mod blocks;
 mod history;
@@ -23,7 +25,7 @@ use std::thread::Scope;
 use crc32fast::Hasher;
 
 use self::history::History;
-use self::slice::{Piece, Slicer};
+use self::slice::{Piece, Slicer, Slicing};
 use crate::compression::Decompressed;
 use crate::error::Cause;
 use crate::input::{FromStart, Input};
@@ -35,7 +37,6 @@ pub const SLICE_BYTES: u64 = 1 << 20;
 /// The text of a gzip file. Its workers end with it, or soon after it is dropped.
 pub struct ParallelGzip<'a> {
     file: &'a File,
-    /// Worker `i` of `n` has slices `i`, `i + n` and so on.
     workers: Vec<Link>,
     slices: u64,
     next_slice: u64,
@@ -56,15 +57,16 @@ struct Link {
 impl<'a> ParallelGzip<'a> {
     /// Starts up to `threads` workers. Each has the memory for three slices' text.
     pub fn spawn(scope: &'a Scope<'a, '_>, input: &'a Input, slice_bytes: u64, threads: usize) -> Self {
-        let (file, slices) = (input.file(), (input.size() / slice_bytes).max(1));
+        let slicing = Slicing { file_bytes: input.size(), slice_bytes, workers: threads as u64 };
+        let (file, slices) = (input.file(), slicing.slices());
         let threads = threads.min(slices as usize);
         let (mut to_workers, from_previous): (Vec<_>, Vec<_>) = (0..threads).map(|_| sync_channel(1)).unzip();
         to_workers[0].send(History::default()).expect("the receiver is at hand");
         to_workers.rotate_left(1);
         let workers = (0..).zip(from_previous.into_iter().zip(to_workers)).map(|(first, (histories, next))| {
             let ((to_reader, pieces), (spent, from_reader)) = (sync_channel(1), sync_channel(2));
-            let mut slicer = Slicer::new(file, input.size(), slice_bytes, slices);
-            let ring = Ring { histories, next, to_reader };
+            let mut slicer = Slicer::new(file, slicing);
+            let ring = Ring { is_first: first == 0, histories, next, to_reader };
             let pieces_to_fill = [Piece::default(), Piece::default()].into_iter().chain(from_reader);
             let mut jobs = (first..slices).step_by(threads).zip(pieces_to_fill);
             scope.spawn(move || jobs.try_for_each(|(slice, piece)| ring.work(&mut slicer, slice, piece)));
@@ -145,6 +147,7 @@ fn wrong_crc(offset: u64) -> Cause {
 
 /// A worker's connections: histories go round the ring of workers, and pieces go to the reader.
 struct Ring {
+    is_first: bool,
     histories: Receiver<History>,
     next: SyncSender<History>,
     to_reader: SyncSender<Piece>,
@@ -152,8 +155,10 @@ struct Ring {
 
 impl Ring {
     fn work(&self, slicer: &mut Slicer, slice: u64, mut piece: Piece) -> Option<()> {
-        let mut draft = slicer.inflate(slice, &mut piece)?;
-        let history = self.histories.recv().ok()?;
+        slicer.load(slice)?;
+        let known = if self.is_first { Some(self.histories.recv().ok()?) } else { None };
+        let mut draft = slicer.inflate(known.as_ref(), &mut piece)?;
+        let history = known.or_else(|| self.histories.recv().ok())?;
         // Nobody waits for the history after the last slice.
         self.next.send(draft.history_after(&history)).ok();
         draft.fill_in(&history);

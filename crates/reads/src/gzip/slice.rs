@@ -13,10 +13,30 @@ use sirocco::inflate::Decoder;
 use super::blocks::{self, Finder, HEADER_BYTES};
 use super::history::{self, HISTORY_BYTES, History};
 
-/// A slice with more text than this is given up. Reads compress four to eight times, and the last slice may be double.
-const MAX_TEXT_BYTES: usize = 32 << 20;
+/// A slice with more text than this is given up. Reads compress four to eight times, and a slice may be triple.
+const MAX_TEXT_BYTES: usize = 48 << 20;
 const GROWTH_BYTES: usize = 1 << 20;
 const SEARCH_STEP_BYTES: u64 = 32 << 10;
+
+/// How a file is cut. Worker `i` has slices `i`, `i + workers` and so on; those of worker 0 are twice as long.
+#[derive(Clone, Copy)]
+pub struct Slicing {
+    pub file_bytes: u64,
+    pub slice_bytes: u64,
+    pub workers: u64,
+}
+
+impl Slicing {
+    /// The last slice takes in the remainder, so that every slice is long enough to hold the start of a block.
+    pub fn slices(self) -> u64 {
+        let units = self.file_bytes / self.slice_bytes;
+        (units - (units + self.workers - 1) / (self.workers + 1)).max(1)
+    }
+
+    pub fn offset(self, slice: u64) -> u64 {
+        (slice + slice.div_ceil(self.workers)) * self.slice_bytes
+    }
+}
 
 /// The text of a slice.
 #[derive(Default)]
@@ -67,38 +87,51 @@ impl Draft<'_> {
 /// One worker's view of the file, and its memory.
 pub struct Slicer<'a> {
     file: &'a File,
-    size: u64,
-    slice_bytes: u64,
-    slices: u64,
+    slicing: Slicing,
     finder: Finder,
     decoder: Box<Decoder>,
     history_blocks: [Vec<u8>; 2],
+    /// The loaded slice: what stands for its first byte, all its bytes, and whether it ends the file.
+    lead_in: Vec<u8>,
     compressed: Vec<u8>,
+    is_last: bool,
     second_text: Vec<u8>,
 }
 
 impl<'a> Slicer<'a> {
-    pub fn new(file: &'a File, size: u64, slice_bytes: u64, slices: u64) -> Self {
+    pub fn new(file: &'a File, slicing: Slicing) -> Self {
         let (finder, decoder) = (Finder::new(), Box::new(Decoder::new(Format::Deflate)));
         let history_blocks = [0, 1].map(|pass| blocks::history_block(history::made_up(pass)));
-        let (compressed, second_text) = (Vec::new(), Vec::new());
-        Self { file, size, slice_bytes, slices, finder, decoder, history_blocks, compressed, second_text }
+        let [lead_in, compressed, second_text] = Default::default();
+        Self { file, slicing, finder, decoder, history_blocks, lead_in, compressed, is_last: false, second_text }
     }
 
-    pub fn inflate<'b>(&'b mut self, slice: u64, piece: &'b mut Piece) -> Option<Draft<'b>> {
-        let (start, is_last) = (self.first_block(slice)?, slice + 1 == self.slices);
-        if is_last {
-            self.load(start / 8..self.size)?;
+    /// Reads a slice, and makes it a deflate stream of its own but for the history.
+    pub fn load(&mut self, slice: u64) -> Option<()> {
+        let start = self.first_block(slice)?;
+        self.is_last = slice + 1 == self.slicing.slices();
+        if self.is_last {
+            self.read(start / 8..self.slicing.file_bytes)?;
         } else {
             let stop = self.first_block(slice + 1).filter(|&stop| stop / 8 > start / 8)?;
-            self.load(start / 8..stop / 8 + 1)?;
+            self.read(start / 8..stop / 8 + 1)?;
             blocks::lead_out(&mut self.compressed, stop % 8);
         }
-        let (&first_byte, body) = self.compressed.split_first()?;
-        let lead_in = blocks::lead_in(first_byte, start % 8);
-        let [first_pass, second_pass] = self.history_blocks.each_ref().map(|block| [block, &lead_in[..], body]);
-        let (second_end, _) = inflate(&mut self.decoder, &second_pass, &mut self.second_text, 0)?;
-        let (mut end, mut rest) = inflate(&mut self.decoder, &first_pass, &mut piece.buffer, 0)?;
+        self.lead_in = blocks::lead_in(*self.compressed.first()?, start % 8);
+        Some(())
+    }
+
+    /// Inflates the loaded slice: once if its history is known, otherwise twice.
+    pub fn inflate<'b>(&'b mut self, known: Option<&History>, piece: &'b mut Piece) -> Option<Draft<'b>> {
+        let (lead_in, body, is_last) = (&self.lead_in[..], &self.compressed[1..], self.is_last);
+        let [first_block, second_block] = &self.history_blocks;
+        let (first_block, second_end) = match known {
+            Some(history) => (&blocks::history_block(history.text()), 0),
+            None => {
+                (first_block, inflate(&mut self.decoder, &[second_block, lead_in, body], &mut self.second_text, 0)?.0)
+            }
+        };
+        let (mut end, mut rest) = inflate(&mut self.decoder, &[first_block, lead_in, body], &mut piece.buffer, 0)?;
         // The input runs out after the lead-out, or in the last slice after a trailer.
         while is_last || !rest.is_empty() {
             let (trailer, after) = rest.split_first_chunk::<8>()?;
@@ -115,11 +148,12 @@ impl<'a> Slicer<'a> {
     /// The bit of the file at which a slice begins. The workers on either side of it find the same.
     fn first_block(&mut self, slice: u64) -> Option<u64> {
         if slice == 0 {
-            self.load(0..SEARCH_STEP_BYTES)?;
+            self.read(0..SEARCH_STEP_BYTES)?;
             return Some(8 * (self.compressed.len() - skip_header(&self.compressed)?.len()) as u64);
         }
-        for offset in (slice * self.slice_bytes..(slice + 1) * self.slice_bytes).step_by(SEARCH_STEP_BYTES as usize) {
-            self.load(offset..offset + SEARCH_STEP_BYTES + HEADER_BYTES as u64)?;
+        let start = self.slicing.offset(slice);
+        for offset in (start..start + self.slicing.slice_bytes).step_by(SEARCH_STEP_BYTES as usize) {
+            self.read(offset..offset + SEARCH_STEP_BYTES + HEADER_BYTES as u64)?;
             if let Some(bit) = self.finder.first_block(&self.compressed) {
                 return Some(8 * offset + bit);
             }
@@ -127,8 +161,8 @@ impl<'a> Slicer<'a> {
         None
     }
 
-    fn load(&mut self, range: Range<u64>) -> Option<()> {
-        self.compressed.resize((range.end.min(self.size) - range.start) as usize, 0);
+    fn read(&mut self, range: Range<u64>) -> Option<()> {
+        self.compressed.resize((range.end.min(self.slicing.file_bytes) - range.start) as usize, 0);
         self.file.read_exact_at(&mut self.compressed, range.start).ok()
     }
 }

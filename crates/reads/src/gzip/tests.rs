@@ -69,6 +69,17 @@ fn the_workers_inflate_ordinary_streams_unaided() {
 }
 
 #[test]
+fn there_are_as_many_slices_as_have_room() {
+    for (workers, file_bytes) in (1..9).flat_map(|workers| (10..400).map(move |bytes| (workers, bytes))) {
+        let slicing = Slicing { file_bytes, slice_bytes: 10, workers };
+        assert_eq!(
+            slicing.slices(),
+            (0..).take_while(|&slice| slicing.offset(slice) + 10 <= file_bytes).count() as u64
+        );
+    }
+}
+
+#[test]
 fn unusual_streams_fall_back_without_a_seam() {
     let random = &mut Rng::with_seed(1);
     let text = text(random, 1000);
@@ -78,7 +89,7 @@ fn unusual_streams_fall_back_without_a_seam() {
     let content = [&ordinary[..], &stored.finish().unwrap(), &ordinary].concat();
     assert!(in_parallel(&content, 3000, 3) == Some((text.repeat(3), false)));
 
-    let bomb = [text.clone(), vec![b'N'; 40 << 20]].concat();
+    let bomb = [text.clone(), vec![b'N'; 50 << 20]].concat();
     assert!(in_parallel(&compress(random, &bomb, usize::MAX, usize::MAX), 1 << 20, 3) == Some((bomb, false)));
 }
 
