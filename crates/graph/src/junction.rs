@@ -19,10 +19,7 @@ impl<const W: usize> Touch<W> {
     /// The touch at the front of a k-mer, given both of its strands.
     #[inline]
     pub fn before(kmer: Kmer<W>, reverse_complement: Kmer<W>, k: usize) -> Self {
-        // Not `Kmer::prefix`: when k is 33, 65 or 97, a junction does not reach into the last word.
-        let mut forward = kmer;
-        forward.0[W - 1] &= !(3 << ((k - 1) % 32 * 2));
-        let backward = reverse_complement.suffix();
+        let (forward, backward) = (kmer.prefix(k - 1), reverse_complement.suffix());
         let enters = backward < forward;
         let junction = std::hint::select_unpredictable(enters, backward, forward);
         Self { junction, enters, palindrome: forward == backward }

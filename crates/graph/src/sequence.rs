@@ -1,6 +1,6 @@
 //! Packed sequences of any length, read on either strand without being copied.
 
-use thresh_dna::{Kmer, LETTERS};
+use thresh_dna::{Kmer, LETTERS, reverse_complement_word};
 
 /// Eight little-endian bytes. Records are made of these so that they can be read in place from unaligned messages.
 pub(crate) type Word = [u8; 8];
@@ -52,7 +52,7 @@ impl<'a> Sequence<'a> {
         let load = |index: isize| u64::from_le_bytes(self.words[(index as usize).min(self.words.len() - 1)]);
         let pair = u128::from(load(start >> 5)) | u128::from(load((start >> 5) + 1)) << 64;
         let forward = (pair >> ((start & 31) * 2)) as u64;
-        std::hint::select_unpredictable(self.reversed, reverse_complement(forward), forward)
+        std::hint::select_unpredictable(self.reversed, reverse_complement_word(forward), forward)
     }
 
     /// The base at a position.
@@ -149,11 +149,4 @@ impl Packer {
 #[inline]
 fn first_bases(count: usize) -> u64 {
     !u64::MAX.unbounded_shl(2 * count.min(32) as u32)
-}
-
-#[inline]
-fn reverse_complement(word: u64) -> u64 {
-    let word = (!word).swap_bytes();
-    let word = (word & 0x0f0f_0f0f_0f0f_0f0f) << 4 | word >> 4 & 0x0f0f_0f0f_0f0f_0f0f;
-    (word & 0x3333_3333_3333_3333) << 2 | word >> 2 & 0x3333_3333_3333_3333
 }

@@ -25,8 +25,7 @@ fn partition<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layout)
     let mut partitions = vec![Vec::new(); layout.partitions];
     for &(kmer, count) in kmers {
         let other = kmer.reverse_complement(k);
-        let strands =
-            [[kmer.predecessor(0, k).suffix(), other.suffix()], [kmer.suffix(), other.predecessor(0, k).suffix()]];
+        let strands = [[kmer.prefix(k - 1), other.suffix()], [kmer.suffix(), other.prefix(k - 1)]];
         let homes = strands.map(|[one, other]| mix(one.min(other).digest() ^ layout.seed) as usize % layout.partitions);
         let owner = homes[(mix(kmer.digest() ^ layout.seed) & 1) as usize];
         for &home in &homes[..if homes[0] == homes[1] { 1 } else { 2 }] {
