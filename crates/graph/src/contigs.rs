@@ -5,8 +5,9 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_rules::rank;
+use thresh_rules::{Rules, rank};
 
+use crate::census::Census;
 use crate::mail::{self, Routes};
 use crate::piece::Piece;
 use crate::sequence::Word;
@@ -29,13 +30,11 @@ pub struct Chunk {
 impl Contigs {
     /// Sorts whole contigs, given in lists of records in canonical form.
     pub(crate) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>, join_rounds: u32) -> Result<Self> {
-        let words =
-            team.all_reduce(lists.iter().map(|list| list.len() as u64).sum(), |left: u64, right| left + right)?;
-        let routes = Routes::for_words(team, words);
+        let routes = Routes::for_lists(team, &lists)?;
         let (_, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
             Piece::read_all(list).try_for_each(|contig| {
                 let (digest, _) = rank::<W>(contig.sequence.kmer(0, k));
-                outbox.push(routes.address_of(evened(digest)), contig.record)
+                outbox.push_by_hash(evened(digest), contig.record)
             })
         })?;
         let chunks = team.map(arrived.buckets(), |runs| Ok(Chunk::sorted::<W>(&runs, k)))?;
@@ -62,13 +61,24 @@ impl Contigs {
         self.chunks.iter().flat_map(Chunk::contigs).map(|contig| contig.sequence.bases() as u64)
     }
 
-    /// The number of k-mers in this node's contigs, and the wrapping sum of their canonical forms' digests.
-    ///
-    /// Both are read off the sequences. This uses the node's threads, and involves no other node.
-    pub fn census(&self, team: &Team) -> Result<(u64, u64)> {
-        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => census::<W>(&chunk.records, self.k)));
-        let parts = team.map(self.chunks.iter().collect(), of_chunk)?;
-        Ok(parts.into_iter().fold((0, 0), |sum, part| (sum.0 + part.0, sum.1.wrapping_add(part.1))))
+    /// The k-mers of this node's contigs, read off their sequences. No other node is involved.
+    pub fn census(&self, team: &Team) -> Result<Census> {
+        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => Census::of::<W>(chunk.contigs(), self.k)));
+        Ok(team.map(self.chunks.iter().collect(), of_chunk)?.into_iter().sum())
+    }
+
+    /// Drops this node's contigs that are not to be written, and gives their k-mers. No other node is involved.
+    pub fn keep_written(&mut self, team: &Team, rules: &Rules) -> Result<Census> {
+        let k = self.k;
+        let dropped = team.map(self.chunks.iter_mut().collect(), |chunk| {
+            let (kept, dropped): (Vec<_>, Vec<_>) =
+                chunk.contigs().partition(|contig| rules.is_written(contig.weight(k)));
+            let dropped = with_width!(k, W => Census::of::<W>(dropped, k));
+            *chunk =
+                Chunk { records: kept.iter().flat_map(|contig| contig.record).copied().collect(), count: kept.len() };
+            Ok(dropped)
+        })?;
+        Ok(dropped.into_iter().sum())
     }
 }
 
@@ -103,16 +113,4 @@ impl Chunk {
 #[inline]
 fn evened(digest: u64) -> u64 {
     !((u128::from(!digest).pow(2) >> 64) as u64)
-}
-
-fn census<const W: usize>(records: &[Word], k: usize) -> (u64, u64) {
-    let (mut kmers, mut checksum) = (0, 0u64);
-    for contig in Piece::read_all(records) {
-        contig.sequence.for_each_kmer::<W>(k, |forward, backward| {
-            kmers += 1;
-            let canonical = std::hint::select_unpredictable(backward < forward, backward, forward);
-            checksum = checksum.wrapping_add(canonical.digest());
-        });
-    }
-    (kmers, checksum)
 }

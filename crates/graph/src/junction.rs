@@ -2,10 +2,8 @@
 
 use thresh_dna::Kmer;
 
-use crate::piece::Piece;
-
 /// Where an end of a k-mer or of a contig touches the rest of the graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Touch<const W: usize> {
     /// The junction, on its lesser strand.
     pub junction: Kmer<W>,
@@ -25,10 +23,9 @@ impl<const W: usize> Touch<W> {
         Self { junction, enters, palindrome: forward == backward }
     }
 
-    /// The touch at one end of a piece.
+    /// Whether a path can go from this end to another at the same junction.
     #[inline]
-    pub fn at(piece: &Piece, end: usize, k: usize) -> Self {
-        let kmer = piece.inward(end, k);
-        Self::before(kmer, kmer.reverse_complement(k), k)
+    pub fn faces(&self, other: &Self) -> bool {
+        self.palindrome || self.enters != other.enters
     }
 }

@@ -3,14 +3,18 @@
 //! 1. A [`Compactor`] turns one partition into pieces of unitigs, and adds them to its shard's [`Fragments`].
 //! 2. [`link`] sends the fragments to meet their neighbours from other partitions.
 //! 3. [`join`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
-//! 4. [`render`] or a [`Printer`] names them and writes their text.
+//! 4. [`clean`], unless unitigs are wanted, bridges gaps in coverage and removes errors.
+//! 5. [`render`] or a [`Printer`] names them and writes their text.
 //!
 //! All but the first step are collective: every node of a [`Team`](thresh_exchange::Team) calls them, in the same
 //! order. No node ever holds more than its share, and the text depends on nothing but the set of solid k-mers.
 
+mod census;
+mod clean;
 mod compact;
 mod contigs;
 mod fragments;
+mod glue;
 mod join;
 mod junction;
 mod links;
@@ -18,7 +22,10 @@ mod mail;
 mod piece;
 mod render;
 mod sequence;
+mod visit;
 
+pub use census::Census;
+pub use clean::{Changes, Counts, clean};
 pub use compact::Compactor;
 pub use contigs::{Chunk, Contigs};
 pub use fragments::Fragments;

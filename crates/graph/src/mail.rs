@@ -35,9 +35,15 @@ impl Routes {
         Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1) }
     }
 
+    /// Buckets that suit the records of all nodes, given this node's. It takes one reduction.
+    pub fn for_lists(team: &Team, lists: &[&[Word]]) -> Result<Self> {
+        let words: u64 = lists.iter().map(|list| list.len() as u64).sum();
+        Ok(Self::for_words(team, team.all_reduce(words, |left, right| left + right)?))
+    }
+
     /// The bucket for a uniform hash. A greater hash never has a lesser address.
     #[inline]
-    pub fn address_of(self, hash: u64) -> Address {
+    fn address_of(self, hash: u64) -> Address {
         ((u128::from(hash) * self.addresses() as u128) >> 64) as Address
     }
 
@@ -69,6 +75,12 @@ impl Outbox<'_> {
         self.words.extend_from_slice(record);
         self.records.push((address, record.len() as u32));
         if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
+    }
+
+    /// Sends a record to the bucket that a uniform hash picks.
+    #[inline]
+    pub fn push_by_hash(&mut self, hash: u64, record: &[Word]) -> Result<()> {
+        self.push(self.routes.address_of(hash), record)
     }
 
     #[inline(never)]
@@ -126,6 +138,10 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.parcels.is_empty()
+    }
+
     /// The runs of each of this node's buckets.
     pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
         let mut buckets = vec![Vec::new(); self.routes.buckets_per_node];

@@ -5,6 +5,7 @@
 //! both follow in a word each.
 
 use thresh_dna::Kmer;
+use thresh_rules::Weight;
 
 use crate::sequence::{Packer, Sequence, Word};
 
@@ -49,10 +50,16 @@ impl<'a> Piece<'a> {
         })
     }
 
-    /// The k-mer at one end, on the strand that points into the piece.
+    /// The first `len` bases from one end, on the strand that points into the piece.
     #[inline]
-    pub(crate) fn inward<const W: usize>(&self, end: usize, k: usize) -> Kmer<W> {
-        self.sequence.reversed_if(end == 1).kmer(0, k)
+    pub(crate) fn inward<const W: usize>(&self, end: usize, len: usize) -> Kmer<W> {
+        self.sequence.reversed_if(end == 1).kmer(0, len)
+    }
+
+    /// What the rules judge it by.
+    #[inline]
+    pub(crate) fn weight(&self, k: usize) -> Weight {
+        Weight { kmers: (self.sequence.bases() + 1 - k) as u64, total_count: self.total_count }
     }
 }
 

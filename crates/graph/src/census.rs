@@ -1,0 +1,45 @@
+//! A fingerprint of a set of k-mers, by which the graph phases show that they lost and invented nothing.
+
+use std::iter::Sum;
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+
+use crate::piece::Piece;
+
+/// The size and the checksum of a set of k-mers. Those of disjoint sets add up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// How many there are.
+    pub kmers: u64,
+    /// The wrapping sum of the digests of their canonical forms.
+    pub checksum: u64,
+}
+
+impl Census {
+    pub(crate) fn of<'a, const W: usize>(pieces: impl IntoIterator<Item = Piece<'a>>, k: usize) -> Self {
+        let mut census = Self::default();
+        for piece in pieces {
+            piece.sequence.for_each_kmer::<W>(k, |forward, backward| {
+                let canonical = std::hint::select_unpredictable(backward < forward, backward, forward);
+                census = census + Self { kmers: 1, checksum: canonical.digest() };
+            });
+        }
+        census
+    }
+}
+
+impl Add for Census {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self { kmers: self.kmers + other.kmers, checksum: self.checksum.wrapping_add(other.checksum) }
+    }
+}
+
+impl Sum for Census {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), Add::add)
+    }
+}

@@ -1,0 +1,139 @@
+//! Rescue and the removal of errors: steps 4 and 5 of a round, as [`thresh_rules`] defines them.
+//!
+//! The graph is held twice over. Each unitig lives in a [`Home`], and each of its ends is registered at the
+//! [`Crossroads`] that owns its junction. Homes announce the unitigs that came and went, and crossroads answer for the
+//! junctions that this touched, so only the first announcement costs in proportion to the graph.
+//!
+//! Every decision is made after a barrier, from all that was announced before it. None depends on the order of
+//! arrival, or on where a unitig lives.
+
+mod crossroads;
+mod home;
+mod rescue;
+
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+use thresh_exchange::{Result, Team};
+use thresh_rules::{CLEANING_PASSES, Rules};
+
+use self::crossroads::{Crossroads, Question};
+use self::home::Home;
+pub use self::rescue::Counts;
+use crate::census::Census;
+use crate::contigs::Contigs;
+use crate::glue::{Gluing, Seams};
+use crate::mail::{self, Routes};
+use crate::sequence::Word;
+use crate::visit::Visit;
+
+/// What cleaning did on one node. Over the team, the k-mers before and the rescued are those after and the removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// The k-mers that joined the graph.
+    pub rescued: Census,
+    /// The k-mers that left it.
+    pub removed: Census,
+}
+
+impl Add for Changes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { rescued: self.rescued + other.rescued, removed: self.removed + other.removed }
+    }
+}
+
+/// Turns a round's unitigs into its contigs. The length filter is left to [`Contigs::keep_written`].
+pub fn clean<const W: usize>(
+    team: &Team,
+    unitigs: Contigs,
+    rules: &Rules,
+    counts: &impl Counts<W>,
+) -> Result<(Contigs, Changes)> {
+    let join_rounds = unitigs.join_rounds;
+    let mut graph = Graph::<W>::new(team, unitigs, rules)?;
+    let mut changes = Changes { rescued: graph.rescue(counts)?, removed: Census::default() };
+    graph.compact()?;
+    for _ in 0..CLEANING_PASSES {
+        changes.removed = changes.removed + graph.remove_errors()?;
+        graph.compact()?;
+    }
+    drop(graph.crossroads);
+    let lists = team.map(graph.homes, |home| Ok(home.into_records()))?;
+    Ok((Contigs::sort::<W>(team, rules.k, lists.iter().map(Vec::as_slice).collect(), join_rounds)?, changes))
+}
+
+/// One node's share of the graph of unitigs.
+struct Graph<'a, const W: usize> {
+    team: &'a Team,
+    rules: &'a Rules,
+    homes: Vec<Home>,
+    home_routes: Routes,
+    crossroads: Vec<Crossroads<W>>,
+    crossroads_routes: Routes,
+}
+
+impl<'a, const W: usize> Graph<'a, W> {
+    fn new(team: &'a Team, unitigs: Contigs, rules: &'a Rules) -> Result<Self> {
+        assert_eq!(unitigs.k, rules.k, "the rules are this round's");
+        let count: u64 = unitigs.chunks.iter().map(|chunk| chunk.count as u64).sum();
+        let total = team.all_reduce(count, |left, right| left + right)?;
+        let (home_routes, crossroads_routes) =
+            (unitigs.routes, Routes::for_words(team, 2 * total * Visit::<W>::WORDS as u64));
+        let homes = team.map(unitigs.chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
+            Ok(Home::new(home_routes.address(team.rank(), bucket), chunk.records))
+        })?;
+        let crossroads = vec![Crossroads::default(); crossroads_routes.buckets_per_node];
+        Ok(Self { team, rules, homes, home_routes, crossroads, crossroads_routes })
+    }
+
+    /// Adds the k-mers of all bridges between dead ends, each as a unitig of its own.
+    fn rescue(&mut self, counts: &impl Counts<W>) -> Result<Census> {
+        let (team, k) = (self.team, self.rules.k);
+        self.consult(Question::Held)?;
+        let starts = team.map(self.crossroads.iter().collect(), |crossroads| Ok(crossroads.dead_ends(k)))?;
+        let found = rescue::bridges(team, self.rules, counts, starts, self.home_routes)?;
+        let added = team.map(self.homes.iter_mut().zip(found.buckets()).collect(), |(home, runs)| {
+            Ok(home.adopt_distinct::<W>(&runs, k))
+        })?;
+        Ok(added.into_iter().sum())
+    }
+
+    /// Removes, all at once, the suspect unitigs that neither end holds.
+    fn remove_errors(&mut self) -> Result<Census> {
+        self.consult(Question::Held)?;
+        let removed =
+            self.team.map(self.homes.iter_mut().collect(), |home| Ok(home.remove_loose::<W>(self.rules.k)))?;
+        Ok(removed.into_iter().sum())
+    }
+
+    /// Glues the unitigs that the last additions or removals left alone at a junction, face to face.
+    fn compact(&mut self) -> Result<()> {
+        let opened = self.consult(Question::Passable)?;
+        let gluing =
+            Gluing::begin::<W>(self.team, Seams::junctions(self.rules.k), opened.iter().map(Vec::as_slice).collect())?;
+        drop(opened);
+        let (glued, _) = gluing.finish::<W>(self.team)?;
+        let homes = self.homes.len();
+        self.team.map(self.homes.iter_mut().enumerate().collect(), |(index, home)| {
+            glued.iter().skip(index).step_by(homes).for_each(|records| home.adopt(records));
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Announces what changed, and takes in the answers. Gives the records of the unitigs that left to be glued.
+    fn consult(&mut self, question: Question) -> Result<Vec<Vec<Word>>> {
+        let (team, rules) = (self.team, self.rules);
+        let homes = self.homes.iter_mut().collect();
+        let (_, news) =
+            mail::shuffle(team, self.crossroads_routes, homes, |home, outbox| home.announce::<W>(rules.k, outbox))?;
+        let work = self.crossroads.iter_mut().zip(news.buckets()).filter(|(_, runs)| !runs.is_empty()).collect();
+        let (_, answers) = mail::shuffle(team, self.home_routes, work, |(crossroads, runs), outbox| {
+            crossroads.update(&Visit::sorted(&runs), question, rules, outbox)
+        })?;
+        drop(news);
+        team.map(self.homes.iter_mut().zip(answers.buckets()).collect(), |(home, runs)| Ok(home.hear(&runs)))
+    }
+}

@@ -1,0 +1,175 @@
+//! Walks from dead ends over the k-mers below the threshold, which only the table knows.
+//!
+//! A walk travels to the partition that owns its junction, takes all the steps that it can there, and travels on. All
+//! walks move at once, with one exchange for each hop, and a partition is opened once a hop for all that are in it.
+//! Walks only read, so they cannot conflict. Those that find the same k-mer send it to the same bucket.
+
+use std::io;
+
+use thresh_dna::{Kmer, mix};
+use thresh_exchange::{Result, Team};
+use thresh_rules::{Around, Rules, Step};
+
+use crate::mail::{self, Inbox, Outbox, Routes};
+use crate::piece::{self, Piece};
+use crate::sequence::Word;
+
+/// The table of a round, as rescue sees it.
+pub trait Counts<const W: usize>: Sync {
+    /// The partition that owns a junction, given on either strand. Numbers are the same on every node.
+    fn partition_of(&self, junction: Kmer<W>) -> u64;
+
+    /// The rank of the node that holds a partition.
+    fn holder_of(&self, partition: u64) -> usize;
+
+    /// Calls `visit` with a way to look around the junctions of one of this node's partitions.
+    fn open(&self, partition: u64, visit: impl FnOnce(&dyn Fn(Kmer<W>) -> Around)) -> io::Result<()>;
+}
+
+/// Walks from each junction of `starts`. Gives the k-mers of the bridges, as pieces in canonical form, by bucket.
+pub(super) fn bridges<const W: usize>(
+    team: &Team,
+    rules: &Rules,
+    counts: &impl Counts<W>,
+    starts: Vec<Vec<Kmer<W>>>,
+    routes: Routes,
+) -> Result<Inbox> {
+    let walker = Walker { rules, counts, routes };
+    let (_, mut arrived) = mail::shuffle(team, routes, starts, |starts, outbox| {
+        let mut record = Vec::new();
+        starts.into_iter().try_for_each(|start| {
+            record.clear();
+            Walk { partition: counts.partition_of(start), start, junction: start, steps: &[] }.write(&[], &mut record);
+            walker.send(&record, outbox)
+        })
+    })?;
+    let mut found = Vec::new();
+    while team.all_reduce(!arrived.is_empty(), |left, right| left | right)? {
+        let buckets = arrived.buckets().into_iter().filter(|runs| !runs.is_empty()).collect();
+        let (lists, next) = mail::shuffle(team, routes, buckets, |runs, outbox| walker.hop(&runs, outbox))?;
+        found.extend(lists);
+        arrived = next;
+    }
+    let (_, kmers) = mail::shuffle(team, routes, found, |list, outbox| {
+        let hash = |piece: &Piece| piece.inward::<W>(0, rules.k).digest();
+        Piece::read_all(&list).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
+    })?;
+    Ok(kmers)
+}
+
+/// A walk on its way to a partition.
+#[derive(Clone, Copy)]
+struct Walk<'a, const W: usize> {
+    partition: u64,
+    start: Kmer<W>,
+    /// Where it has come to.
+    junction: Kmer<W>,
+    /// For each k-mer taken, four times its count plus its last base.
+    steps: &'a [Word],
+}
+
+impl<'a, const W: usize> Walk<'a, W> {
+    /// Appends its record, with some further steps.
+    fn write(&self, further: &[Word], out: &mut Vec<Word>) {
+        let header = [self.partition, (self.steps.len() + further.len()) as u64];
+        out.extend(header.into_iter().chain(self.start.0).chain(self.junction.0).map(u64::to_le_bytes));
+        out.extend(self.steps.iter().chain(further));
+    }
+
+    /// Takes the next record off `words`.
+    fn take(words: &mut &'a [Word]) -> Option<Self> {
+        let mut next = || words.split_off_first().map(|&word| u64::from_le_bytes(word));
+        let (partition, steps) = (next()?, next()? as usize);
+        let [start, junction] = [(); 2].map(|()| Kmer([(); W].map(|()| next().expect("records are whole"))));
+        Some(Self { partition, start, junction, steps: words.split_off(..steps)? })
+    }
+}
+
+struct Walker<'a, C, const W: usize> {
+    rules: &'a Rules,
+    counts: &'a C,
+    routes: Routes,
+}
+
+/// What the walks of one hop leave behind.
+#[derive(Default)]
+struct Trails {
+    /// The k-mers of bridges, as pieces.
+    found: Vec<Word>,
+    /// The walks that go on in other partitions.
+    onward: Vec<Word>,
+    /// The steps of the present walk in this hop.
+    steps: Vec<Word>,
+}
+
+impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
+    /// Sends walks to their partitions. All that are bound for one partition come to one bucket.
+    fn send(&self, mut records: &[Word], outbox: &mut Outbox) -> Result<()> {
+        let mut rest = records;
+        while let Some(Walk::<W> { partition, .. }) = Walk::take(&mut rest) {
+            let bucket = mix(partition) as usize % self.routes.buckets_per_node;
+            outbox.push(
+                self.routes.address(self.counts.holder_of(partition), bucket),
+                &records[..records.len() - rest.len()],
+            )?;
+            records = rest;
+        }
+        Ok(())
+    }
+
+    /// Advances the walks that came to one bucket. Gives the k-mers of those that became bridges.
+    fn hop(&self, runs: &[&[Word]], outbox: &mut Outbox) -> Result<Vec<Word>> {
+        let mut walks: Vec<_> =
+            runs.iter().flat_map(|&(mut run)| std::iter::from_fn(move || Walk::<W>::take(&mut run))).collect();
+        walks.sort_unstable_by_key(|walk| walk.partition);
+        let mut trails = Trails::default();
+        for walks in walks.chunk_by(|left, right| left.partition == right.partition) {
+            self.counts.open(walks[0].partition, |around| {
+                walks.iter().for_each(|&walk| self.advance(walk, around, &mut trails))
+            })?;
+            self.send(&trails.onward, outbox)?;
+            trails.onward.clear();
+        }
+        Ok(trails.found)
+    }
+
+    /// Takes a walk as far as it goes within its partition.
+    fn advance(&self, mut walk: Walk<W>, around: &dyn Fn(Kmer<W>) -> Around, trails: &mut Trails) {
+        let (k, partition) = (self.rules.k, walk.partition);
+        trails.steps.clear();
+        while walk.partition == partition {
+            match self.rules.step(&around(walk.junction), walk.steps.len() + trails.steps.len()) {
+                Step::Take { base, count } => {
+                    trails.steps.push((count << 2 | u64::from(base)).to_le_bytes());
+                    walk.junction = extended(walk.junction, base, k).suffix();
+                    walk.partition = self.counts.partition_of(walk.junction);
+                }
+                Step::Bridge => {
+                    return write_kmers(walk.start, walk.steps.iter().chain(&trails.steps), k, &mut trails.found);
+                }
+                Step::Stop => return,
+            }
+        }
+        walk.write(&trails.steps, &mut trails.onward);
+    }
+}
+
+/// The k-mer that leaves a junction by a base.
+fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
+    junction.predecessor(0, k).successor(base, k)
+}
+
+/// Appends each k-mer of a walk as a whole piece, on the strand that a unitig of that k-mer alone is written on.
+fn write_kmers<'a, const W: usize>(
+    mut junction: Kmer<W>,
+    steps: impl Iterator<Item = &'a Word>,
+    k: usize,
+    out: &mut Vec<Word>,
+) {
+    for step in steps.map(|&step| u64::from_le_bytes(step)) {
+        let kmer = extended(junction, step as u8 & 3, k);
+        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| thresh_rules::rank(strand));
+        piece::write(out, [false; 2], step >> 2, k, written.0.into_iter());
+        junction = kmer.suffix();
+    }
+}
