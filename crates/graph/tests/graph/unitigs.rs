@@ -1,54 +1,12 @@
 //! The distributed unitigs are those of the definition, however the work is spread.
 
-mod naive;
-mod toy;
-
 use fastrand::Rng;
-use naive::reverse_complement;
-use thresh_dna::{Kmer, LETTERS, base_of, with_width};
+use thresh_dna::{Kmer, base_of, with_width};
 use thresh_rules::rank;
-use toy::Layout;
 
-const KS: [usize; 9] = [15, 21, 31, 33, 63, 65, 95, 97, 127];
-
-fn random_letters(rng: &mut Rng, len: usize) -> Vec<u8> {
-    (0..len).map(|_| LETTERS[rng.usize(..4)]).collect()
-}
-
-/// A read that goes once round a cycle, and on until it has shown all of its k-mers.
-fn round(cycle: &[u8], k: usize) -> Vec<u8> {
-    cycle.iter().copied().cycle().take(cycle.len() + k - 1).collect()
-}
-
-fn hairpin(stem: &[u8], tip: &[u8]) -> Vec<u8> {
-    [stem, tip, &reverse_complement(stem)].concat()
-}
-
-/// A read that is hostile alone, or through what it shares with earlier reads.
-fn hostile_read(rng: &mut Rng, k: usize, earlier: &[Vec<u8>]) -> Vec<u8> {
-    let mut letters = |most: usize| {
-        let len = rng.usize(1..=most);
-        random_letters(rng, len)
-    };
-    let (short, long, tail) = (letters(4), letters(3 * k), letters(2 * k));
-    let half = random_letters(rng, k / 2);
-    match rng.u8(..10) {
-        0 => round(&short, k),
-        1 => round(&long, k),
-        2 => hairpin(&long, &[]),
-        3 => hairpin(&long, &short),
-        4 => [long, hairpin(&half, &[]), tail].concat(),
-        5 => round(&hairpin(&long, &[]), k),
-        6 => [long, round(&short, k), tail].concat(),
-        7 => (0..4 * k).map(|_| if rng.u8(..16) == 0 { b'T' } else { b'A' }).collect(),
-        _ => {
-            let mut read = rng.choice(earlier).cloned().unwrap_or(long);
-            let at = rng.usize(..read.len());
-            read[at] = LETTERS[rng.usize(..4)];
-            read
-        }
-    }
-}
+use crate::hostile::{KS, hostile_read, random_letters, round};
+use crate::naive::{self, reverse_complement};
+use crate::toy::{self, Layout};
 
 fn check<const W: usize>(reads: &[Vec<u8>], k: usize, weight: u64, layout: Layout) -> toy::Assembly {
     let counts = naive::count(reads, k, weight);

@@ -1,0 +1,86 @@
+//! Rescued and cleaned contigs are the reference's, however the work is spread.
+
+use fastrand::Rng;
+use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
+use thresh_graph::Changes;
+use thresh_reference::Reads;
+use thresh_rules::{Options, Rules};
+
+use crate::hostile::{KS, hostile_read, random_letters};
+use crate::toy::{self, Assembly, Layout, Table};
+
+/// Reads of uneven depth with errors, so that there are gaps to bridge and tips and bubbles to remove.
+fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
+    let mut reads = Vec::new();
+    for molecule in genome {
+        let depth = [1, 3, 6, 12][rng.usize(..4)];
+        for _ in 0..depth * molecule.len().div_ceil(k) {
+            let end = rng.usize(1..molecule.len() + 2 * k);
+            let mut read = molecule[end.saturating_sub(2 * k)..end.min(molecule.len())].to_vec();
+            if rng.u8(..6) == 0 {
+                let at = rng.usize(..read.len());
+                read[at] = LETTERS[rng.usize(..4)];
+                reads.extend(rng.bool().then(|| read.clone()));
+            }
+            reads.push(read);
+        }
+    }
+    reads
+}
+
+fn round<const W: usize>(reads: &[Vec<u8>], options: &Options, k: usize, previous: &[u8], layout: Layout) -> Assembly {
+    let kmer = |letters| Kmer::<W>::from_letters(letters).unwrap().canonical(k);
+    let mut table = Table::<W>::new();
+    reads.iter().flat_map(|read| read.windows(k)).for_each(|letters| table.entry(kmer(letters)).or_default().0 += 1);
+    let mut spectrum = Spectrum::default();
+    table.values().for_each(|&(count, _)| spectrum.add(count, 1));
+    let carried = previous.split(|&byte| byte == b'\n').skip(1).step_by(2).flat_map(|contig| contig.windows(k));
+    carried.for_each(|letters| table.entry(kmer(letters)).or_default().1 = true);
+    toy::assemble_clean(&table, &Rules::new(options, k, &spectrum), options.ks.last() == Some(&k), layout)
+}
+
+/// Gives what the last round changed.
+fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
+    let (mut files, mut changes) = ([Vec::new(), Vec::new()], Changes::default());
+    for &k in &options.ks {
+        Assembly { files, changes, .. } = with_width!(k, W => round::<W>(reads, options, k, &files[0], layout));
+    }
+    let expected = thresh_reference::assemble(&Reads::from_letters(reads), options);
+    for (actual, expected) in files.iter().zip([expected.contigs, expected.gfa.unwrap()]) {
+        assert_eq!(str::from_utf8(actual), str::from_utf8(&expected), "{options:?}, {layout:?}");
+    }
+    changes
+}
+
+fn options(ks: &[usize], min_count: Option<u64>, min_contig_len: usize) -> Options {
+    Options { ks: ks.to_vec(), min_count, unitigs: false, min_contig_len, gfa: true }
+}
+
+#[test]
+fn hostile_graphs_are_cleaned_as_the_reference_cleans_them() {
+    let (mut rescues, mut removals) = (0, 0);
+    for seed in 0..360 {
+        let (mut rng, last) = (Rng::with_seed(seed), seed as usize % KS.len());
+        let ks = &KS[last.saturating_sub(rng.usize(..2))..=last];
+        let mut genome = Vec::new();
+        for _ in 0..rng.usize(1..6) {
+            genome.push(hostile_read(&mut rng, KS[last], &genome));
+        }
+        let options = options(ks, [None, Some(1), Some(2), Some(3)][rng.usize(..4)], [0, 0, 100][rng.usize(..3)]);
+        let partitions = [1, 2, 5, 200][rng.usize(..4)];
+        let layout = Layout { partitions, nodes: [1, 3, 8][rng.usize(..3)], threads: rng.usize(1..=2), seed };
+        let changes = check(&sequence(&mut rng, &genome, KS[last]), &options, layout);
+        rescues += usize::from(changes.rescued.kmers > 0);
+        removals += usize::from(changes.removed.kmers > 0);
+    }
+    assert!(rescues > 50 && removals > 50, "only {rescues} graphs had a rescue and {removals} a removal");
+}
+
+#[test]
+fn a_graph_of_many_buckets_is_cleaned_as_the_reference_cleans_it() {
+    let mut rng = Rng::with_seed(1);
+    let genome: Vec<_> = (0..600).map(|_| random_letters(&mut rng, 1_000)).collect();
+    let layout = Layout { partitions: 50, nodes: 2, threads: 2, seed: 1 };
+    let changes = check(&sequence(&mut rng, &genome, 15), &options(&[15], Some(2), 0), layout);
+    assert!(changes.rescued.kmers > 1_000 && changes.removed.kmers > 1_000, "{changes:?}");
+}
