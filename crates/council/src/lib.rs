@@ -27,9 +27,11 @@
 mod api;
 mod archive;
 mod bulletin;
+mod election;
 mod link;
 mod log;
 mod machine;
+mod member;
 mod node;
 mod recruit;
 mod roster;

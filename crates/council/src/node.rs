@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::archive::{Archive, Record};
-use crate::seat::{Chamber, Seat};
+use crate::member::Chamber;
+use crate::seat::Seat;
 use crate::survey::Survey;
 use crate::types::{Encoded, SeatId};
 use crate::verdict::{Verdict, decide};
@@ -54,11 +55,10 @@ impl<L: Ledger> Drop for RaftCouncil<L> {
 
 impl<L: Ledger> Council<L> for RaftCouncil<L> {
     fn propose(&self, command: L::Command) -> BoxFuture<Result<(), NotLeader>> {
-        let office = self.node.chamber.bulletin.leading().and_then(|(id, term)| Some((self.node.seat(id)?, term)));
-        let command = Encoded::new(&command);
+        let (node, command) = (self.node.clone(), Encoded::new(&command));
         Box::pin(async move {
-            let (seat, term) = office.ok_or(NotLeader)?;
-            seat.propose(command, term).await
+            let (id, term) = node.chamber.bulletin.leading().ok_or(NotLeader)?;
+            node.seat(id).ok_or(NotLeader)?.propose(command, term).await
         })
     }
 
@@ -72,7 +72,9 @@ impl<L: Ledger> Council<L> for RaftCouncil<L> {
 
     fn suspect_leader(&self, rank: Rank) {
         let seats = self.node.seating.borrow().seats.clone();
-        seats.into_values().for_each(|seat| self.node.spawn(seat.hold_inquest(rank)));
+        for member in seats.values().filter_map(|seat| seat.member()) {
+            self.node.spawn(async move { member.hold_inquest(rank).await });
+        }
     }
 
     fn handle(&self, request: Vec<u8>) -> BoxFuture<Vec<u8>> {
@@ -121,12 +123,12 @@ impl<L: Ledger> Node<L> {
     fn sit(&self, id: SeatId, new: Option<Record>) {
         self.seating.send_modify(|seating| {
             seating.seats.entry(id).or_insert_with(|| {
-                let seat = Arc::new(Seat::new(id, self.chamber.clone()));
+                let (seat, task) = Seat::new(id, self.chamber.clone());
                 if let Some(record) = new {
                     self.chamber.archive.insert(record);
                 }
-                self.spawn(seat.clone().run());
-                seat
+                self.spawn(task);
+                Arc::new(seat)
             });
         });
     }

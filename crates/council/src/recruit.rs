@@ -4,33 +4,65 @@
 //! an earlier leader stopped, or whether a recruit dies half way. A recruit is a learner until it has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use openraft::ChangeMembers;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::link::{Contact, Network};
+use crate::member::{Chamber, Member};
 use crate::roster::{self, Prospect};
 use crate::types::{Membership, Metrics, SeatId};
-use crate::{Candidate, Config};
+use crate::{Candidate, Config, Ledger};
 
 /// A member that is no candidate is lost after this much silence. A new leader's candidates may be incomplete.
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// How long a node that could not take a seat is passed over.
 const SHUN: Duration = Duration::from_secs(5);
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
-/// One leader's recruiting.
-pub(crate) struct Recruiter<'a> {
-    pub id: SeatId,
-    pub config: &'a Config,
-    pub network: &'a Network,
-    pub since: Instant,
+/// Recruits whenever `member` leads.
+pub(crate) async fn keep_members<L: Ledger>(member: &Member<L>) -> Infallible {
+    let bulletin = &member.chamber.bulletin;
+    let mut standing = bulletin.watch();
+    loop {
+        match bulletin.leading() {
+            Some((id, term)) if id == member.id => tokio::select! {
+                biased;
+                () = member.until_out_of_office(term) => {}
+                never = recruit(member) => match never {},
+            },
+            _ => standing.changed().await.expect("the member keeps the bulletin"),
+        }
+    }
+}
+
+async fn recruit<L: Ledger>(member: &Member<L>) -> Infallible {
+    let Chamber { config, candidates, .. } = &*member.chamber;
+    let recruiter = Recruiter { id: member.id, config, network: &member.network, since: Instant::now() };
+    loop {
+        let candidates = candidates.borrow().clone();
+        if let Some(change) = recruiter.next_change(&member.metrics(), &candidates).await {
+            tracing::debug!(?change, "changing the council");
+            let _tried_again_next_round = member.raft.change_membership(change, false).await;
+        }
+        sleep(ROUND_PAUSE).await;
+    }
+}
+
+/// The recruiting of one term.
+struct Recruiter<'a> {
+    id: SeatId,
+    config: &'a Config,
+    network: &'a Network,
+    since: Instant,
 }
 
 impl Recruiter<'_> {
     /// The next change to the membership, if one is due. Seats that it adds have been created.
-    pub async fn next_change(&self, metrics: &Metrics, candidates: &[Candidate]) -> Option<ChangeMembers<SeatId, ()>> {
+    async fn next_change(&self, metrics: &Metrics, candidates: &[Candidate]) -> Option<ChangeMembers<SeatId, ()>> {
         let membership = metrics.membership_config.membership();
         let voters = membership.get_joint_config();
         let wanted = self.wanted(membership, candidates).or_else(|| voters.last().cloned())?;
