@@ -50,6 +50,11 @@ impl<'a> Piece<'a> {
         })
     }
 
+    /// Its bases, four to a byte with the first in the lowest bits.
+    pub fn packed(&self) -> &'a [u8] {
+        self.record[self.record.len() - self.sequence.bases().div_ceil(32)..].as_flattened()
+    }
+
     /// The first `len` bases from one end, on the strand that points into the piece.
     #[inline]
     pub(crate) fn inward<const W: usize>(&self, end: usize, len: usize) -> Kmer<W> {

@@ -7,9 +7,10 @@
 use std::io;
 
 use thresh_dna::Kmer;
+use thresh_rules::Around;
 
 use crate::counts::hash;
-use crate::record::{HEADER_BASES, SLACK, Stream, bases_at};
+use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
 
 const STRIDE: usize = 8;
 
@@ -80,19 +81,26 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
     Ok(Buckets::new(&entries))
 }
 
-/// The counts of the k-mers that enter a junction, by first base, then of those that leave it, by last base.
-pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> [u64; 8] {
+/// The k-mers that touch a junction, on the strand given.
+pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> Around {
     let forward = around_strand(records, index, junction);
     let reverse = around_strand(records, index, junction.reverse_complement(records.k - 1));
     // What enters one strand leaves the other, with the complementary base.
-    std::array::from_fn(|at| forward[at] + reverse[7 - at])
+    Around {
+        counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
+        carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
+    }
 }
 
-fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> [u64; 8] {
+fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> Around {
     let mut packed = [0; SLACK];
     packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
     let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
-    let mut counts = [0; 8];
+    let mut around = Around::default();
+    let mut add = |kmer: usize, weight: u64| {
+        around.counts[kmer] += weight;
+        around.carried[kmer] |= weight == CARRIED;
+    };
     for skipped in 0..STRIDE {
         for candidate in index.candidates(anchor_hash::<W>(&packed, skipped, records.k)) {
             let entry = records.entry(candidate / STRIDE);
@@ -102,12 +110,12 @@ fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kme
                 continue;
             }
             if at > 0 {
-                counts[base(first - 1)] += entry.weight;
+                add(base(first - 1), entry.weight);
             }
             if at < entry.header.kmers() {
-                counts[4 + base(first + records.k - 1)] += entry.weight;
+                add(4 + base(first + records.k - 1), entry.weight);
             }
         }
     }
-    counts
+    around
 }

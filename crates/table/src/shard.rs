@@ -9,6 +9,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use thresh_dna::{Kmer, Solid};
+use thresh_rules::Around;
 
 use crate::anchors::{self, Buckets};
 use crate::budget::{Budget, Extent, Lease};
@@ -102,34 +103,23 @@ impl Shard {
             self.with_records::<W>(partition, |records, index| {
                 for (at, kmer) in missed {
                     let leaving = 4 + usize::from(kmer.base(self.k - 1));
-                    counts[at] = anchors::around(records, index, kmer.prefix(self.k - 1))[leaving];
+                    counts[at] = anchors::around(records, index, kmer.prefix(self.k - 1)).counts[leaving];
                 }
             })
         })
     }
 
-    /// The counts of the four k-mers that enter a junction, by their first base, then of the four that leave it, by
-    /// their last base. The strand is the one given.
-    pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<[u64; 8]> {
-        let mut counts = [0; 8];
-        let partition = self.partition(place)?;
-        self.with_records::<W>(partition, |records, index| counts = anchors::around(records, index, junction))?;
-        Ok(counts)
+    /// The k-mers that touch a junction, on the strand given.
+    pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<Around> {
+        let mut found = Around::default();
+        self.open(place, |around| found = around(junction))?;
+        Ok(found)
     }
 
-    /// Appends [`Shard::around`] of each junction. A partition that is on disk is read once for all of them.
-    pub fn around_each<const W: usize>(
-        &self,
-        queries: &[(Place, Kmer<W>)],
-        counts: &mut Vec<[u64; 8]>,
-    ) -> io::Result<()> {
-        let first = counts.len();
-        counts.resize(first + queries.len(), [0; 8]);
-        self.by_partition(queries, |partition, asked| {
-            self.with_records::<W>(partition, |records, index| {
-                asked.iter().for_each(|&at| counts[first + at] = anchors::around(records, index, queries[at].1));
-            })
-        })
+    /// Lends `visit` [`Shard::around`] for one partition. One that is on disk is read once for all its questions.
+    pub fn open<const W: usize>(&self, place: Place, visit: impl FnOnce(&dyn Fn(Kmer<W>) -> Around)) -> io::Result<()> {
+        let partition = self.partition(place)?;
+        self.with_records::<W>(partition, |records, index| visit(&|junction| anchors::around(records, index, junction)))
     }
 
     /// Visits each partition that is asked about, with the numbers of its queries.

@@ -160,6 +160,7 @@ fn check_tally<const W: usize>(tally: &Tally, twin: &Twin<W>, k: usize, min_coun
 fn check_lookups<const W: usize>(plan: &Plan, shards: &[Shard], twin: &Twin<W>, rng: &mut Rng) {
     let k = plan.k();
     let count_of = |kmer: Kmer<W>| twin.get(&kmer.canonical(k)).map_or(0, |entry| entry.0);
+    let is_carried = |kmer: Kmer<W>| twin.get(&kmer.canonical(k)).is_some_and(|entry| entry.1);
     let (mut kmers, mut junctions) = (vec![Vec::new(); shards.len()], vec![Vec::new(); shards.len()]);
     for &kmer in twin.keys() {
         let kmer = if rng.bool() { kmer.reverse_complement(k) } else { kmer };
@@ -170,15 +171,21 @@ fn check_lookups<const W: usize>(plan: &Plan, shards: &[Shard], twin: &Twin<W>, 
         let place = plan.locate_junction(kmer.suffix());
         junctions[place.shard as usize].push((place, kmer.suffix()));
     }
-    for ((shard, kmers), junctions) in shards.iter().zip(kmers).zip(junctions) {
-        let (mut counts, mut arounds) = (Vec::new(), Vec::new());
+    for ((shard, kmers), mut junctions) in shards.iter().zip(kmers).zip(junctions) {
+        let mut counts = Vec::new();
         shard.lookup(&kmers, &mut counts).unwrap();
         assert_eq!(counts, kmers.iter().map(|query| count_of(query.1)).collect::<Vec<_>>());
-        shard.around_each(&junctions, &mut arounds).unwrap();
+        junctions.sort_by_key(|query| query.0);
+        let mut arounds = Vec::new();
+        for asked in junctions.chunk_by(|left, right| left.0 == right.0) {
+            shard.open(asked[0].0, |around| arounds.extend(asked.iter().map(|query| around(query.1)))).unwrap();
+        }
+        assert_eq!(arounds.len(), junctions.len());
         for (&(_, junction), around) in junctions.iter().zip(&arounds) {
             let entering = |base| junction.predecessor(base, k);
             let expected = [[0, 1, 2, 3].map(entering), [0, 1, 2, 3].map(|base| entering(0).successor(base, k))];
-            assert_eq!(around, expected.map(|kmers| kmers.map(count_of)).as_flattened());
+            assert_eq!(around.counts, expected.map(|kmers| kmers.map(count_of)).as_flattened());
+            assert_eq!(around.carried, expected.map(|kmers| kmers.map(is_carried)).as_flattened());
         }
         assert_eq!(junctions.first().map(|query| shard.around(query.0, query.1).unwrap()), arounds.first().copied());
     }
