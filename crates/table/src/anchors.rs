@@ -10,6 +10,7 @@ use thresh_dna::Kmer;
 use thresh_rules::Around;
 
 use crate::counts::hash;
+use crate::pages::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
 
 const STRIDE: usize = 8;
@@ -42,6 +43,14 @@ impl Buckets {
 
     pub fn bytes(&self) -> usize {
         4 * self.starts.len() + 5 * self.values.len()
+    }
+
+    /// Starts the cache misses of several calls of [`Buckets::candidates`] together.
+    pub fn prefetch(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|&hash| prefetch(&self.starts[self.bucket(hash)]));
+        for &hash in hashes {
+            prefetch(self.tags.as_ptr().wrapping_add(self.starts[self.bucket(hash)] as usize));
+        }
     }
 
     /// Every value filed under a hash, and a few others.
@@ -83,8 +92,10 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
 
 /// The k-mers that touch a junction, on the strand given.
 pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> Around {
-    let forward = around_strand(records, index, junction);
-    let reverse = around_strand(records, index, junction.reverse_complement(records.k - 1));
+    let strands = [junction, junction.reverse_complement(records.k - 1)];
+    let hashes = strands.map(|strand| anchor_hashes(strand, records.k));
+    index.prefetch(hashes.as_flattened());
+    let [forward, reverse] = [0, 1].map(|side| around_strand(records, index, strands[side], hashes[side]));
     // What enters one strand leaves the other, with the complementary base.
     Around {
         counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
@@ -92,17 +103,21 @@ pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W
     }
 }
 
-fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> Around {
+fn anchor_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
     let mut packed = [0; SLACK];
     packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
+    std::array::from_fn(|skipped| anchor_hash::<W>(&packed, skipped, k))
+}
+
+fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
     let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
     let mut around = Around::default();
     let mut add = |kmer: usize, weight: u64| {
         around.counts[kmer] += weight;
         around.carried[kmer] |= weight == CARRIED;
     };
-    for skipped in 0..STRIDE {
-        for candidate in index.candidates(anchor_hash::<W>(&packed, skipped, records.k)) {
+    for (skipped, hash) in hashes.into_iter().enumerate() {
+        for candidate in index.candidates(hash) {
             let entry = records.entry(candidate / STRIDE);
             let at = candidate % STRIDE * STRIDE + STRIDE - 1 - skipped;
             let first = 4 * entry.start + HEADER_BASES + at;

@@ -6,13 +6,18 @@ use std::io;
 
 use thresh_dna::Solid;
 
-use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, state_of};
+use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, state_of};
+use crate::kernel::Instructions;
+use crate::pages::prefetch;
 use crate::pile::Pile;
 use crate::plan::Plan;
-use crate::record::{CARRIED, Entry, Record, SLACK, Stream};
+use crate::record::{CARRIED, Record, SLACK, Stream};
 use crate::shard::Shard;
 use crate::tally::{Tallier, Tally};
 use crate::unroll::Unroller;
+
+/// Bytes of a pile that are on their way to the cache. The hardware's own guess stops at every small page.
+const READ_AHEAD: usize = 2048;
 
 /// A counted shard.
 pub struct Counted {
@@ -36,7 +41,7 @@ impl<const W: usize> Counter<W> {
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
         let partitions = vec![Vec::new(); plan.partitions()];
-        Self { k: plan.k(), records: Counts::default(), partitions, unroller: Unroller::default() }
+        Self { k: plan.k(), records: Counts::default(), partitions, unroller: Unroller::new() }
     }
 
     /// Counts a shard whose parcels have all been added, and hands over the solid k-mers of each partition that has any.
@@ -54,8 +59,17 @@ impl<const W: usize> Counter<W> {
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<Counted> {
         let mut tallier = Tallier::new();
-        let drained = pile.take(shard)?.drain(|padded| tallier.add_inserts(self.add_records(padded)));
-        self.sort_by_partition();
+        let (heap, instructions) = (pile.take(shard)?, Instructions::best());
+        let drained = heap.drain(|padded| {
+            instructions.run(
+                #[inline(always)]
+                || tallier.add_inserts(self.add_records(padded)),
+            )
+        });
+        instructions.run(
+            #[inline(always)]
+            || self.sort_by_partition(),
+        );
         drained?;
         let mut kept = keep.then(|| Shard::new(self.k, shard, min_count, pile.budget()));
         for records in &self.partitions {
@@ -71,26 +85,38 @@ impl<const W: usize> Counter<W> {
     }
 
     /// Returns how many there were.
+    #[inline(always)]
     fn add_records(&mut self, padded: &[u8]) -> usize {
         let stream = Stream { padded, k: self.k };
-        let add = |(_, entry): (usize, Entry)| {
-            self.records.reserve(1);
-            self.records.add(stream.record(entry), state_of(entry.weight));
-        };
-        stream.entries().map(add).count()
+        let mut entries = stream.entries().map(
+            #[inline(always)]
+            |(offset, entry)| {
+                prefetch(padded.as_ptr().wrapping_add(offset + READ_AHEAD));
+                (stream.record(entry), state_of(entry.weight))
+            },
+        );
+        let mut inserts = 0;
+        while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
+            inserts += added;
+        }
+        inserts
     }
 
+    #[inline(always)]
     fn sort_by_partition(&mut self) {
         self.partitions.iter_mut().for_each(Vec::clear);
-        self.records.drain(|record, state| {
-            let stream = &mut self.partitions[record.header().partition()];
-            if state >> FLAG_BITS > 0 {
-                record.encode(state >> FLAG_BITS, self.k, stream);
-            }
-            if state & CARRIED_FLAG != 0 {
-                record.encode(CARRIED, self.k, stream);
-            }
-        });
+        self.records.drain(
+            #[inline(always)]
+            |record, state| {
+                let stream = &mut self.partitions[record.header().partition()];
+                if state >> FLAG_BITS > 0 {
+                    record.encode(state >> FLAG_BITS, self.k, stream);
+                }
+                if state & CARRIED_FLAG != 0 {
+                    record.encode(CARRIED, self.k, stream);
+                }
+            },
+        );
         self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
     }
 }

@@ -3,9 +3,10 @@
 use thresh_dna::{Stretches, with_width};
 
 use crate::hot::Combiner;
+use crate::kernel::{BLOCK, Instructions};
 use crate::parcel;
 use crate::plan::{Heat, Plan};
-use crate::record::{CARRIED, Record, kmers_max};
+use crate::record::{CARRIED, kmers_max};
 use crate::scan::Block;
 
 /// What a batch holds.
@@ -30,13 +31,17 @@ impl Origin {
     }
 }
 
+const SKIPPED: u8 = 0;
+const COLD: u8 = 1;
+const HOT: u8 = 2;
+
 /// Which shards are wanted, and in which lane each travels.
 #[derive(Clone, Debug)]
 pub struct Routes {
     shards_of_lane: Vec<Vec<u32>>,
     routed: Vec<bool>,
-    /// By slot, with one more for `nowhere`. `None` if no part of the slot is wanted.
-    heat: Vec<Option<Heat>>,
+    /// [`SKIPPED`], [`COLD`] or [`HOT`] for each slot, and for `nowhere`.
+    fates: Vec<u8>,
 }
 
 impl Routes {
@@ -48,26 +53,37 @@ impl Routes {
             lane.inspect(|&lane| shards_of_lane[lane as usize].push(shard));
         }
         let routed: Vec<bool> = lane_of_shard.iter().map(Option::is_some).collect();
-        let wanted = |(slot, &heat)| (heat == Heat::Split || routed[plan.layout.shard_of_slot(slot)]).then_some(heat);
-        let heat = plan.heat.iter().enumerate().map(wanted).chain([None]).collect();
-        Self { shards_of_lane, routed, heat }
+        let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
+            (Heat::Cold, true) => COLD,
+            (Heat::Combined, true) | (Heat::Split, _) => HOT,
+            (_, false) => SKIPPED,
+        };
+        let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
+        Self { shards_of_lane, routed, fates }
+    }
+
+    /// Lists the cold and the hot runs of a block. It does not branch, and is all that a skipped run costs.
+    fn select<'a>(&self, block: &Block, lists: &'a mut [[u16; BLOCK]; 2]) -> [&'a [u16]; 2] {
+        let ([cold, hot], fates, mut lens) = (lists, &*self.fates, [0; 2]);
+        for (number, home) in block.homes().enumerate() {
+            let fate = fates[block.layout.slot_of(home)];
+            (cold[lens[0] % cold.len()], hot[lens[1] % hot.len()]) = (number as u16, number as u16);
+            lens = [lens[0] + usize::from(fate & COLD), lens[1] + usize::from(fate / HOT)];
+        }
+        [&cold[..lens[0]], &hot[..lens[1]]]
     }
 }
 
 /// One thread's buffers for cutting batches.
 pub struct Cutter {
-    plan: Plan,
-    block: Block,
-    /// The batch's records, by shard.
-    streams: Vec<Vec<u8>>,
+    sorter: Box<dyn Sort>,
     parcel: Vec<u8>,
 }
 
 impl Cutter {
     /// Buffers grow with the first batch, to about twice the size of its parcels.
     pub fn new(plan: &Plan) -> Self {
-        let streams = vec![Vec::new(); plan.shards()];
-        Self { plan: plan.clone(), block: Block::new(plan.layout), streams, parcel: Vec::new() }
+        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), parcel: Vec::new() }
     }
 
     /// Emits exactly one parcel, possibly empty, for each lane in ascending order. Stops at the first error.
@@ -78,41 +94,108 @@ impl Cutter {
         routes: &Routes,
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.fill_streams(stretches, origin.weight(), routes);
+        let streams = self.sorter.sort(stretches, origin.weight(), routes);
         for (lane, shards) in (0..).zip(&routes.shards_of_lane) {
             self.parcel.clear();
             for &shard in shards {
-                parcel::append(&mut self.parcel, shard, &self.streams[shard as usize]);
+                parcel::append(&mut self.parcel, shard, &streams[shard as usize]);
             }
             emit(lane, &self.parcel)?;
         }
         Ok(())
     }
+}
 
-    fn fill_streams(&mut self, stretches: Stretches, weight: u64, routes: &Routes) {
-        self.streams.iter_mut().for_each(Vec::clear);
-        with_width!(self.plan.k(), W => self.scatter::<W>(stretches, weight, routes));
+/// Hides the width of a k-mer from the callers of a [`Cutter`].
+trait Sort: Send {
+    /// The records of a batch, by shard.
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>];
+}
+
+struct Sorter<const W: usize> {
+    block: Box<Block>,
+    /// The numbers of a block's runs that are wanted: the cold ones, and the others.
+    wanted: [[u16; BLOCK]; 2],
+    outlet: Outlet<W>,
+}
+
+/// Where runs go.
+struct Outlet<const W: usize> {
+    plan: Plan,
+    combiner: Combiner<W>,
+    streams: Vec<Vec<u8>>,
+}
+
+impl<const W: usize> Sorter<W> {
+    fn new(plan: &Plan) -> Self {
+        let streams = vec![Vec::new(); plan.shards()];
+        let outlet = Outlet { plan: plan.clone(), combiner: Combiner::default(), streams };
+        Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], outlet }
+    }
+}
+
+impl<const W: usize> Sort for Sorter<W> {
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
+        let Self { block, wanted, outlet } = self;
+        outlet.streams.iter_mut().for_each(Vec::clear);
+        block.scan(stretches, |block| {
+            let [cold, hot] = routes.select(block, wanted);
+            block.instructions.run(
+                #[inline(always)]
+                || match weight {
+                    1 => outlet.send_cold(block, cold, 1),
+                    _ => outlet.send_cold(block, cold, weight),
+                },
+            );
+            block.instructions.run(
+                #[inline(always)]
+                || outlet.send_hot(block, hot, weight, routes),
+            );
+        });
+        outlet.flush(weight, routes);
+        &outlet.streams
+    }
+}
+
+impl<const W: usize> Outlet<W> {
+    #[inline(always)]
+    fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64) {
+        let (layout, streams) = (block.layout, &mut *self.streams);
+        let kmers_max = kmers_max(layout.k);
+        for &number in numbers {
+            let run = block.run(number.into());
+            let stream = &mut streams[layout.shard_of(run.home) as usize];
+            if run.kmers <= kmers_max {
+                block.record::<W>(run).encode(weight, layout.k, stream);
+            } else {
+                send_chopped::<W>(block, number.into(), weight, stream);
+            }
+        }
     }
 
-    fn scatter<const W: usize>(&mut self, stretches: Stretches, weight: u64, routes: &Routes) {
-        let (layout, streams) = (self.plan.layout, &mut self.streams);
-        let mut send = |shard: u32, record: Record<W>, times: u64| {
-            if routes.routed[shard as usize] {
-                record.encode(times * weight, layout.k, &mut streams[shard as usize]);
+    #[inline(always)]
+    fn send_hot(&mut self, block: &Block, numbers: &[u16], weight: u64, routes: &Routes) {
+        let k = block.layout.k;
+        let runs = numbers.iter().flat_map(|&number| block.run(number.into()).chopped(kmers_max(k)));
+        for run in runs {
+            self.combiner.add(run.home, block.record(run).trimmed(k));
+            if self.combiner.is_full(&self.plan) {
+                self.flush(weight, routes);
             }
-        };
-        let mut combiner = Combiner::new(&self.plan);
-        self.block.scan(stretches, |block| {
-            for (index, &home) in block.homes().iter().enumerate() {
-                let Some(heat) = routes.heat[layout.slot_of(home)] else { continue };
-                for run in block.run(index).chopped(kmers_max(layout.k)) {
-                    match heat {
-                        Heat::Cold => send(layout.shard_of(home), block.record(run), 1),
-                        _ => combiner.add(home, block.record(run).trimmed(layout.k), &mut send),
-                    }
-                }
+        }
+    }
+
+    fn flush(&mut self, weight: u64, routes: &Routes) {
+        self.combiner.flush(&self.plan, |shard, record, times| {
+            if routes.routed[shard as usize] {
+                record.encode(times * weight, self.plan.k(), &mut self.streams[shard as usize]);
             }
         });
-        combiner.flush(&mut send);
     }
+}
+
+#[cold]
+fn send_chopped<const W: usize>(block: &Block, number: usize, weight: u64, stream: &mut Vec<u8>) {
+    let k = block.layout.k;
+    block.run(number).chopped(kmers_max(k)).for_each(|run| block.record::<W>(run).encode(weight, k, stream));
 }

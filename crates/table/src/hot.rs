@@ -10,7 +10,7 @@ use crate::plan::{Heat, Place, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
 
 /// Distinct records held back at most. It bounds a sender's memory whatever the batch.
-const HELD_MAX: usize = 1 << 14;
+const HELD_MAX: usize = 30_000;
 
 /// A record and its home or shard.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroable)]
@@ -20,48 +20,46 @@ struct Addressed<const W: usize>(Record<W>, u64);
 // SAFETY: both fields are plain words, so there is no padding and every bit pattern is valid.
 unsafe impl<const W: usize> Pod for Addressed<W> {}
 
-/// Holds back the hot records of one batch, and gives them to a `send(shard, record, times)`.
-pub struct Combiner<'a, const W: usize> {
-    plan: &'a Plan,
-    held_max: usize,
+/// Holds back the hot records of one batch.
+#[derive(Default)]
+pub struct Combiner<const W: usize> {
     by_home: Counts<Addressed<W>>,
     pieces_by_shard: Counts<Addressed<W>>,
 }
 
-impl<'a, const W: usize> Combiner<'a, W> {
-    pub fn new(plan: &'a Plan) -> Self {
-        let held_max = if plan.combine { HELD_MAX } else { 0 };
-        Self { plan, held_max, by_home: Counts::default(), pieces_by_shard: Counts::default() }
-    }
-
+impl<const W: usize> Combiner<W> {
     /// Takes a trimmed record.
     #[inline(always)]
-    pub fn add(&mut self, home: u32, record: Record<W>, send: &mut impl FnMut(u32, Record<W>, u64)) {
-        self.by_home.reserve(1);
+    pub fn add(&mut self, home: u32, record: Record<W>) {
         self.by_home.add(Addressed(record, home.into()), 1 << FLAG_BITS);
-        if self.by_home.len() > self.held_max {
-            self.flush(send);
-        }
     }
 
-    /// Sends all that is held back.
-    pub fn flush(&mut self, send: &mut impl FnMut(u32, Record<W>, u64)) {
-        let (plan, pieces) = (self.plan, &mut self.pieces_by_shard);
+    /// Whether it is time to flush.
+    #[inline(always)]
+    pub fn is_full(&self, plan: &Plan) -> bool {
+        self.by_home.len_bound() > held_max(plan)
+    }
+
+    /// Gives all that is held back to `send(shard, record, times)`.
+    #[inline(never)]
+    pub fn flush(&mut self, plan: &Plan, mut send: impl FnMut(u32, Record<W>, u64)) {
+        let pieces = &mut self.pieces_by_shard;
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
             if plan.heat[plan.layout.slot_of(home)] != Heat::Split {
                 return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
             }
-            split(plan, home, record, |shard, piece| {
-                pieces.reserve(1);
-                pieces.add(Addressed(piece, shard.into()), state);
-            });
-            if pieces.len() > self.held_max {
+            split(plan, home, record, |shard, piece| pieces.add(Addressed(piece, shard.into()), state));
+            if pieces.len_bound() > held_max(plan) {
                 pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
             }
         });
         pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
     }
+}
+
+fn held_max(plan: &Plan) -> usize {
+    if plan.combine { HELD_MAX } else { 0 }
 }
 
 /// Cuts a record whose home is split wherever the place of its junctions changes.

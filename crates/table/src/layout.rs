@@ -8,8 +8,8 @@ use thresh_dna::Kmer;
 
 /// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;
-/// K-mer occurrences in a shard, unless there would be too many shards for a sender's cache.
-const SHARD_KMERS: u64 = 8_000_000;
+/// The size of a shard's records, unless there would be too many shards for a sender's cache.
+const SHARD_BYTES: u64 = 8 << 20;
 const CACHED_SHARD_BITS: u32 = 10;
 const SHARDS_PER_NODE: u64 = 16;
 /// A parcel names a shard in two bytes.
@@ -18,7 +18,8 @@ const SHARD_BITS_MAX: u32 = 16;
 const PARTITION_BITS_MAX: u32 = 7;
 
 pub const RANK_SALT: u32 = 0x5bd1_e995;
-pub const RANK_FACTOR: u32 = 0x2c1b_3c6d;
+/// Twice an odd number, which leaves the lowest bit of a rank free.
+pub const RANK_FACTOR: u32 = 0x2c1b_3c6d << 1;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
 /// Dimensions, which follow from k, the size of the input and the number of nodes.
@@ -37,11 +38,11 @@ impl Layout {
     pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
         assert!(k % 2 == 1 && (15..=127).contains(&k), "k is odd, from 15 to 127");
         let bits_for = |count: u64| count.next_power_of_two().ilog2();
-        // Long k-mers are fewer, but each takes more room and more of them hold an error.
-        let load = total_kmers.saturating_mul(k.div_ceil(32).pow(2) as u64);
+        // Long k-mers take more room.
+        let load = total_kmers.saturating_mul(k.div_ceil(32) as u64);
         let home_bits = bits_for(load / PARTITION_KMERS);
         let shard_bits = bits_for(SHARDS_PER_NODE * nodes.max(1) as u64)
-            .max(bits_for(load / SHARD_KMERS).min(CACHED_SHARD_BITS))
+            .max(bits_for(wire_bytes(k, total_kmers) / SHARD_BYTES).min(CACHED_SHARD_BITS))
             .max(home_bits.saturating_sub(PARTITION_BITS_MAX + 1))
             .min(SHARD_BITS_MAX);
         let partition_bits = home_bits.saturating_sub(shard_bits).min(PARTITION_BITS_MAX);
@@ -112,12 +113,21 @@ impl Layout {
     /// The least rank of a window is a small number, so it is hashed again.
     #[inline(always)]
     pub fn home_of_rank(&self, rank: u32) -> u32 {
-        rank.wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
+        (rank | 1).wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
     }
 }
 
+/// Roughly the size of all records, if reads have 150 bases.
+pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
+    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);
+    let records_per_read = 1.0 + read_kmers / run_junctions;
+    (total_kmers as f64 / read_kmers * (records_per_read * (k as f64 + 10.0) + read_kmers) / 4.0) as u64
+}
+
 /// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
+///
+/// The lowest bit says which strand is the lesser, and is the only one that depends on the strand given.
 #[inline(always)]
 pub fn rank(forward: u32, reverse: u32) -> u32 {
-    (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR)
+    (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) + u32::from(reverse < forward)
 }

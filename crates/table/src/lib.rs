@@ -21,6 +21,7 @@ mod cut;
 mod hot;
 mod kernel;
 mod layout;
+mod pages;
 mod parcel;
 mod pile;
 mod plan;

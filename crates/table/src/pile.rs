@@ -7,17 +7,16 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use memmap2::MmapMut;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Extent, Lease};
+use crate::pages::{HUGE_PAGE, Pages};
 use crate::parcel;
 use crate::plan::Plan;
 use crate::record::SLACK;
 
-const HUGE_PAGE: usize = 2 << 20;
-/// Chunks of this size or more are mapped, so that dropping one gives its memory back to the system at once.
-const MAPPED_MIN: usize = 32 << 10;
+/// The most that a shard takes beyond the budget, so that it need not write each parcel by itself.
+const OVERDRAFT: usize = 32 << 10;
 
 /// The records that one lane has received.
 pub struct Pile {
@@ -86,12 +85,12 @@ impl Pile {
         }
         let capacity = self.chunk_bytes.max(records.len() + SLACK);
         if let Some(lease) = self.budget.lease(capacity) {
-            heap.chunks.push(Chunk::new(capacity, Some(lease))?);
+            heap.chunks.push(Chunk::new(capacity, Some(lease)));
         } else if let Some(open) = heap.chunks.last_mut().filter(|open| open.len > 0) {
             heap.spilled.push(self.budget.spill(open.padded())?);
             open.len = 0;
         } else if heap.chunks.is_empty() {
-            heap.chunks.push(Chunk::new(self.chunk_bytes.min(MAPPED_MIN), None)?);
+            heap.chunks.push(Chunk::new(self.chunk_bytes.min(OVERDRAFT), None));
         }
         if !heap.chunks.last_mut().is_some_and(|open| open.append(records)) {
             heap.spilled.push(self.budget.spill(&[records, &[0; SLACK]].concat())?);
@@ -118,56 +117,27 @@ impl Heap {
 }
 
 struct Chunk {
-    memory: Memory,
-    /// Where in the memory the chunk lies.
-    start: usize,
-    capacity: usize,
+    bytes: Pages<u8>,
     len: usize,
     _lease: Option<Lease>,
 }
 
-enum Memory {
-    Allocated(Vec<u8>),
-    Mapped(MmapMut),
-}
-
 impl Chunk {
-    fn new(capacity: usize, lease: Option<Lease>) -> io::Result<Self> {
-        let (memory, start) = match capacity {
-            ..MAPPED_MIN => (Memory::Allocated(vec![0; capacity]), 0),
-            HUGE_PAGE => {
-                // Twice the addresses are sure to hold one aligned page. The rest is never touched.
-                let map = MmapMut::map_anon(2 * HUGE_PAGE)?;
-                // Only a hint: without huge pages the chunk is slower to fill.
-                #[cfg(target_os = "linux")]
-                let _ = map.advise(memmap2::Advice::HugePage);
-                let start = map.as_ptr().align_offset(HUGE_PAGE);
-                (Memory::Mapped(map), start)
-            }
-            _ => (Memory::Mapped(MmapMut::map_anon(capacity)?), 0),
-        };
-        Ok(Self { memory, start, capacity, len: 0, _lease: lease })
+    fn new(capacity: usize, lease: Option<Lease>) -> Self {
+        Self { bytes: Pages::zeroed(capacity), len: 0, _lease: lease }
     }
 
     /// Appends all the records, or none if they do not fit.
     fn append(&mut self, records: &[u8]) -> bool {
-        let fits = self.len + records.len() + SLACK <= self.capacity;
+        let fits = self.len + records.len() + SLACK <= self.bytes.len();
         if fits {
-            let memory = match &mut self.memory {
-                Memory::Allocated(bytes) => &mut bytes[..],
-                Memory::Mapped(map) => &mut map[..],
-            };
-            memory[self.start + self.len..][..records.len()].copy_from_slice(records);
+            self.bytes[self.len..][..records.len()].copy_from_slice(records);
             self.len += records.len();
         }
         fits
     }
 
     fn padded(&self) -> &[u8] {
-        let memory = match &self.memory {
-            Memory::Allocated(bytes) => &bytes[..],
-            Memory::Mapped(map) => &map[..],
-        };
-        &memory[self.start..][..self.len + SLACK]
+        &self.bytes[..self.len + SLACK]
     }
 }

@@ -6,11 +6,13 @@
 //! then     k - 1 + kmers bases, four to a byte; bits left over in the last byte mean nothing
 //! ```
 //!
-//! A record counts once, unless a zero byte and a seven-byte weight come before it. A weight of zero marks sequence
-//! that is carried over from the previous round.
+//! A record counts once, unless a weight comes before it: a byte that says "no k-mers", then one byte of weight, or
+//! seven if its next bit is set. A weight of zero marks sequence that is carried over from the previous round.
 
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::Kmer;
+
+use crate::pages::prefetch;
 
 /// Bytes that must be readable, or writable, from the start of any record, since records are moved whole.
 pub const SLACK: usize = 80;
@@ -18,7 +20,7 @@ pub const SLACK: usize = 80;
 pub const CARRIED: u64 = 0;
 /// The header takes the room of this many bases.
 pub const HEADER_BASES: usize = 8;
-const WEIGHT_BYTES: usize = 8;
+const LONG_WEIGHT: u64 = 64;
 
 /// The first two bytes of a record.
 #[derive(Clone, Copy)]
@@ -47,14 +49,17 @@ impl Header {
 }
 
 /// The most k-mers in a record. Longer runs are chopped.
+///
+/// The record must fit its words, the bases after its first k-mer those of a k-mer, and their number six bits.
 pub fn kmers_max(k: usize) -> usize {
-    (64 * k.div_ceil(32) - HEADER_BASES - (k - 1)).min(63)
+    let words = k.div_ceil(32);
+    (64 * words - HEADER_BASES - (k - 1)).min(32 * words).min(63)
 }
 
 /// The size of a record, without any weight.
 #[inline(always)]
 pub fn encoded_len(kmers: usize, k: usize) -> usize {
-    (HEADER_BASES + k - 1 + kmers).div_ceil(4)
+    (HEADER_BASES + k - 1 + kmers + 3) >> 2
 }
 
 #[inline(always)]
@@ -83,9 +88,17 @@ pub fn bases_at<const W: usize>(packed: &[u8], first: usize, len: usize) -> Kmer
 
 #[inline(always)]
 fn keep_bases(words: &mut [u64], len: usize) {
-    for (at, word) in words.iter_mut().enumerate() {
-        *word &= !u64::MAX.unbounded_shl(2 * len.saturating_sub(32 * at) as u32);
-    }
+    // Row `r` has set bits up to base `256 + r` and clear ones after, so a mask of any length is a slice of a row.
+    static MASKS: [[u8; 136]; 4] = {
+        let (mut masks, mut at) = ([[0; 136]; 4], 0);
+        while at < 4 * 65 {
+            masks[at % 4][at / 4] = if at < 4 * 64 { 0xff } else { (1 << (at % 4 * 2)) - 1 };
+            at += 1;
+        }
+        masks
+    };
+    let mask = &MASKS[len % 4][64 - len / 4 % 64..];
+    words.iter_mut().enumerate().for_each(|(at, word)| *word &= word_at(mask, 8 * at));
 }
 
 /// A record's bytes in twice as many words as a k-mer has.
@@ -99,8 +112,19 @@ impl<const W: usize> Record<W> {
     pub fn untrimmed(packed: &[u8], first: usize, header: Header) -> Self {
         let mut record = Self::zeroed();
         load_bases(packed, first - HEADER_BASES, record.0.as_flattened_mut());
-        record.0[0][0] = record.0[0][0] & !0xffff | u64::from(header.0);
-        record
+        record.with_header(header)
+    }
+
+    /// The first bytes of a slice.
+    #[inline(always)]
+    pub fn load(bytes: &[u8]) -> Self {
+        bytemuck::pod_read_unaligned::<Self>(&bytes[..size_of::<Self>()]).little_endian()
+    }
+
+    #[inline(always)]
+    pub fn with_header(mut self, header: Header) -> Self {
+        self.0[0][0] = self.0[0][0] & !0xffff | u64::from(header.0);
+        self
     }
 
     /// With zeros after the last base, so that equal records have equal words.
@@ -120,28 +144,38 @@ impl<const W: usize> Record<W> {
     #[inline(always)]
     pub fn bytes(&self) -> [u8; 2 * SLACK] {
         let mut bytes = [0; 2 * SLACK];
-        self.write(&mut bytes);
+        bytes[..size_of::<Self>()].copy_from_slice(bytemuck::bytes_of(&self.little_endian()));
         bytes
     }
 
+    /// Converts to or from the byte order of the wire.
     #[inline(always)]
-    fn write(&self, bytes: &mut [u8]) {
-        for (word, bytes) in self.0.as_flattened().iter().zip(bytes[..16 * W].chunks_exact_mut(8)) {
-            bytes.copy_from_slice(&word.to_le_bytes());
-        }
+    fn little_endian(mut self) -> Self {
+        self.0.as_flattened_mut().iter_mut().for_each(|word| *word = word.to_le());
+        self
     }
 
     /// Appends the record to a stream, to be counted `weight` times.
     #[inline(always)]
     pub fn encode(&self, weight: u64, k: usize, stream: &mut Vec<u8>) {
-        if weight != 1 {
-            assert!(weight >> 56 == 0, "a weight has seven bytes");
-            stream.extend_from_slice(&(weight << 8).to_le_bytes());
+        match weight {
+            1 => (),
+            0 | 2..256 => stream.extend_from_slice(&[0, weight as u8]),
+            _ => {
+                assert!(weight >> 56 == 0, "a weight has seven bytes");
+                stream.extend_from_slice(&(weight << 8 | LONG_WEIGHT).to_le_bytes());
+            }
         }
-        let end = stream.len() + encoded_len(self.header().kmers(), k);
-        // A copy of fixed size and a step back cost far less than a copy of the right size.
-        stream.extend_from_slice(&self.bytes()[..16 * W]);
-        stream.truncate(end);
+        stream.reserve(size_of::<Self>());
+        let (start, len) = (stream.len(), encoded_len(self.header().kmers(), k).min(size_of::<Self>()));
+        // A copy of fixed size costs far less than a copy of the right size.
+        // SAFETY: there is room for the whole record, and the stream grows by no more than was written.
+        unsafe {
+            let end = stream.as_mut_ptr().add(start);
+            end.cast::<Self>().write_unaligned(self.little_endian());
+            stream.set_len(start + len);
+            prefetch(end.wrapping_add(64 + size_of::<Self>()));
+        }
     }
 }
 
@@ -174,9 +208,10 @@ impl Stream<'_> {
     #[inline(always)]
     pub fn entry(&self, offset: usize) -> Entry {
         let (mut start, mut weight, mut word) = (offset, 1, word_at(self.padded, offset));
-        if word as u8 == 0 {
+        if Header(word as u16).kmers() == 0 {
             std::hint::cold_path();
-            (start, weight) = (offset + WEIGHT_BYTES, word >> 8);
+            (start, weight) =
+                if word & LONG_WEIGHT == 0 { (offset + 2, word >> 8 & 0xff) } else { (offset + 8, word >> 8) };
             word = word_at(self.padded, start);
         }
         let header = Header(word as u16);
@@ -198,8 +233,6 @@ impl Stream<'_> {
     /// The trimmed record of an entry.
     #[inline(always)]
     pub fn record<const W: usize>(&self, entry: Entry) -> Record<W> {
-        let bytes = &self.padded[entry.start..][..16 * W];
-        Record(std::array::from_fn(|half| std::array::from_fn(|at| word_at(bytes, 8 * (W * half + at)))))
-            .trimmed(self.k)
+        Record::load(&self.padded[entry.start..]).trimmed(self.k)
     }
 }

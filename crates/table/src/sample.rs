@@ -4,13 +4,16 @@
 //! records a slot has, the sums tell how many would be left after combining: within a *window* of up to a batch's worth
 //! of bases, records seen once stand for as many again in the rest of a batch, and records seen twice do not.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Stretches, with_width};
 
-use crate::counts::{Counts, FLAG_BITS, hash};
-use crate::layout::Layout;
+use crate::counts::hash;
+use crate::kernel::Instructions;
+use crate::layout::{Layout, wire_bytes};
 use crate::plan::{Heat, Plan};
-use crate::record::{encoded_len, kmers_max};
+use crate::record::kmers_max;
 use crate::scan::Block;
 
 /// The usual size of a batch, within which senders combine.
@@ -19,8 +22,13 @@ const BATCH_BASES: u64 = 4_000_000;
 const EVIDENCE_MIN: f64 = 32.0;
 /// Combining must leave at most this share of a slot's records to repay its cost.
 const COMBINED_SHARE_MAX: f64 = 0.6;
-/// No slot may outweigh one part in so many of the job, or one thread would be left counting it alone.
-const PARTS_MIN: f64 = 200.0;
+/// A slot that outweighs this share of a node's fair load is split, which leaves a margin for a wrong guess.
+const NODE_SHARE_MAX: f64 = 0.6;
+/// A slot that outweighs one part in so many of the job is split even if its node could take it, or one thread would
+/// be left counting it alone, far outside its cache.
+const PARTS_MIN: f64 = 1000.0;
+/// That does not matter with fewer k-mer occurrences than this.
+const GIANT_KMERS: f64 = 2e6;
 
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +73,7 @@ pub struct Sample {
 /// The hashes of the records sampled lately on this thread.
 #[derive(Clone, Default)]
 struct Window {
-    seen: Counts<u64>,
+    seen: HashMap<u64, u8>,
     bases: u64,
 }
 
@@ -84,7 +92,7 @@ impl Sample {
 
     /// Samples every span given.
     pub fn add(&mut self, stretches: Stretches) {
-        let mut block = Block::new(self.layout);
+        let mut block = Block::new(self.layout, Instructions::best());
         for spans in stretches.spans.chunks(1024) {
             if self.window.bases >= BATCH_BASES {
                 self.window = Window::default();
@@ -99,11 +107,11 @@ impl Sample {
 
     fn note<const W: usize>(&mut self, block: &Block) {
         let layout = self.layout;
-        let runs = (0..block.homes().len()).filter(|&index| block.homes()[index] != layout.nowhere());
-        for run in runs.flat_map(|index| block.run(index).chopped(kmers_max(layout.k))) {
-            self.window.seen.reserve(1);
+        let runs = block.homes().enumerate().filter(|&(_, home)| home != layout.nowhere());
+        for run in runs.flat_map(|(number, _)| block.run(number).chopped(kmers_max(layout.k))) {
             let record = block.record::<W>(run).trimmed(layout.k);
-            let before = self.window.seen.add(hash(&record), 1 << FLAG_BITS) >> FLAG_BITS;
+            let seen = self.window.seen.entry(hash(&record)).or_default();
+            let before = std::mem::replace(seen, seen.saturating_add(1));
             let sighting = Sightings { all: 1, first: u32::from(before == 0), second: u32::from(before == 1) };
             self.slots[layout.slot_of(run.home)].add(sighting);
         }
@@ -122,7 +130,8 @@ impl Sample {
         let layout = self.layout;
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
-        let load_max = (total / PARTS_MIN.max(self.nodes as f64)).max(8.0 * total / loads.len() as f64);
+        let giant_share = (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64);
+        let load_max = total * giant_share.min(NODE_SHARE_MAX / self.nodes as f64);
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
             if remedies.split && load > load_max.max(EVIDENCE_MIN) {
@@ -136,15 +145,13 @@ impl Sample {
         let split_share = split_load / layout.shards() as f64;
         let weight = |load: &f64| if remedies.weigh { (load + split_share) as u64 + 1 } else { 1 };
         let split_partitions = (split_load / total.max(1.0)).min(1.0) * f64::from(1 << layout.partition_bits);
-        let run_kmers = layout.window().min(150 - layout.k) / 2;
         Plan {
             layout,
             heat,
             weights: weights.iter().map(weight).collect(),
             combine: remedies.combine,
             split_partitions: split_partitions.ceil() as u32,
-            shard_bytes: self.total_kmers / (layout.shards() * run_kmers) as u64
-                * encoded_len(run_kmers, layout.k) as u64,
+            shard_bytes: wire_bytes(layout.k, self.total_kmers) / layout.shards() as u64,
         }
     }
 

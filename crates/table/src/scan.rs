@@ -2,145 +2,163 @@
 //!
 //! Reads are scanned a block at a time, as if the block were one sequence, so that short reads fill the vectors. The
 //! positions at which no junction starts are then given the home `nowhere`, and runs are what lies between changes.
+//!
+//! A run is spelt on the strand on which its minimizer is the lesser, so that reads from both strands give equal
+//! records. Where a tie leaves two spellings, that costs time and changes no count.
 
 use std::ops::Range;
 
 use thresh_dna::{Stretches, reverse_complement_word};
 
-use crate::kernel;
+use crate::kernel::{BLOCK, Input, Instructions, Kernel};
 use crate::layout::Layout;
-use crate::record::{Header, Record, SLACK, word_at};
+use crate::record::{HEADER_BASES, Header, Record, SLACK, word_at};
 
-/// Bases in a block, so that all its arrays stay in the first-level cache.
-const BLOCK: usize = 2048;
 /// A new block is cheaper than scanning this many bases that are in no span.
 const GAP_MAX: usize = 256;
-/// Where the two strands of a block start in [`Block::strands`], in bytes.
-const FORWARD: usize = 64;
-const REVERSE: usize = FORWARD + BLOCK / 4 + 64;
+/// Where the two strands of a block start in a copy, in bytes.
+const FORWARD: usize = 8;
+const REVERSE: usize = FORWARD + BLOCK / 4 + 8;
+const COPY: usize = REVERSE + BLOCK / 4 + SLACK;
 
 /// The k-mers that touch a run.
 #[derive(Clone, Copy)]
 pub struct Run {
     pub home: u32,
-    /// The position of the first k-mer in the block.
-    pub first: usize,
     pub kmers: usize,
-    /// Whether the first k-mer starts in the run before, and whether the last one ends in the run after.
-    pub foreign: [bool; 2],
+    /// The position of the first k-mer in a copy.
+    first: usize,
+    /// The header, but for the number of k-mers.
+    tag: u16,
 }
 
 impl Run {
     /// Pieces of at most `kmers_max` k-mers, which between them hold each k-mer once.
     pub fn chopped(self, kmers_max: usize) -> impl Iterator<Item = Run> {
-        (0..self.kmers).step_by(kmers_max).map(move |done| Run {
-            home: self.home,
-            first: self.first + done,
-            kmers: kmers_max.min(self.kmers - done),
-            foreign: [self.foreign[0] && done == 0, self.foreign[1] && done + kmers_max >= self.kmers],
+        let mut done = 0;
+        std::iter::from_fn(move || {
+            let (first, kmers) = (self.first + done, kmers_max.min(self.kmers - done));
+            let inner_ends = Header::new(0, [done > 0, done + kmers < self.kmers], 0);
+            done += kmers;
+            (kmers > 0).then_some(Run { first, kmers, tag: self.tag & !inner_ends.0, ..self })
         })
     }
 }
 
-/// A scanned block.
+/// One thread's arrays for scanning, which describe the block last scanned.
 pub struct Block {
-    layout: Layout,
-    /// The block's bases and their reverse complement, each with room on both sides.
-    strands: Vec<u8>,
-    /// In bases, a multiple of 32.
-    len: usize,
-    /// Where each run starts, and its home. The first and the last are `nowhere`.
-    starts: Vec<u32>,
-    homes: Vec<u32>,
-    home_at: Vec<u32>,
+    pub layout: Layout,
+    pub instructions: Instructions,
+    /// Both strands, four times: copy `c` starts at base `c`, so every record starts on a byte in one of them.
+    copies: [[u8; COPY]; 4],
+    kernel: Kernel,
+    /// The fields of each [`Run`].
+    kmers: [u32; BLOCK],
+    firsts: [u32; BLOCK],
+    tags: [u32; BLOCK],
 }
 
 impl Block {
-    pub fn new(layout: Layout) -> Self {
-        let strands = vec![0; REVERSE + BLOCK / 4 + SLACK];
-        Self { layout, strands, len: 0, starts: Vec::new(), homes: Vec::new(), home_at: Vec::new() }
+    pub fn new(layout: Layout, instructions: Instructions) -> Box<Self> {
+        let (copies, kernel) = ([[0; _]; _], Kernel::new());
+        Box::new(Self { layout, instructions, copies, kernel, kmers: [0; _], firsts: [0; _], tags: [0; _] })
     }
 
     /// Visits blocks that between them hold every k-mer of the stretches once.
-    #[inline(always)]
     pub fn scan(&mut self, stretches: Stretches, mut visit: impl FnMut(&Self)) {
         let k = self.layout.k;
         let mut pieces = stretches.spans.iter().flat_map(|span| pieces(span, k)).peekable();
-        let mut members: Vec<Range<usize>> = Vec::new();
         while let Some(first) = pieces.next() {
             let (origin, mut end) = (first.start / 4 * 4, first.end);
-            members.clear();
-            members.push(first.start - origin..end - origin);
-            while let Some(next) =
-                pieces.next_if(|next| (end..end + GAP_MAX).contains(&next.start) && next.end - origin <= BLOCK)
-            {
-                end = next.end;
-                members.push(next.start - origin..end - origin);
+            // A bit is flipped where a piece's junctions begin and where they end.
+            let mut flips = [0u64; BLOCK / 64];
+            let mut next = Some(first);
+            while let Some(piece) = next {
+                end = piece.end;
+                for at in [piece.start - origin, end - origin - (k - 2)] {
+                    flips[at / 64] ^= 1 << (at % 64);
+                }
+                next = pieces.next_if(|next| (end..end + GAP_MAX).contains(&next.start) && next.end - origin <= BLOCK);
             }
-            self.load(&stretches.packed[origin / 4..], end - origin);
-            self.find_runs(&members);
+            let words = (end - origin).div_ceil(64);
+            self.instructions.run(
+                #[inline(always)]
+                || {
+                    self.load(&stretches.packed[origin / 4..][..16 * words]);
+                    self.find_runs(&flips[..words]);
+                    self.describe_runs(64 * words as u32);
+                },
+            );
             visit(self);
         }
     }
 
-    fn load(&mut self, packed: &[u8], len: usize) {
-        self.len = len.next_multiple_of(32);
-        let packed = &packed[..self.len / 4];
-        self.strands[FORWARD..][..packed.len()].copy_from_slice(packed);
-        for (word, reverse) in packed.chunks_exact(8).rev().zip(self.strands[REVERSE..].chunks_exact_mut(8)) {
-            reverse.copy_from_slice(&reverse_complement_word(word_at(word, 0)).to_le_bytes());
+    #[inline(always)]
+    fn load(&mut self, packed: &[u8]) {
+        let [copy, shifted @ ..] = &mut self.copies;
+        copy[FORWARD..][..packed.len()].copy_from_slice(packed);
+        for (word, reverse) in packed.as_chunks().0.iter().rev().zip(copy[REVERSE..].as_chunks_mut().0) {
+            *reverse = reverse_complement_word(u64::from_le_bytes(*word)).to_le_bytes();
+        }
+        for (shifted, shift) in shifted.iter_mut().zip([2, 4, 6]) {
+            for (at, bytes) in shifted[..REVERSE + packed.len()].as_chunks_mut().0.iter_mut().enumerate() {
+                *bytes = (word_at(copy, 8 * at) >> shift | word_at(copy, 8 * at + 8) << (64 - shift)).to_le_bytes();
+            }
         }
     }
 
-    fn find_runs(&mut self, members: &[Range<usize>]) {
-        let nowhere = self.layout.nowhere();
-        self.home_at.resize(self.len, 0);
-        kernel::homes(&self.layout, &self.strands[FORWARD..], &mut self.home_at);
-        let mut gap = 0;
-        for member in members {
-            self.home_at[gap..member.start].fill(nowhere);
-            gap = member.end - (self.layout.k - 2);
+    #[inline(always)]
+    fn find_runs(&mut self, flips: &[u64]) {
+        let (mut junctions, mut inside) = ([[0; 4]; BLOCK / 64], 0);
+        for (junctions, &flips) in junctions.iter_mut().zip(flips) {
+            let bits = [1, 2, 4, 8, 16, 32].iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ inside;
+            *junctions = [0, 16, 32, 48].map(|shift| (bits >> shift) as u16);
+            inside = (bits as i64 >> 63) as u64;
         }
-        self.home_at[gap..].fill(nowhere);
-        (self.starts, self.homes) = (vec![0], vec![nowhere]);
-        for (at, &home) in self.home_at.iter().enumerate() {
-            if self.homes.last() != Some(&home) {
-                self.starts.push(at as u32);
-                self.homes.push(home);
-            }
+        // The four bytes beyond the block are not each other's reverse complement, but no junction reaches them.
+        let (forward, reverse) = (&self.copies[0][FORWARD..], &self.copies[0][REVERSE - 4..]);
+        let input = Input { forward, reverse, junctions: junctions[..flips.len()].as_flattened() };
+        self.kernel.find_runs(self.instructions, self.layout, input);
+    }
+
+    /// Describes all runs in one loop that vectorises. What it says of those that are `nowhere` is never read.
+    #[inline(always)]
+    fn describe_runs(&mut self, len: u32) {
+        let (layout, runs) = (self.layout, &self.kernel.runs);
+        let mirror = 4 * REVERSE as u32 + len + 1;
+        for at in 0..runs.len.min(BLOCK).next_multiple_of(16) {
+            let [before, after] = [at, at + 2].map(|other| runs.marks[other] >> 1 != layout.nowhere());
+            let first = runs.starts[at + 1].wrapping_sub(before.into());
+            let end = runs.starts[at + 2].wrapping_sub((!after).into());
+            let flipped = runs.marks[at + 1] & 1 == 1;
+            let foreign = [flipped & after | !flipped & before, flipped & before | !flipped & after];
+            let starts =
+                [first.wrapping_add(4 * FORWARD as u32), mirror.wrapping_sub(end).wrapping_sub(layout.k as u32)];
+            self.kmers[at] = end.wrapping_sub(first);
+            self.firsts[at] = if flipped { starts[1] } else { starts[0] };
+            self.tags[at] = Header::new(0, foreign, layout.partition_of(runs.marks[at + 1] >> 1)).0.into();
         }
     }
 
     /// The home of each run. Those between reads are `nowhere`.
     #[inline(always)]
-    pub fn homes(&self) -> &[u32] {
-        &self.homes
+    pub fn homes(&self) -> impl Iterator<Item = u32> {
+        self.kernel.runs.marks[1..self.kernel.runs.len].iter().map(|mark| mark >> 1)
     }
 
     /// A run whose home is not `nowhere`.
     #[inline(always)]
-    pub fn run(&self, index: usize) -> Run {
-        let foreign = [index - 1, index + 1].map(|neighbour| self.homes[neighbour] != self.layout.nowhere());
-        let first = self.starts[index] as usize - usize::from(foreign[0]);
-        let end = self.starts[index + 1] as usize - 1 + usize::from(foreign[1]);
-        Run { home: self.homes[index], first, kmers: end - first, foreign }
+    pub fn run(&self, number: usize) -> Run {
+        let at = number % BLOCK;
+        let home = self.kernel.runs.marks[at + 1] >> 1;
+        Run { home, kmers: self.kmers[at] as usize, first: self.firsts[at] as usize, tag: self.tags[at] as u16 }
     }
 
     /// The untrimmed record of a run that is short enough for one.
-    ///
-    /// It is spelt on the strand that starts with the lesser 15 bases, so that reads from both strands give equal
-    /// records. A tie leaves two spellings, which costs time and changes no count.
     #[inline(always)]
     pub fn record<const W: usize>(&self, run: Run) -> Record<W> {
-        let forward = 4 * FORWARD + run.first;
-        let reverse = 4 * REVERSE + self.len - (run.first + run.kmers + self.layout.k - 1);
-        let opening = |first: usize| word_at(&self.strands, first / 4) >> (first % 4 * 2) & 0x3fff_ffff;
-        let (first, foreign) = std::hint::select_unpredictable(
-            opening(reverse) < opening(forward),
-            (reverse, [run.foreign[1], run.foreign[0]]),
-            (forward, run.foreign),
-        );
-        Record::untrimmed(&self.strands, first, Header::new(run.kmers, foreign, self.layout.partition_of(run.home)))
+        let bytes = &self.copies[run.first % 4][(run.first - HEADER_BASES) / 4..];
+        Record::load(bytes).with_header(Header(run.tag | run.kmers as u16))
     }
 }
 
@@ -153,4 +171,57 @@ fn pieces(span: &Range<u32>, k: usize) -> impl Iterator<Item = Range<usize>> {
         start = piece.end - (k - 1);
         Some(piece)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_dna::with_width;
+
+    use super::*;
+    use crate::record::bases_at;
+
+    /// The records of a batch by home, as one instruction set finds them.
+    fn records<const W: usize>(
+        layout: Layout,
+        instructions: Instructions,
+        stretches: Stretches,
+    ) -> Vec<(u32, Record<W>)> {
+        let mut records = Vec::new();
+        Block::new(layout, instructions).scan(stretches, |block| {
+            for (number, home) in block.homes().enumerate().filter(|&(_, home)| home != layout.nowhere()) {
+                let pieces = block.run(number).chopped(crate::record::kmers_max(layout.k));
+                records.extend(pieces.map(|run| (home, block.record(run).trimmed(layout.k))));
+            }
+        });
+        records
+    }
+
+    fn check<const W: usize>(layout: Layout, stretches: Stretches) {
+        let found = Instructions::available().into_iter().map(|set| records::<W>(layout, set, stretches));
+        let found = found.reduce(|first, other| if first == other { first } else { panic!("{layout:?}") }).unwrap();
+        for (home, record) in &found {
+            let (kmers, foreign) = (record.header().kmers(), record.header().foreign());
+            for at in 0..=kmers {
+                let junction = bases_at::<W>(&record.bytes(), HEADER_BASES + at, layout.k - 1);
+                assert_eq!(layout.home(junction) != *home, at == 0 && foreign[0] || at == kmers && foreign[1]);
+            }
+        }
+        let inner = found.iter().map(|(_, record)| record.header());
+        let halves = inner.map(|header| 2 * header.kmers() - header.foreign().iter().filter(|&&is| is).count());
+        let kmers = stretches.spans.iter().map(|span| span.len().saturating_sub(layout.k - 1));
+        assert_eq!(halves.sum::<usize>(), 2 * kmers.sum::<usize>());
+    }
+
+    #[test]
+    fn every_instruction_set_agrees_with_the_scalar_twin_at_every_k() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut packed: Vec<u8> = (0..1000 + Stretches::PADDING).map(|_| rng.u8(..)).collect();
+        packed[200..260].fill(0);
+        let stretches = Stretches { packed: &packed, spans: &[1..151, 151..170, 170..321, 700..3301, 3302..4000] };
+        for k in (15..=127).step_by(2) {
+            for total_kmers in [0, 1 << rng.u32(20..36), 1 << 40] {
+                with_width!(k, W => check::<W>(Layout::new(k, total_kmers, 1), stretches));
+            }
+        }
+    }
 }

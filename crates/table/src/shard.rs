@@ -60,7 +60,7 @@ impl Shard {
         min_count: u64,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<(u64, u64)> {
-        let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::default(), Vec::new());
+        let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::new(), Vec::new());
         for partition in &self.partitions {
             let solids = if min_count < self.kept_min {
                 unroller.solids(Stream { padded: &partition.records.bytes()?, k: self.k }, min_count, &mut tallier)

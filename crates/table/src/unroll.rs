@@ -1,9 +1,12 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
 
+use std::hint::select_unpredictable;
+
 use thresh_dna::{Kmer, Solid};
 
 use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, State, state_of};
-use crate::record::{HEADER_BASES, Stream, bases_at};
+use crate::kernel::Instructions;
+use crate::record::{Entry, HEADER_BASES, Stream, bases_at};
 use crate::tally::Tallier;
 
 /// The sighting that a canonical k-mer and its state stand for.
@@ -19,42 +22,97 @@ pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
     solid.count << FLAG_BITS | flags | (u64::from(solid.carried) * CARRIED_FLAG)
 }
 
+/// A larger table is sized by growing, since a partition with so many k-mers may have few distinct ones.
+const EXPECTED_MAX: usize = 1 << 17;
+
 /// One thread's table of k-mers.
-#[derive(Default)]
 pub struct Unroller<const W: usize> {
+    instructions: Instructions,
     kmers: Counts<Kmer<W>>,
     solids: Vec<Solid<W>>,
 }
 
 impl<const W: usize> Unroller<W> {
+    pub fn new() -> Self {
+        Self { instructions: Instructions::best(), kmers: Counts::default(), solids: Vec::new() }
+    }
+
     /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
     pub fn solids(&mut self, records: Stream, min_count: u64, tallier: &mut Tallier<W>) -> &[Solid<W>] {
-        let k = records.k;
-        for (_, entry) in records.entries() {
-            let (kmers, foreign) = (entry.header.kmers(), entry.header.foreign());
-            self.kmers.reserve(kmers);
-            tallier.add_inserts(kmers);
-            for at in 0..kmers {
-                let forward = bases_at::<W>(records.padded, 4 * entry.start + HEADER_BASES + at, k);
-                let reverse = forward.reverse_complement(k);
-                let ends = [foreign[0] && at == 0, foreign[1] && at == kmers - 1].map(u64::from);
-                let (kmer, flags) = if forward < reverse {
-                    (forward, ends[0] | ends[1] << 1)
-                } else {
-                    (reverse, ends[1] | ends[0] << 1)
-                };
-                self.kmers.add(kmer, state_of(entry.weight) | flags);
-            }
-        }
-        self.solids.clear();
-        self.kmers.drain(|kmer, state| {
-            let solid = solid_of(kmer, state);
-            tallier.add_count(solid.count, solid.owned);
-            if solid.count >= min_count || solid.carried {
-                self.solids.push(solid);
-            }
-        });
-        tallier.add_solids(&self.solids);
-        &self.solids
+        self.instructions.run(
+            #[inline(always)]
+            || tallier.add_inserts(self.count(records)),
+        );
+        let solid = self.instructions.run(
+            #[inline(always)]
+            || self.sift(min_count, tallier),
+        );
+        &self.solids[..solid]
     }
+
+    /// Returns the number of inserts.
+    #[inline(always)]
+    fn count(&mut self, records: Stream) -> usize {
+        // Two or three times too many, which keeps collisions rare.
+        self.kmers.expect((records.len() / W).min(EXPECTED_MAX));
+        let mut inserts = 0;
+        for (_, entry) in records.entries() {
+            inserts += add_kmers(records, entry, &mut self.kmers);
+        }
+        inserts
+    }
+
+    /// Empties the table, and returns how many of `solids` it gave.
+    #[inline(always)]
+    fn sift(&mut self, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+        if self.solids.len() < self.kmers.len_bound() {
+            self.solids.resize(self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
+        }
+        let (solids, mut len) = (&mut *self.solids, 0);
+        self.kmers.drain(
+            #[inline(always)]
+            |kmer, state| {
+                let solid = solid_of(kmer, state);
+                tallier.add_count(solid.count, solid.owned);
+                solids[len] = solid;
+                len += usize::from((solid.count >= min_count) | solid.carried);
+            },
+        );
+        tallier.add_solids(&solids[..len]);
+        len
+    }
+}
+
+/// Adds the canonical k-mers of a record, and returns how many it has.
+#[inline(always)]
+fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<Kmer<W>>) -> usize {
+    let (k, state, first) = (records.k, state_of(entry.weight), 4 * entry.start + HEADER_BASES);
+    let mut forward = bases_at::<W>(records.padded, first, k);
+    let mut reverse = forward.reverse_complement(k);
+    let Kmer([mut coming, mut later]) = bases_at(records.padded, first + k, 64);
+    let (first_flipped, mut flipped) = (less(reverse, forward), false);
+    let canonical = std::iter::repeat_with(
+        #[inline(always)]
+        || {
+            flipped = less(reverse, forward);
+            let kmer = Kmer(std::array::from_fn(|at| select_unpredictable(flipped, reverse.0[at], forward.0[at])));
+            let base = coming as u8 & 3;
+            (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
+            // A record of one-word k-mers has too few to need the second word.
+            (coming, later) = (coming >> 2 | if W > 1 { later << 62 } else { 0 }, later >> 2);
+            (kmer, state)
+        },
+    );
+    let kmers = counts.add_from(entry.header.kmers(), canonical);
+    // The flag of a foreign junction changes sides when its k-mer changes strands.
+    let foreign = entry.header.foreign().map(u64::from);
+    counts.flag(kmers - 1, foreign[0] << u32::from(first_flipped));
+    counts.flag(0, foreign[1] << u32::from(!flipped));
+    kmers
+}
+
+/// `a < b`, without a branch.
+#[inline(always)]
+fn less<const W: usize>(a: Kmer<W>, b: Kmer<W>) -> bool {
+    a.0.iter().zip(b.0).fold(false, |borrow, (a, b)| a.borrowing_sub(b, borrow).1)
 }
