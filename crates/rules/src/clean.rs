@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 
-/// The second pass removes errors that branched off errors. A third finds next to nothing.
-pub const CLEANING_PASSES: usize = 2;
+/// A second pass costs as much as the first, and removes less than a thousandth as much.
+pub const CLEANING_PASSES: usize = 1;
 
 /// All that cleaning knows of a unitig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

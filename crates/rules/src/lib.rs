@@ -32,7 +32,7 @@
 //!    this joins unitigs and never splits one.
 //! 5. **Clean**, [`CLEANING_PASSES`] times: remove, all at once, the unitigs that are [`Rules::is_suspect`] and of
 //!    which neither end [`Weight::is_held`]; then compact again. That one rule removes tips, the weak sides of
-//!    bubbles, false connections and islands. A pass that removes nothing makes the rest needless.
+//!    bubbles, false connections and islands.
 //! 6. The unitigs that remain are the round's contigs. **Write** those of the last round that pass
 //!    [`Rules::is_written`], in canonical form, with links only among them.
 //!

@@ -51,7 +51,7 @@ impl Rules {
 /// A spectrum in which errors and the genome can be told apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Shape {
-    /// The first count that is rarer than the next.
+    /// The lowest point before the first rise; of a run of empty counts, the first.
     pub valley: u64,
     /// The mean count of the k-mers beyond the valley, without those of high-copy repeats.
     pub coverage_tenths: u64,
@@ -62,7 +62,8 @@ pub(crate) struct Shape {
 impl Shape {
     pub fn of(spectrum: &Spectrum) -> Option<Self> {
         let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
-        let valley = rise - 1;
+        let (before, _) = spectrum.rows().take_while(|&(count, _)| count < rise).last().unwrap_or_default();
+        let valley = (before + 1).min(rise - 1);
         let beyond = Mass::of(spectrum, valley..);
         let mut passed = 0;
         let (median, _) = spectrum.rows().filter(|&(count, _)| count >= valley).find(|&(_, kmers)| {

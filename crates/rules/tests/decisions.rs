@@ -1,0 +1,133 @@
+//! Each decision, on spectra and neighbourhoods whose right answer is known.
+
+use thresh_dna::Spectrum;
+use thresh_rules::{Around, Options, RESCUE_STEPS, Rules, Step, Weight};
+
+const DEFAULTS: Options = Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false };
+
+/// Each part is some k-mers, whose counts follow Poisson's law with a given mean.
+fn spectrum(parts: &[(f64, f64)]) -> Spectrum {
+    let mut spectrum = Spectrum::default();
+    for &(kmers, mean) in parts {
+        let mut log_chance = -mean;
+        for count in 1..3000 {
+            log_chance += (mean / count as f64).ln();
+            spectrum.add(count, (kmers * log_chance.exp()) as u64);
+        }
+    }
+    spectrum
+}
+
+/// A megabase read at some depth with 0.2% errors: its occurrences at any k, and its spectrum at one.
+fn sequenced(read_length: usize, depth: f64, k: usize) -> (impl Fn(usize) -> u64, Spectrum) {
+    let reads = (1e6 * depth) as u64 / read_length as u64;
+    let occurrences = move |k: usize| reads * (read_length + 1).saturating_sub(k) as u64;
+    let (coverage, sound) = (occurrences(k) as f64 / 1e6, 0.998_f64.powi(k as i32));
+    let false_kmers = 3e6 * k as f64;
+    (occurrences, spectrum(&[(1e6, coverage * sound), (false_kmers, 1e6 * coverage * (1.0 - sound) / false_kmers)]))
+}
+
+fn series(options: &Options, read_length: usize, depth: f64) -> Vec<usize> {
+    let first = options.first_k(sequenced(read_length, depth, 15).0);
+    let (occurrences, spectrum) = sequenced(read_length, depth, first);
+    [vec![first], options.later_ks(occurrences, &spectrum)].concat()
+}
+
+fn rules(min_count: u64) -> Rules {
+    Rules { k: 31, min_count, error_tenths: 40, doubt_tenths: 60, min_contig_len: 50 }
+}
+
+fn weight(kmers: u64, mean: u64) -> Weight {
+    Weight { kmers, total_count: kmers * mean }
+}
+
+#[test]
+fn the_chosen_min_count_parts_errors_from_the_genome_at_any_depth() {
+    for (depth, expected) in [(8.0, 2..=2), (40.0, 4..=8), (2000.0, 8..=100)] {
+        let min_count = Rules::new(&DEFAULTS, 31, &sequenced(150, depth, 31).1).min_count;
+        assert!(expected.contains(&min_count), "{min_count} at {depth}x");
+    }
+}
+
+#[test]
+fn without_a_valley_the_thresholds_are_the_least() {
+    let mut rippled = sequenced(150, 1.5, 31).1;
+    rippled.add(400, 300);
+    for spectrum in [Spectrum::default(), rippled] {
+        let rules = Rules::new(&DEFAULTS, 31, &spectrum);
+        assert_eq!((rules.min_count, rules.error_tenths, rules.doubt_tenths), (2, 20, 0));
+    }
+}
+
+#[test]
+fn the_heterozygous_peak_of_a_diploid_is_credible() {
+    let rules = Rules::new(&DEFAULTS, 31, &spectrum(&[(9e7, 0.02), (1e5, 15.0), (1e6, 30.0)]));
+    assert!(rules.is_suspect(weight(31, 3)));
+    assert!(!rules.is_suspect(weight(31, 7)));
+}
+
+#[test]
+fn a_given_min_count_is_kept() {
+    let options = Options { min_count: Some(1), ..DEFAULTS };
+    assert_eq!(Rules::new(&options, 31, &sequenced(150, 40.0, 31).1).min_count, 1);
+}
+
+#[test]
+fn the_series_follows_read_length_and_coverage() {
+    assert_eq!(series(&DEFAULTS, 150, 40.0), [63, 113, 127]);
+    assert_eq!(series(&DEFAULTS, 150, 200.0), [63, 127]);
+    assert_eq!(series(&DEFAULTS, 150, 8.0), [63]);
+    assert_eq!(series(&DEFAULTS, 150, 1.0), [63]);
+    assert_eq!(series(&DEFAULTS, 100, 60.0), [47, 85]);
+    assert_eq!(series(&DEFAULTS, 10, 40.0), [15]);
+}
+
+#[test]
+fn a_given_series_is_kept() {
+    assert_eq!(series(&Options { ks: vec![21, 33, 35], ..DEFAULTS }, 150, 40.0), [21, 33, 35]);
+    assert_eq!(series(&Options { unitigs: true, ..DEFAULTS }, 150, 40.0), [31]);
+}
+
+#[test]
+fn only_short_and_weak_unitigs_are_suspect() {
+    assert!(rules(2).is_suspect(weight(62, 4)));
+    assert!(!rules(2).is_suspect(weight(63, 4)));
+    assert!(!rules(2).is_suspect(Weight { kmers: 62, total_count: 62 * 4 + 1 }));
+}
+
+#[test]
+fn an_end_holds_unless_it_is_dead_or_outweighed() {
+    let own = weight(10, 3);
+    assert!(own.is_held(true, [own, weight(500, 6)]));
+    assert!(!own.is_held(true, [own, weight(1, 7)]));
+    assert!(!own.is_held(false, [own]));
+    let unread = weight(10, 0);
+    assert!(unread.is_held(true, [unread, unread]));
+}
+
+#[test]
+fn short_or_doubtful_contigs_are_written_only_as_unitigs() {
+    let contigs = [weight(19, 30), weight(20, 30), weight(31, 6), weight(32, 6), weight(1, 0)];
+    assert_eq!(contigs.map(|contig| rules(2).is_written(contig)), [false, true, false, true, false]);
+    let unitigs = Rules::new(&Options { unitigs: true, ..DEFAULTS }, 31, &sequenced(150, 40.0, 31).1);
+    assert_eq!(contigs.map(|contig| unitigs.is_written(contig)), [true; 5]);
+}
+
+#[test]
+fn a_walk_goes_from_one_dead_end_to_another_by_the_heaviest_kmers() {
+    let step = |counts, taken| rules(3).step(&Around { counts, ..Around::default() }, taken);
+    assert_eq!(step([9, 0, 0, 0, 0, 1, 2, 0], 0), Step::Take { base: 2, count: 2 });
+    assert_eq!(step([9, 0, 0, 0, 0, 1, 9, 0], 0), Step::Stop, "not a dead end");
+    assert_eq!(step([2, 0, 0, 0, 0, 1, 1, 0], 5), Step::Stop, "ambiguous");
+    assert_eq!(step([2, 0, 0, 0, 0, 0, 0, 0], 5), Step::Stop, "no way on");
+    assert_eq!(step([2, 9, 0, 0, 0, 9, 0, 0], 5), Step::Stop, "the middle of a unitig");
+    assert_eq!(step([2, 9, 0, 0, 0, 1, 0, 0], 5), Step::Stop, "a dead end that faces away");
+    assert_eq!(step([2, 0, 0, 0, 0, 1, 0, 0], RESCUE_STEPS), Step::Stop, "too long");
+    assert_eq!(step([2, 0, 0, 0, 0, 3, 0, 0], RESCUE_STEPS), Step::Bridge);
+}
+
+#[test]
+fn a_carried_kmer_is_in_the_graph_whatever_its_count() {
+    let around = Around { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
+    assert_eq!([0, 1].map(|taken| rules(3).step(&around, taken)), [Step::Stop, Step::Bridge]);
+}
