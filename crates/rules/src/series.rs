@@ -41,10 +41,11 @@ impl Options {
         let Some(shape) = Shape::of(first_spectrum) else { return Vec::new() };
         let first = self.first_k(&occurrences);
         let coverage_at = |k| expected_coverage(shape, (first, occurrences(first)), (k, occurrences(k)));
-        let greatest_with = |tenths| greatest_k(GREATEST_K, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
-        let last = greatest_with(LAST_COVERAGE_TENTHS);
-        let middle = greatest_with(MIDDLE_COVERAGE_TENTHS).filter(|middle| Some(middle + LEAST_RISE) <= last);
-        middle.into_iter().chain(last).collect()
+        let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
+        let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return Vec::new() };
+        let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
+        let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
+        middle.into_iter().chain([last]).collect()
     }
 }
 

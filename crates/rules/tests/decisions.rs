@@ -78,7 +78,7 @@ fn the_series_follows_read_length_and_coverage() {
     assert_eq!(series(&DEFAULTS, 150, 200.0), [63, 127]);
     assert_eq!(series(&DEFAULTS, 150, 8.0), [63]);
     assert_eq!(series(&DEFAULTS, 150, 1.0), [63]);
-    assert_eq!(series(&DEFAULTS, 100, 60.0), [47, 85]);
+    assert_eq!(series(&DEFAULTS, 100, 60.0), [47, 79, 91]);
     assert_eq!(series(&DEFAULTS, 10, 40.0), [15]);
 }
 
