@@ -3,6 +3,9 @@
 //! An *anchor* is a junction less seven bases, and every eighth one of a record is indexed. Whichever junction of the
 //! record is sought, one of its eight anchors is in the index. An index by minimizer would be smaller, but all the
 //! copies of a repeat share their minimizers, and few share an anchor.
+//!
+//! In a satellite, though, thousands of records differ only by errors elsewhere and do share one. Such a *crowded*
+//! anchor is scanned once for all the questions of a [`Finder`], which thus never cost more than unrolling the partition.
 
 use std::io;
 
@@ -14,6 +17,10 @@ use crate::pages::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
 
 const STRIDE: usize = 8;
+/// An anchor whose bucket has this many entries is crowded.
+const CROWD: usize = 64;
+
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// Numbers filed by a hash, in buckets that lie end to end.
 pub struct Buckets {
@@ -62,6 +69,12 @@ impl Buckets {
     }
 
     #[inline]
+    fn bucket_len(&self, hash: u64) -> usize {
+        let bucket = self.bucket(hash);
+        (self.starts[bucket + 1] - self.starts[bucket]) as usize
+    }
+
+    #[inline]
     fn bucket(&self, hash: u64) -> usize {
         (((hash >> 32) * (self.starts.len() as u64 - 1)) >> 32) as usize
     }
@@ -90,16 +103,52 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
     Ok(Buckets::new(&entries))
 }
 
-/// The k-mers that touch a junction, on the strand given.
-pub fn around<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>) -> Around {
-    let strands = [junction, junction.reverse_complement(records.k - 1)];
-    let hashes = strands.map(|strand| anchor_hashes(strand, records.k));
-    index.prefetch(hashes.as_flattened());
-    let [forward, reverse] = [0, 1].map(|side| around_strand(records, index, strands[side], hashes[side]));
-    // What enters one strand leaves the other, with the complementary base.
-    Around {
-        counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
-        carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
+/// Answers questions about the junctions of one partition.
+pub struct Finder<'a, const W: usize> {
+    records: Stream<'a>,
+    index: &'a Buckets,
+    /// What was found at crowded anchors, by the anchor's hash and its place in the junction.
+    crowds: HashMap<(u64, usize), HashMap<Kmer<W>, Around>>,
+}
+
+impl<'a, const W: usize> Finder<'a, W> {
+    pub fn new(records: Stream<'a>, index: &'a Buckets) -> Self {
+        Self { records, index, crowds: HashMap::default() }
+    }
+
+    /// The k-mers that touch a junction, on the strand given.
+    pub fn around(&mut self, junction: Kmer<W>) -> Around {
+        let strands = [junction, junction.reverse_complement(self.records.k - 1)];
+        let hashes = strands.map(|strand| anchor_hashes(strand, self.records.k));
+        self.index.prefetch(hashes.as_flattened());
+        let [forward, reverse] = [0, 1].map(|side| self.around_strand(strands[side], hashes[side]));
+        // What enters one strand leaves the other, with the complementary base.
+        Around {
+            counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
+            carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
+        }
+    }
+
+    fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
+        let (records, index) = (self.records, self.index);
+        let mut around = Around::default();
+        for (skipped, anchor) in hashes.into_iter().enumerate() {
+            let sightings = index.candidates(anchor).filter_map(|filed| Sighting::at(records, filed, skipped));
+            if index.bucket_len(anchor) < CROWD {
+                sightings.filter(|seen| seen.junction == junction).for_each(|seen| seen.add_to(&mut around));
+                continue;
+            }
+            let crowd = self.crowds.entry((anchor, skipped)).or_insert_with(|| {
+                let mut crowd = HashMap::default();
+                sightings.for_each(|seen| seen.add_to(crowd.entry(seen.junction).or_default()));
+                crowd
+            });
+            if let Some(found) = crowd.get(&junction) {
+                around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
+                around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
+            }
+        }
+        around
     }
 }
 
@@ -109,28 +158,33 @@ fn anchor_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
     std::array::from_fn(|skipped| anchor_hash::<W>(&packed, skipped, k))
 }
 
-fn around_strand<const W: usize>(records: Stream, index: &Buckets, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
-    let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
-    let mut around = Around::default();
-    let mut add = |kmer: usize, weight: u64| {
-        around.counts[kmer] += weight;
-        around.carried[kmer] |= weight == CARRIED;
-    };
-    for (skipped, hash) in hashes.into_iter().enumerate() {
-        for candidate in index.candidates(hash) {
-            let entry = records.entry(candidate / STRIDE);
-            let at = candidate % STRIDE * STRIDE + STRIDE - 1 - skipped;
-            let first = 4 * entry.start + HEADER_BASES + at;
-            if at > entry.header.kmers() || bases_at(records.padded, first, records.k - 1) != junction {
-                continue;
-            }
-            if at > 0 {
-                add(base(first - 1), entry.weight);
-            }
-            if at < entry.header.kmers() {
-                add(4 + base(first + records.k - 1), entry.weight);
-            }
+/// A junction within one record.
+struct Sighting<const W: usize> {
+    junction: Kmer<W>,
+    /// The record's k-mers that enter it and leave it, numbered as in [`Around`].
+    touching: [Option<usize>; 2],
+    weight: u64,
+}
+
+impl<const W: usize> Sighting<W> {
+    /// The junction that starts `skipped` bases before an indexed anchor, if the record reaches that far.
+    #[inline]
+    fn at(records: Stream, filed: usize, skipped: usize) -> Option<Self> {
+        let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
+        let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE + STRIDE - 1 - skipped);
+        let (first, kmers) = (4 * entry.start + HEADER_BASES + at, entry.header.kmers());
+        (at <= kmers).then(|| Self {
+            junction: bases_at(records.padded, first, records.k - 1),
+            touching: [(at > 0).then(|| base(first - 1)), (at < kmers).then(|| 4 + base(first + records.k - 1))],
+            weight: entry.weight,
+        })
+    }
+
+    #[inline]
+    fn add_to(&self, around: &mut Around) {
+        for kmer in self.touching.into_iter().flatten() {
+            around.counts[kmer] += self.weight;
+            around.carried[kmer] |= self.weight == CARRIED;
         }
     }
-    around
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use thresh_dna::{Kmer, Solid};
 use thresh_rules::Around;
 
-use crate::anchors::{self, Buckets};
+use crate::anchors::{self, Buckets, Finder};
 use crate::budget::{Budget, Extent, Lease};
 use crate::counts::{FLAG_BITS, State, hash};
 use crate::plan::Place;
@@ -100,10 +100,10 @@ impl Shard {
             if missed.is_empty() {
                 return Ok(());
             }
-            self.with_records::<W>(partition, |records, index| {
+            self.with_records::<W>(partition, |finder| {
                 for (at, kmer) in missed {
                     let leaving = 4 + usize::from(kmer.base(self.k - 1));
-                    counts[at] = anchors::around(records, index, kmer.prefix(self.k - 1)).counts[leaving];
+                    counts[at] = finder.around(kmer.prefix(self.k - 1)).counts[leaving];
                 }
             })
         })
@@ -117,9 +117,13 @@ impl Shard {
     }
 
     /// Lends `visit` [`Shard::around`] for one partition. One that is on disk is read once for all its questions.
-    pub fn open<const W: usize>(&self, place: Place, visit: impl FnOnce(&dyn Fn(Kmer<W>) -> Around)) -> io::Result<()> {
+    pub fn open<const W: usize>(
+        &self,
+        place: Place,
+        visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around),
+    ) -> io::Result<()> {
         let partition = self.partition(place)?;
-        self.with_records::<W>(partition, |records, index| visit(&|junction| anchors::around(records, index, junction)))
+        self.with_records::<W>(partition, |finder| visit(&mut |junction| finder.around(junction)))
     }
 
     /// Visits each partition that is asked about, with the numbers of its queries.
@@ -142,10 +146,12 @@ impl Shard {
     fn with_records<const W: usize>(
         &self,
         partition: &Partition,
-        visit: impl FnOnce(Stream, &Buckets),
+        visit: impl FnOnce(&mut Finder<W>),
     ) -> io::Result<()> {
         let index = |padded: &[u8]| anchors::index::<W>(Stream { padded, k: self.k });
-        partition.records.with_index(&self.budget, index, |padded, index| visit(Stream { padded, k: self.k }, index))
+        partition.records.with_index(&self.budget, index, |padded, index| {
+            visit(&mut Finder::new(Stream { padded, k: self.k }, index))
+        })
     }
 }
 
