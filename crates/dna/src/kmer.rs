@@ -88,6 +88,13 @@ impl<const W: usize> Kmer<W> {
         self.min(self.reverse_complement(len))
     }
 
+    /// `other` if the condition holds, else this one, without a branch.
+    #[inline]
+    pub fn replaced_if(self, condition: bool, other: Self) -> Self {
+        // Word by word: choosing between whole arrays goes through memory, and stalls on the stores that made them.
+        Self(std::array::from_fn(|i| std::hint::select_unpredictable(condition, other.0[i], self.0[i])))
+    }
+
     /// A fixed hash of this strand. It orders the contigs, so changing it changes every output.
     #[inline]
     pub fn digest(self) -> u64 {

@@ -21,7 +21,7 @@ impl Census {
         let mut census = Self::default();
         for piece in pieces {
             piece.sequence.for_each_kmer::<W>(k, |forward, backward| {
-                let canonical = std::hint::select_unpredictable(backward < forward, backward, forward);
+                let canonical = forward.replaced_if(backward < forward, backward);
                 census = census + Self { kmers: 1, checksum: canonical.digest() };
             });
         }

@@ -26,6 +26,14 @@ struct Meeting {
     ends: u32,
 }
 
+/// How one end meets its junction.
+#[derive(Clone, Copy, Default)]
+struct Side {
+    /// Of the junction.
+    hash: u32,
+    weight: u32,
+}
+
 const LEAVES: u32 = 1;
 const ENTERS: u32 = 1 << 8;
 const FOREIGN: u32 = 1 << 16;
@@ -37,6 +45,8 @@ pub struct Compactor<const W: usize> {
     slots: Vec<u32>,
     /// By end.
     junctions: Vec<Kmer<W>>,
+    /// By end.
+    sides: Vec<Side>,
     /// By the first end seen at the junction.
     meetings: Vec<Meeting>,
     /// By end: the first end seen at its junction while grouping, and then its mate.
@@ -55,6 +65,7 @@ impl<const W: usize> Compactor<W> {
             k,
             slots: Vec::new(),
             junctions: Vec::new(),
+            sides: Vec::new(),
             meetings: Vec::new(),
             mates: Vec::new(),
             starts: Vec::new(),
@@ -65,8 +76,9 @@ impl<const W: usize> Compactor<W> {
 
     /// Appends the pieces of one partition, given every solid k-mer that touches one of its junctions.
     pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
-        assert!(solids.len() < NONE as usize / 2, "a partition is far smaller than 2^31 k-mers");
-        self.group_ends(solids);
+        assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
+        self.find_junctions(solids);
+        self.group_ends();
         self.find_mates();
         refill(&mut self.walked, solids.len(), false);
         for at in 0..self.starts.len() {
@@ -82,27 +94,33 @@ impl<const W: usize> Compactor<W> {
         }
     }
 
-    fn group_ends(&mut self, solids: &[Solid<W>]) {
-        let (k, ends) = (self.k, 2 * solids.len());
+    fn find_junctions(&mut self, solids: &[Solid<W>]) {
+        self.junctions.resize(2 * solids.len(), Kmer([0; W]));
+        self.sides.resize(2 * solids.len(), Side::default());
+        let ends = self.junctions.as_chunks_mut::<2>().0.iter_mut().zip(self.sides.as_chunks_mut::<2>().0);
+        for (solid, (junctions, sides)) in solids.iter().zip(ends) {
+            let strands = [solid.kmer, solid.kmer.reverse_complement(self.k)];
+            for end in 0..2 {
+                let Touch { junction, enters, .. } = Touch::before(strands[end], strands[end ^ 1], self.k);
+                let weight = if enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[end]) * FOREIGN;
+                (junctions[end], sides[end]) = (junction, Side { hash: hash(junction), weight });
+            }
+        }
+    }
+
+    /// A loop of its own, and a short one, so that the processor overlaps many of its cache misses.
+    fn group_ends(&mut self) {
+        let ends = self.junctions.len();
         // So sparse that the probing loop, the only branch here, is nearly always predicted.
         refill(&mut self.slots, (4 * ends).next_power_of_two(), NONE);
         refill(&mut self.meetings, ends, Meeting::default());
-        self.junctions.resize(ends, Kmer([0; W]));
         self.mates.resize(ends, NONE);
-        let (slots, junctions) = (&mut self.slots[..], &mut self.junctions[..]);
-        let (meetings, firsts) = (&mut self.meetings[..], &mut self.mates[..]);
-        for (index, solid) in solids.iter().enumerate() {
-            let strands = [solid.kmer, solid.kmer.reverse_complement(k)];
-            for side in 0..2 {
-                let end = 2 * index + side;
-                let touch = Touch::before(strands[side], strands[side ^ 1], k);
-                junctions[end] = touch.junction;
-                let first = first_end_at(slots, junctions, end as u32);
-                firsts[end] = first;
-                let meeting = &mut meetings[first as usize];
-                meeting.weight += if touch.enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[side]) * FOREIGN;
-                meeting.ends ^= end as u32;
-            }
+        let (slots, junctions, meetings) = (&mut self.slots[..], &self.junctions[..], &mut self.meetings[..]);
+        for (end, (side, first)) in (0..).zip(self.sides.iter().zip(&mut self.mates)) {
+            *first = first_end_at(slots, junctions, end, side.hash);
+            let meeting = &mut meetings[*first as usize];
+            meeting.weight += side.weight;
+            meeting.ends ^= end;
         }
     }
 
@@ -144,7 +162,7 @@ impl<const W: usize> Compactor<W> {
     #[inline]
     fn walk(&mut self, solids: &[Solid<W>], start: usize) -> (usize, u64) {
         let first = solids[start / 2].kmer;
-        let first = std::hint::select_unpredictable(start % 2 == 1, first.reverse_complement(self.k), first);
+        let first = first.replaced_if(start % 2 == 1, first.reverse_complement(self.k));
         self.packer.restart(first, self.k);
         let (mut entry, mut total_count) = (start, 0);
         loop {
@@ -164,11 +182,9 @@ impl<const W: usize> Compactor<W> {
 
 /// The first end that was looked up with the same junction as `end`.
 #[inline]
-fn first_end_at<const W: usize>(slots: &mut [u32], junctions: &[Kmer<W>], end: u32) -> u32 {
+fn first_end_at<const W: usize>(slots: &mut [u32], junctions: &[Kmer<W>], end: u32, hash: u32) -> u32 {
     let junction = junctions[end as usize];
-    let hash =
-        junction.0.iter().fold(0, |hash: u64, word| (hash.rotate_left(32) ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93));
-    let mut slot = (hash >> (64 - slots.len().trailing_zeros())) as usize;
+    let mut slot = ((u64::from(hash) * slots.len() as u64) >> 32) as usize;
     loop {
         // An empty slot holds the greatest number, and every other slot an earlier end.
         let first = slots[slot].min(end);
@@ -178,6 +194,12 @@ fn first_end_at<const W: usize>(slots: &mut [u32], junctions: &[Kmer<W>], end: u
         }
         slot = (slot + 1) & (slots.len() - 1);
     }
+}
+
+#[inline]
+fn hash<const W: usize>(junction: Kmer<W>) -> u32 {
+    let fold = |hash: u64, word: u64| (hash.rotate_left(32) ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    (junction.0.into_iter().fold(0, fold) >> 32) as u32
 }
 
 fn refill<T: Clone>(values: &mut Vec<T>, len: usize, value: T) {

@@ -19,7 +19,7 @@ impl<const W: usize> Touch<W> {
     pub fn before(kmer: Kmer<W>, reverse_complement: Kmer<W>, k: usize) -> Self {
         let (forward, backward) = (kmer.prefix(k - 1), reverse_complement.suffix());
         let enters = backward < forward;
-        let junction = std::hint::select_unpredictable(enters, backward, forward);
+        let junction = forward.replaced_if(enters, backward);
         Self { junction, enters, palindrome: forward == backward }
     }
 

@@ -23,7 +23,7 @@ pub trait Counts<const W: usize>: Sync {
     fn holder_of(&self, partition: u64) -> usize;
 
     /// Calls `visit` with a way to look around the junctions of one of this node's partitions.
-    fn open(&self, partition: u64, visit: impl FnOnce(&dyn Fn(Kmer<W>) -> Around)) -> io::Result<()>;
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()>;
 }
 
 /// Walks from each junction of `starts`. Gives the k-mers of the bridges, as pieces in canonical form, by bucket.
@@ -134,7 +134,7 @@ impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
     }
 
     /// Takes a walk as far as it goes within its partition.
-    fn advance(&self, mut walk: Walk<W>, around: &dyn Fn(Kmer<W>) -> Around, trails: &mut Trails) {
+    fn advance(&self, mut walk: Walk<W>, around: &mut dyn FnMut(Kmer<W>) -> Around, trails: &mut Trails) {
         let (k, partition) = (self.rules.k, walk.partition);
         trails.steps.clear();
         while walk.partition == partition {

@@ -56,9 +56,9 @@ impl<const W: usize> Counts<W> for Holder<'_, W> {
         partition as usize % self.layout.nodes
     }
 
-    fn open(&self, partition: u64, visit: impl FnOnce(&dyn Fn(Kmer<W>) -> Around)) -> io::Result<()> {
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()> {
         assert_eq!(self.holder_of(partition), self.rank);
-        visit(&|junction| {
+        visit(&mut |junction| {
             assert_eq!(self.partition_of(junction), partition);
             let known: [_; 8] = std::array::from_fn(|at| {
                 let entering = junction.predecessor(at as u8 % 4, self.k);
