@@ -260,14 +260,25 @@ impl Team {
     /// Like [`Team::wait`], but for something that is this node's own doing, such as its disk.
     pub fn wait_for_self<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let _within = self.runtime.enter();
-        let mut interrupted = self.switch.interrupted.subscribe();
         self.scheduler.block_on(async {
             tokio::select! {
                 biased;
                 value = future => Ok(value),
-                Ok(cause) = interrupted.wait_for(Option::is_some) => Err(cause.clone().expect("it is some")),
+                cause = self.interruption() => Err(cause),
             }
         })
+    }
+
+    /// Resolves when the team is interrupted, with the first cause.
+    pub async fn interruption(&self) -> Interrupted {
+        let mut interrupted = self.switch.interrupted.subscribe();
+        let cause = interrupted.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.expect("the switch outlives its team")
+    }
+
+    /// Starts a task beside the program, from any thread.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
     }
 
     fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {

@@ -1,0 +1,81 @@
+//! Looks up counts. The client sorts its k-mers by owner, and asks all owners at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use thresh_dna::Kmer;
+
+use super::{Client, ClientError, PROMPT};
+use crate::job::lookup::{Directory, write_key};
+use crate::wire::{Request, Response};
+
+impl Client {
+    /// The length of the table's k-mers. It waits for counting to end.
+    pub async fn k(&self) -> Result<usize, ClientError> {
+        Ok(self.directory(None).await?.plan.k())
+    }
+
+    /// The exact count of each k-mer, which may be given on either strand and must have the length [`Client::k`].
+    pub async fn counts<const W: usize>(&self, kmers: &[Kmer<W>]) -> Result<Vec<u64>, ClientError> {
+        let (mut attempts, mut directory) = (self.attempts(), self.directory(None).await?);
+        let mut counts = vec![0; kmers.len()];
+        let mut unanswered: Vec<u32> = (0..kmers.len() as u32).collect();
+        loop {
+            let ask = |(owner, (indices, keys)): (u32, (Vec<u32>, Vec<u8>))| {
+                let (request, limit) = (Request::Lookup { plan: directory.digest, keys: keys.into() }, attempts.limit(PROMPT));
+                async move { (indices, self.bulk.call_within(limit, owner as usize, &request).await) }
+            };
+            let answers = join_all(by_owner(&directory, kmers, &unanswered).into_iter().map(ask)).await;
+            unanswered.clear();
+            let mut setback = None;
+            for (indices, answer) in answers {
+                match answer {
+                    Ok(Response::Counts(found)) if found.len() == indices.len() => {
+                        indices.into_iter().zip(found).for_each(|(index, count)| counts[index as usize] = count);
+                    }
+                    other => {
+                        unanswered.extend(indices);
+                        setback = Some(other);
+                    }
+                }
+            }
+            let Some(setback) = setback else { return Ok(counts) };
+            attempts.after(setback).await?;
+            directory = self.directory(Some(&directory)).await?;
+        }
+    }
+
+    /// If `stale` is the one that is known, asks for another.
+    async fn directory(&self, stale: Option<&Arc<Directory>>) -> Result<Arc<Directory>, ClientError> {
+        let known = self.directory.lock().clone();
+        if let Some(known) = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale))) {
+            return Ok(known);
+        }
+        if stale.is_some() {
+            self.ask_elsewhere();
+        }
+        let least = known.map_or(0, |known| known.epoch);
+        let accept = |answer: &Response| match answer {
+            Response::Directory(directory) if directory.epoch >= least => Some(Arc::new(directory.clone())),
+            _ => None,
+        };
+        let latest = self.ask(&Request::Directory, accept).await?;
+        Ok(self.directory.lock().insert(latest).clone())
+    }
+}
+
+/// For each owner, the indices of its k-mers and their keys, with those of one shard together.
+fn by_owner<const W: usize>(directory: &Directory, kmers: &[Kmer<W>], indices: &[u32]) -> BTreeMap<u32, (Vec<u32>, Vec<u8>)> {
+    let mut located: Vec<_> = indices.iter().map(|&index| (directory.plan.locate_kmer(kmers[index as usize]), index)).collect();
+    located.sort_unstable_by_key(|(place, _)| place.shard);
+    let mut requests = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for shard in located.chunk_by(|a, b| a.0.shard == b.0.shard) {
+        let (indices, keys) = requests.entry(directory.owners[shard[0].0.shard as usize]).or_default();
+        for &(place, index) in shard {
+            indices.push(index);
+            write_key(keys, place, kmers[index as usize]);
+        }
+    }
+    requests
+}

@@ -1,0 +1,153 @@
+//! A client of a running job. Its calls ride out lost nodes and changes of leader, for as long as its patience lasts.
+
+mod lookup;
+mod submit;
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+pub use submit::Submission;
+use tokio::time::{Instant, sleep};
+
+use crate::control::ledger::Outcome;
+use crate::control::messages::Bulletin;
+use crate::control::status::Status;
+use crate::job::lookup::Directory;
+use crate::platform::Network;
+use crate::rpc::Caller;
+use crate::wire::{Request, Response};
+
+/// The limit on a call that needs no disk. Each retry gets a little longer, in case the job is merely busy.
+const PROMPT: Duration = Duration::from_millis(1500);
+
+/// Why a client gave up.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The job has said no, or has ended.
+    #[error("{0}")]
+    Refused(String),
+    /// Nothing came of it within the client's patience. It may yet have had its effect.
+    #[error("no answer from the job for {0} s: {1}; see whether it is running with `thresh status`")]
+    Unanswered(u64, String),
+}
+
+/// Talks to the nodes of one job.
+pub struct Client {
+    caller: Caller,
+    /// Batches and lookups have connections of their own.
+    bulk: Caller,
+    nodes: usize,
+    patience: Duration,
+    /// Whom to ask next: the leader, if it is known.
+    contact: AtomicUsize,
+    bulletin: Mutex<Option<Arc<Bulletin>>>,
+    directory: Mutex<Option<Arc<Directory>>>,
+}
+
+/// Paces the attempts at one thing.
+struct Attempts {
+    patience: Duration,
+    began: Instant,
+    failed: u32,
+}
+
+impl Attempts {
+    fn limit(&self, first: Duration) -> Duration {
+        first + first * self.failed.min(40) / 8
+    }
+
+    /// Waits for the next attempt, unless what came of the last rules it out.
+    async fn after(&mut self, answer: std::io::Result<Response>) -> Result<(), ClientError> {
+        let cause = match answer {
+            Ok(Response::Refused(reason)) => return Err(ClientError::Refused(reason)),
+            Err(error) if error.kind() == ErrorKind::Unsupported => return Err(ClientError::Refused(error.to_string())),
+            Ok(Response::Later(reason)) => reason,
+            Ok(_) => "it has no team or no leader".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        if self.began.elapsed() > self.patience {
+            return Err(ClientError::Unanswered(self.began.elapsed().as_secs(), cause));
+        }
+        self.failed += 1;
+        sleep(Duration::from_millis(u64::from(self.failed.min(14)).pow(2))).await;
+        Ok(())
+    }
+}
+
+impl Client {
+    /// `peers` is the job's own list. Connections are made when they are needed.
+    pub fn new(network: Arc<dyn Network>, peers: &[String], patience: Duration) -> Self {
+        let [caller, bulk] = [(); 2].map(|()| Caller::new(network.clone(), peers));
+        let (bulletin, directory) = Default::default();
+        Self { caller, bulk, nodes: peers.len(), patience, contact: AtomicUsize::new(0), bulletin, directory }
+    }
+
+    /// How the job stands.
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        self.ask(&Request::Status, |answer| if let Response::Status(status) = answer { Some(*status.clone()) } else { None }).await
+    }
+
+    /// Ends the job: well, if it has published its contigs.
+    pub async fn stop(&self) -> Result<(), ClientError> {
+        self.tell(&Request::Stop).await
+    }
+
+    async fn tell(&self, request: &Request) -> Result<(), ClientError> {
+        self.ask(request, |answer| matches!(answer, Response::Done).then_some(())).await
+    }
+
+    /// Goes from node to node until one gives an answer that `accept` takes.
+    async fn ask<T>(&self, request: &Request, accept: impl Fn(&Response) -> Option<T>) -> Result<T, ClientError> {
+        let mut attempts = self.attempts();
+        let mut next = self.contact.load(Relaxed);
+        let (mut node, mut was_pointed_to) = (next, false);
+        loop {
+            let answer = self.caller.call_within(attempts.limit(PROMPT), node, request).await;
+            if let Some(accepted) = answer.as_ref().ok().and_then(&accept) {
+                self.contact.store(node, Relaxed);
+                return Ok(accepted);
+            }
+            (node, was_pointed_to) = match answer {
+                Ok(Response::NotLeader(Some(leader))) if !was_pointed_to => (leader, true),
+                _ => {
+                    next = (next + 1) % self.nodes;
+                    (next, false)
+                }
+            };
+            attempts.after(answer).await?;
+        }
+    }
+
+    /// A bulletin of a job that has a team and has not failed. If `stale` is the one that is known, asks for another.
+    async fn bulletin(&self, stale: Option<&Arc<Bulletin>>) -> Result<Arc<Bulletin>, ClientError> {
+        let known = self.bulletin.lock().clone();
+        if let Some(known) = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale))) {
+            return Ok(known);
+        }
+        if stale.is_some() {
+            self.ask_elsewhere();
+        }
+        let least = known.map_or(1, |known| known.roster.epoch);
+        let accept = |answer: &Response| match answer {
+            Response::Bulletin(it) if it.roster.epoch >= least || it.outcome.is_some() => Some(Arc::new(it.clone())),
+            _ => None,
+        };
+        let latest = self.ask(&Request::Bulletin, accept).await?;
+        if let Some(Outcome::Failed(reason) | Outcome::BadInput(reason)) = &latest.outcome {
+            return Err(ClientError::Refused(format!("the job has failed: {reason}")));
+        }
+        Ok(self.bulletin.lock().insert(latest).clone())
+    }
+
+    /// The last contact may have been cut off from the others, and know no more than this client does.
+    fn ask_elsewhere(&self) {
+        self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
+    }
+
+    fn attempts(&self) -> Attempts {
+        Attempts { patience: self.patience, began: Instant::now(), failed: 0 }
+    }
+}

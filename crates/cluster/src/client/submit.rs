@@ -1,0 +1,81 @@
+//! Streams batches into a job.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use thresh_reads::Batch;
+
+use super::{Client, ClientError, PROMPT};
+use crate::source::{BatchId, Extent, Source};
+use crate::store::desk::registrar;
+use crate::wire::{Request, Response};
+
+/// The first limit on saving a batch, which waits for two disks.
+const SAVING: Duration = Duration::from_secs(4);
+const REMINDER: Duration = Duration::from_secs(1);
+
+/// One stream of a job. A batch may be submitted any number of times, by any number of clients.
+pub struct Submission<'a> {
+    client: &'a Client,
+    source: Source,
+}
+
+impl Client {
+    /// Keeps the job from giving up on its open streams, however long the reads take to come.
+    pub async fn keep_job_waiting(self: Arc<Self>) -> Infallible {
+        loop {
+            // If the job is gone, the next batch will show it.
+            let _ = self.tell(&Request::StillSubmitting).await;
+            tokio::time::sleep(REMINDER).await;
+        }
+    }
+
+    /// Finds one of the streams that the job was started with.
+    pub async fn stream(&self, name: &str) -> Result<Submission<'_>, ClientError> {
+        let bulletin = self.bulletin(None).await?;
+        let streams = || bulletin.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
+        let source = streams().find(|source| source.declared.name == name).ok_or_else(|| {
+            let names: Vec<_> = streams().map(|source| &source.declared.name).collect();
+            ClientError::Refused(format!("the job expects no stream `{name}`, only {names:?}; name it with --stream when starting the job"))
+        })?;
+        Ok(Submission { client: self, source: source.clone() })
+    }
+}
+
+impl Submission<'_> {
+    /// The stream, as it stood when it was found.
+    pub fn source(&self) -> &Source {
+        &self.source
+    }
+
+    /// Resolves once the batch is saved.
+    pub async fn submit(&self, ordinal: u64, batch: &Batch) -> Result<(), ClientError> {
+        let (client, id) = (self.client, BatchId { source: self.source.id, ordinal });
+        let (mut attempts, mut bulletin) = (client.attempts(), client.bulletin(None).await?);
+        loop {
+            let members = bulletin.roster.members(client.nodes);
+            let request = Request::Submit { epoch: bulletin.roster.epoch, id, batch: batch.bytes().clone() };
+            match client.bulk.call_within(attempts.limit(SAVING), members[registrar(id, members.len())], &request).await {
+                Ok(Response::Done) => return Ok(()),
+                answer => attempts.after(answer).await?,
+            }
+            bulletin = client.bulletin(Some(&bulletin)).await?;
+        }
+    }
+
+    /// Says that the stream consists of these batches, all of which have been saved.
+    pub async fn close(&self, extent: Extent) -> Result<(), ClientError> {
+        let (client, source) = (self.client, &self.source);
+        let members = client.bulletin(None).await?.roster.members(client.nodes);
+        let request = Request::Reach(source.id);
+        // The job would find this out too, but only after the stream had been closed for good.
+        let answers = join_all(members.iter().map(|&node| client.caller.call_within(PROMPT, node, &request))).await;
+        if answers.iter().any(|answer| matches!(answer, Ok(Response::Reach(reach)) if *reach > extent.batches)) {
+            let complaint = format!("more has been saved of {source} than the {} batches given now", extent.batches);
+            return Err(ClientError::Refused(format!("{complaint}; submit the whole stream, from its start")));
+        }
+        client.tell(&Request::Close { source: source.id, extent }).await
+    }
+}

@@ -1,0 +1,99 @@
+//! What a node is started with.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use thresh_exchange::Routing;
+use thresh_rules::Options;
+use thresh_table::Remedies;
+
+use crate::source::{Declared, hash_of};
+
+/// What all nodes of a job must agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// What to assemble.
+    pub options: Options,
+    /// Every node's `host:port`. A node's number is its place in this list.
+    pub peers: Vec<String>,
+    /// Each node names its own inputs, and the job needs them all. Otherwise all nodes name the same.
+    pub own_inputs: bool,
+    /// Stay up for lookups once the contigs are published.
+    pub serve: bool,
+    /// Leave the contigs in parts, spread over the hosts.
+    pub parts: bool,
+    /// How inserts travel.
+    pub routing: Routing,
+    /// What is done about hot k-mers.
+    pub remedies: Remedies,
+    /// Keep a copy of each counted shard on another node.
+    pub spare_shards: bool,
+}
+
+impl Terms {
+    /// Each term as text, so that a difference can be named. The peers are cut down to a digest.
+    pub(crate) fn by_name(&self) -> BTreeMap<String, String> {
+        let fields = |value| if let Ok(serde_json::Value::Object(fields)) = value { fields } else { unreachable!("a struct") };
+        let mut terms = fields(serde_json::to_value(self));
+        terms.remove("options");
+        terms.extend(fields(serde_json::to_value(&self.options)));
+        terms["peers"] = format!("{} addresses with digest {:x}", self.peers.len(), hash_of(&self.peers)).into();
+        terms.into_iter().map(|(name, value)| (name, value.to_string())).collect()
+    }
+
+    /// The copies kept of each batch.
+    pub(crate) fn copies(&self) -> usize {
+        self.peers.len().min(2)
+    }
+}
+
+/// Where a node runs. Nodes that share a host or a rack may fail together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The machine's name.
+    pub host: String,
+    /// The rack's name, if one was given.
+    pub rack: Option<String>,
+}
+
+impl Location {
+    pub(crate) fn span_hosts(locations: &[Location]) -> bool {
+        locations.iter().any(|location| location.host != locations[0].host)
+    }
+
+    /// 2 for another rack, 1 for another host, 0 for the same.
+    pub(crate) fn distance(&self, other: &Location) -> u8 {
+        if self.host == other.host { 0 } else { 1 + u8::from(self.rack != other.rack) }
+    }
+}
+
+/// One node's part in a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// What the job is.
+    pub terms: Terms,
+    /// This node's place in [`Terms::peers`].
+    pub node: usize,
+    /// Drawn at random for each process, so that a node that restarts is never taken for its former self.
+    pub incarnation: u64,
+    /// Tells this job's Raft state from that of other jobs.
+    pub job_id: u64,
+    /// Where it runs.
+    pub location: Location,
+    /// The files and streams that it names.
+    pub inputs: Vec<Declared>,
+    /// Where results go.
+    pub out: PathBuf,
+    /// Where data goes that does not fit in memory. Nothing in it outlives the process.
+    pub spill_dir: PathBuf,
+    /// The threads that it may keep busy.
+    pub threads: usize,
+    /// The memory that it may use, in bytes.
+    pub memory: u64,
+    /// The bytes that may wait to be sent, to all peers together.
+    pub send_budget: usize,
+    /// How long the job may be unable to go on before it fails.
+    pub pause_limit: Duration,
+}

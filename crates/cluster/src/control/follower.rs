@@ -1,0 +1,185 @@
+//! A node's side of the beat: it finds the leader, reports to it, and passes its bulletins on.
+//!
+//! The leader holds each answer back until there is news or a beat's interval has passed, so news travels at once in
+//! both directions. When no answer comes, the node keeps that call open and tries other nodes one after another:
+//! whoever it was last pointed to, then the voters, then everyone.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thresh_council::Council;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::leader::is_gone;
+use super::ledger::{Ledger, Outcome};
+use super::messages::{Beat, Bulletin, Hello, beat_interval};
+use super::progress::Progress;
+use crate::config::Config;
+use crate::rpc::Caller;
+use crate::wire::{Request, Response};
+
+/// How late the leader's answer may be before other nodes are tried.
+const OVERDUE: Duration = Duration::from_millis(1000);
+/// While searching, the next node is tried after this long, whether or not the last has answered.
+const STAGGER: Duration = Duration::from_millis(250);
+/// The pause after a node that is not the leader doubles from this up to [`STAGGER`].
+const FIRST_RETRY: Duration = Duration::from_millis(2);
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// A node that finds no leader says so this often, and gives up after it if it has met another version.
+const REMINDER_SECONDS: u64 = 10;
+const SECOND: Duration = Duration::from_secs(1);
+
+pub(crate) struct Follower {
+    pub config: Arc<Config>,
+    pub council: Arc<dyn Council<Ledger>>,
+    pub caller: Arc<Caller>,
+    pub progress: Arc<Progress>,
+    pub bulletin: watch::Sender<Bulletin>,
+}
+
+/// Whom to try for the next bulletin.
+struct Search {
+    next: VecDeque<usize>,
+    voters: Vec<usize>,
+    nodes: usize,
+    /// Goes round all nodes, one for each round of the voters.
+    stranger: usize,
+}
+
+impl Search {
+    fn prefer(&mut self, node: usize) {
+        self.next.retain(|&other| other != node);
+        self.next.push_front(node);
+    }
+
+    fn next(&mut self) -> usize {
+        if self.next.is_empty() {
+            self.stranger = (self.stranger + 1) % self.nodes;
+            self.next.extend(self.voters.iter().chain([&self.stranger]));
+        }
+        self.next.pop_front().expect("it has just been filled")
+    }
+}
+
+impl Follower {
+    /// Follows the job to its end.
+    pub async fn run(&self, seeds: Vec<usize>) -> Outcome {
+        let mut beats = 0;
+        loop {
+            let known = self.bulletin.borrow().clone();
+            let voters = if known.voters.is_empty() { seeds.clone() } else { known.voters.clone() };
+            let leader = (known.edition != 0).then_some(known.leader);
+            let search = Search { next: VecDeque::new(), voters, nodes: self.nodes(), stranger: self.config.node };
+            let mut latest = match self.next_bulletin(leader, search, &mut beats).await {
+                Ok(latest) => latest,
+                Err(reason) => return Outcome::Failed(reason),
+            };
+            latest.sources = latest.sources.or(known.sources);
+            let outcome = latest.outcome.clone();
+            if latest.edition != known.edition {
+                self.bulletin.send_replace(latest);
+            }
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+        }
+    }
+
+    async fn next_bulletin(&self, leader: Option<usize>, mut search: Search, beats: &mut u64) -> Result<Bulletin, String> {
+        let began = Instant::now();
+        let interval = beat_interval(self.nodes());
+        let mut changes = self.progress.state_changes();
+        let mut call = |node, hello| {
+            *beats += 1;
+            self.beat(node, *beats, hello)
+        };
+        let mut calls: FuturesUnordered<_> = leader.map(|leader| call(leader, false)).into_iter().collect();
+        let mut asked: BTreeSet<usize> = leader.into_iter().collect();
+        let mut next_try = began + leader.map_or(Duration::ZERO, |_| interval + OVERDUE.max(2 * interval));
+        let (mut retry, mut other_version) = (FIRST_RETRY, None);
+        let (mut seconds, mut next_second) = (0, began + SECOND);
+        loop {
+            tokio::select! {
+                biased;
+                Some((node, answer)) = calls.next() => {
+                    match answer {
+                        Ok(Response::Bulletin(latest)) if latest.roster.epoch >= self.bulletin.borrow().roster.epoch => {
+                            return Ok(latest);
+                        }
+                        Ok(Response::Refused(reason)) => return Err(reason),
+                        Ok(Response::Introduce) => {
+                            calls.push(call(node, true));
+                            continue;
+                        }
+                        Ok(Response::NotLeader(Some(hint))) => search.prefer(hint),
+                        Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
+                        Ok(_) | Err(_) => {}
+                    }
+                    asked.remove(&node);
+                    next_try = next_try.min(Instant::now() + retry);
+                    retry = (retry * 3 / 2).min(STAGGER);
+                }
+                _ = changes.changed() => calls.extend(leader.filter(|it| asked.contains(it)).map(|it| call(it, false))),
+                () = sleep_until(next_try) => {
+                    let node = search.next();
+                    if asked.insert(node) {
+                        calls.push(call(node, true));
+                    }
+                    next_try = Instant::now() + STAGGER;
+                }
+                // Seconds are counted one by one, so that time for which this process was stopped does not count.
+                () = sleep_until(next_second) => {
+                    (seconds, next_second) = (seconds + 1, Instant::now() + SECOND);
+                    if seconds >= self.leaderless_limit() || seconds >= REMINDER_SECONDS && other_version.is_some() {
+                        return Err(other_version.unwrap_or_else(|| self.want_of_leader(&search, seconds)));
+                    }
+                    if seconds.is_multiple_of(REMINDER_SECONDS) {
+                        tracing::warn!("{}", self.want_of_leader(&search, seconds));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
+        let Config { terms, location, inputs, node, incarnation, .. } = &*self.config;
+        let hello = hello.then(|| Hello { terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
+        let known = self.bulletin.borrow().clone();
+        let sources_version = known.sources.map(|_| known.sources_version);
+        let report = self.progress.report();
+        let beat = Beat { node: *node, incarnation: *incarnation, number, hello, report, edition: known.edition, sources_version };
+        let answer = self.caller.call_within(CALL_LIMIT, to, &Request::Beat(Box::new(beat))).await;
+        let is_broken = answer.as_ref().is_err_and(|error| error.kind() != ErrorKind::TimedOut);
+        if is_broken && self.council.watch().borrow().leader == Some(to as u32) && is_gone(&self.caller, to).await {
+            self.council.suspect_leader(to as u32);
+        } else if matches!(&answer, Ok(Response::Bulletin(it)) if it.roster.epoch < known.roster.epoch) {
+            // A leader that is behind would answer every beat at once.
+            sleep(STAGGER).await;
+        }
+        (to, answer)
+    }
+
+    fn want_of_leader(&self, search: &Search, seconds: u64) -> String {
+        format!(
+            "node {} has found no leader for {} s, and gives up after {} s: most of nodes {:?} must be up and within reach, \
+             with their state folders; start them, or run the same command again on all",
+            self.config.node,
+            seconds,
+            self.leaderless_limit(),
+            search.voters,
+        )
+    }
+
+    /// However short the pause limit, an election gets its time.
+    fn leaderless_limit(&self) -> u64 {
+        self.config.pause_limit.as_secs().max(REMINDER_SECONDS)
+    }
+
+    fn nodes(&self) -> usize {
+        self.config.terms.peers.len()
+    }
+}

@@ -1,0 +1,245 @@
+//! Runs the [`Coordinator`] for as long as this node leads the council, and answers on its behalf.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_council::{Candidate, Council, Standing};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+
+use super::coordinator::{Coordinator, Effect, Event, Unheard};
+use super::ledger::{Command, Ledger};
+use super::messages::{Beat, Bulletin, beat_interval};
+use crate::config::Config;
+use crate::rpc::Caller;
+use crate::source::{Extent, SourceId};
+use crate::wire::{Request, Response};
+
+const TICK: Duration = Duration::from_millis(50);
+/// A beat that comes during an election waits this long for its result.
+const ELECTION_WAIT: Duration = Duration::from_millis(200);
+const PROBE_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Leader {
+    config: Arc<Config>,
+    council: Arc<dyn Council<Ledger>>,
+    caller: Arc<Caller>,
+    started: Instant,
+    office: Mutex<Option<Office>>,
+    /// `None` while this node does not lead.
+    bulletin: watch::Sender<Option<Bulletin>>,
+    messages: Arc<AtomicU64>,
+}
+
+struct Office {
+    term: u64,
+    coordinator: Coordinator,
+    /// Holds at most one proposal, and one probe for each node.
+    effects: mpsc::UnboundedSender<Effect>,
+}
+
+impl Leader {
+    pub fn new(config: Arc<Config>, council: Arc<dyn Council<Ledger>>, caller: Arc<Caller>, messages: Arc<AtomicU64>) -> Self {
+        let bulletin = watch::Sender::new(None);
+        Self { config, council, caller, started: Instant::now(), office: Mutex::default(), bulletin, messages }
+    }
+
+    /// Takes office whenever the council elects this node. `heard` is what it knows as a follower.
+    pub async fn run(self: Arc<Self>, heard: watch::Receiver<Bulletin>) {
+        let mut standing = self.council.watch();
+        loop {
+            let Ok(elected) = standing.wait_for(|standing| standing.leading.is_some()).await.map(|it| it.clone()) else {
+                return;
+            };
+            let former = Some(heard.borrow().clone()).filter(|heard| heard.roster.epoch > 0).map(|heard| heard.leader);
+            self.serve_term(elected, former, &mut standing).await;
+            *self.office.lock() = None;
+            self.bulletin.send_replace(None);
+        }
+    }
+
+    async fn serve_term(&self, elected: Standing<Ledger>, former: Option<usize>, standing: &mut watch::Receiver<Standing<Ledger>>) {
+        let term = elected.leading.expect("this node leads");
+        let (effects, mut queue) = mpsc::unbounded_channel();
+        let (coordinator, first) = Coordinator::new(self.now(), self.config.clone(), elected.ledger, former);
+        *self.office.lock() = Some(Office { term, coordinator, effects });
+        let mut errands = JoinSet::new();
+        first.into_iter().for_each(|effect| self.carry_out(effect, &mut errands));
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut candidates = Vec::new();
+        loop {
+            let latest = standing.borrow_and_update().clone();
+            if latest.leading != Some(term) {
+                return;
+            }
+            self.refresh(&latest);
+            tokio::select! {
+                biased;
+                _ = standing.changed() => {}
+                Some(effect) = queue.recv() => self.carry_out(effect, &mut errands),
+                Some(Ok(Some(event))) = errands.join_next() => {
+                    // The coordinator must see what it proposed before it proposes again.
+                    self.refresh(&standing.borrow().clone());
+                    self.feed(event);
+                }
+                _ = ticks.tick() => {
+                    self.feed(Event::Tick);
+                    if let Some(latest) = self.candidates().filter(|latest| *latest != candidates) {
+                        candidates = latest;
+                        self.council.set_candidates(candidates.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    fn carry_out(&self, effect: Effect, errands: &mut JoinSet<Option<Event>>) {
+        match effect {
+            Effect::Warn(warning) => tracing::warn!("{warning}"),
+            Effect::Propose(command) => {
+                let proposal = self.council.propose(command);
+                errands.spawn(async {
+                    // A refusal means that the term is over, which the standing shows.
+                    let _ = proposal.await;
+                    Some(Event::Answered)
+                });
+            }
+            Effect::Probe(node) => {
+                let caller = self.caller.clone();
+                errands.spawn(async move { is_gone(&caller, node).await.then_some(Event::Gone(node)) });
+            }
+        }
+    }
+
+    /// Brings the coordinator and the bulletin up to date with the council.
+    fn refresh(&self, standing: &Standing<Ledger>) {
+        let mut office = self.office.lock();
+        let Some(office) = office.as_mut().filter(|office| Some(office.term) == standing.leading) else { return };
+        if !std::ptr::eq(office.coordinator.ledger(), &*standing.ledger) {
+            let effects = office.coordinator.on(self.now(), Event::Committed(standing.ledger.clone()));
+            office.queue(effects);
+        }
+        let latest = office.coordinator.bulletin(voters(standing));
+        self.bulletin.send_if_modified(|known| {
+            known.as_ref().is_none_or(|known| known.edition != latest.edition) && {
+                *known = Some(latest);
+                true
+            }
+        });
+    }
+
+    fn feed(&self, event: Event) -> Option<()> {
+        let mut office = self.office.lock();
+        let office = office.as_mut()?;
+        let effects = office.coordinator.on(self.now(), event);
+        office.queue(effects);
+        Some(())
+    }
+
+    fn candidates(&self) -> Option<Vec<Candidate>> {
+        let office = self.office.lock();
+        let mut hosts = BTreeMap::new();
+        let candidates = office.as_ref()?.coordinator.candidates()?.map(|(node, incarnation, host)| {
+            let next = hosts.len() as u32;
+            Candidate { rank: node as u32, incarnation, host: *hosts.entry(host).or_insert(next) }
+        });
+        Some(candidates.collect())
+    }
+
+    pub async fn beat(&self, beat: Beat) -> Response {
+        let mut bulletin = self.bulletin.subscribe();
+        if bulletin.borrow().is_none() {
+            let mut standing = self.council.watch();
+            let another_leads = |it: &Standing<Ledger>| it.leader.is_some_and(|leader| leader as usize != self.config.node);
+            let elected = async {
+                tokio::select! {
+                    biased;
+                    _ = bulletin.wait_for(Option::is_some) => {}
+                    _ = standing.wait_for(another_leads) => {}
+                }
+            };
+            // With no result in time, the caller hears that nobody leads.
+            let _ = timeout(ELECTION_WAIT, elected).await;
+        }
+        let Beat { node, incarnation, edition, sources_version, .. } = beat;
+        let taken = self.office.lock().as_mut().map(|office| {
+            self.messages.fetch_add(1, Relaxed);
+            office.coordinator.on_beat(self.now(), beat).map(|effects| office.queue(effects))
+        });
+        match taken {
+            None => return self.not_leader(),
+            Some(Err(Unheard::Stranger)) => return Response::Introduce,
+            Some(Err(Unheard::Refused(reason))) => return Response::Refused(reason),
+            Some(Ok(())) => {}
+        }
+        let news = bulletin.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.edition != edition));
+        // With no news in time, the same bulletin shows that the leader is alive.
+        let _ = timeout(beat_interval(self.config.terms.peers.len()), async { drop(news.await) }).await;
+
+        let office = self.office.lock();
+        let (Some(office), Some(mut latest)) = (office.as_ref(), bulletin.borrow().clone()) else { return self.not_leader() };
+        latest.admitted = office.coordinator.ledger().view.members.get(&node) == Some(&incarnation);
+        latest.sources.take_if(|_| sources_version == Some(latest.sources_version));
+        Response::Bulletin(latest)
+    }
+
+    pub fn status(&self) -> Response {
+        let voters = voters(&self.council.watch().borrow());
+        let status = self.office.lock().as_ref().map(|office| office.coordinator.status(self.now(), voters));
+        status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
+    }
+
+    /// Passes on what a client says.
+    pub fn tell(&self, event: Event) -> Response {
+        self.feed(event).map_or_else(|| self.not_leader(), |()| Response::Done)
+    }
+
+    pub async fn close(&self, id: SourceId, extent: Extent) -> Response {
+        if self.feed(Event::ClientSeen).and(self.council.propose(Command::Close(id, extent)).await.ok()).is_none() {
+            return self.not_leader();
+        }
+        match self.council.watch().borrow().ledger.source(id) {
+            Some(source) if source.closed == Some(extent) => Response::Done,
+            Some(source) => Response::Refused(format!("{source} was closed with other reads than these")),
+            None => Response::Refused("the job has no such stream".to_owned()),
+        }
+    }
+
+    fn not_leader(&self) -> Response {
+        let leader = self.council.watch().borrow().leader;
+        Response::NotLeader(leader.map(|leader| leader as usize).filter(|&leader| leader != self.config.node))
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+}
+
+impl Office {
+    fn queue(&self, effects: Vec<Effect>) {
+        // Effects that come as a term ends are void.
+        effects.into_iter().for_each(|effect| drop(self.effects.send(effect)));
+    }
+}
+
+fn voters(standing: &Standing<Ledger>) -> Vec<usize> {
+    standing.voters.iter().map(|&voter| voter as usize).collect()
+}
+
+/// Whether a node's address refuses connections. A process that is dying may first break a few instead.
+pub(super) async fn is_gone(caller: &Caller, node: usize) -> bool {
+    for attempt in 0..6 {
+        match caller.call_within(PROBE_LIMIT, node, &Request::Ping).await.map_err(|error| error.kind()) {
+            Err(ErrorKind::ConnectionRefused) => return true,
+            Ok(_) | Err(ErrorKind::TimedOut) => return false,
+            Err(_) => tokio::time::sleep(Duration::from_millis(1 << attempt)).await,
+        }
+    }
+    false
+}

@@ -1,0 +1,136 @@
+//! What a node and its leader tell each other. Neither a beat nor a bulletin grows with the number of nodes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use thresh_report::Fault;
+
+use super::ledger::Outcome;
+use crate::config::Location;
+use crate::source::{Declared, Source};
+
+/// The time between a node's beats. It grows with the job so that the leader hears at most a thousand a second.
+pub(crate) fn beat_interval(nodes: usize) -> Duration {
+    Duration::from_millis(nodes.max(250) as u64)
+}
+
+/// The steps from reads to contigs, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// The team is forming.
+    #[default]
+    Start,
+    /// Reads are packed into batches and saved.
+    Ingest,
+    /// Super-k-mers go to their owners.
+    Scatter,
+    /// Owners count and compact their partitions.
+    Count,
+    /// Fragments find their neighbours in other partitions.
+    Link,
+    /// Fragments become unitigs.
+    Join,
+    /// Errors are removed and gaps bridged.
+    Clean,
+    /// The results are verified and written.
+    Publish,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// What a node says of itself once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub terms: BTreeMap<String, String>,
+    pub location: Location,
+    pub inputs: Vec<Declared>,
+}
+
+/// How a node's part in its epoch stands. The leader hears of a change at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum State {
+    #[default]
+    Working,
+    /// All that can be read has been, and streams are still open.
+    AwaitingStreams,
+    /// Batches are missing that no member can supply.
+    Paused(String),
+    /// The team cannot go on. The fault is with the links to these nodes or, if there are none, with this one.
+    Broken { accused: Vec<usize>, cause: String },
+    /// The job has come to this end.
+    Reached(Outcome),
+}
+
+/// How far a node has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub epoch: u64,
+    pub state: State,
+    /// 0 before the first round.
+    pub k: usize,
+    pub phase: Phase,
+    /// Units of this phase's work.
+    pub done: u64,
+    pub total: u64,
+    /// Whether it is held up by other nodes at this moment.
+    pub waiting: bool,
+    /// Whether the input is complete, and all that it holds of it is synced.
+    pub saved: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub node: usize,
+    pub incarnation: u64,
+    /// Rises with each beat, so that a late one cannot undo a newer.
+    pub number: u64,
+    pub hello: Option<Hello>,
+    pub report: Report,
+    /// The edition of the last bulletin. The answer is held back while it would be the same.
+    pub edition: u64,
+    pub sources_version: Option<usize>,
+}
+
+/// What the leader tells a node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    /// Differs whenever the rest does.
+    pub edition: u64,
+    pub job: u64,
+    pub leader: usize,
+    /// Where to look if the leader is lost.
+    pub voters: Vec<usize>,
+    pub roster: Roster,
+    /// Whether the process that asked is a member of the team.
+    pub admitted: bool,
+    pub sources_version: usize,
+    /// Left out before the first epoch, and if the node has this version.
+    pub sources: Option<Arc<Vec<Source>>>,
+    pub faults: Vec<Fault>,
+    pub outcome: Option<Outcome>,
+}
+
+/// A view, told by who is not in it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub epoch: u64,
+    /// Ascending.
+    pub absent: Vec<usize>,
+    pub patience: Duration,
+    pub spans_hosts: bool,
+}
+
+impl Roster {
+    /// The node number of each rank of the team.
+    pub fn members(&self, nodes: usize) -> Vec<usize> {
+        (0..nodes).filter(|node| self.absent.binary_search(node).is_err()).collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! What a node has to report, written by its job and read for each beat.
+
+use std::sync::Arc;
+
+use thresh_exchange::Gauges;
+use tokio::sync::watch;
+
+use super::ledger::Outcome;
+use super::messages::{Phase, Report, State};
+
+pub(crate) struct Progress {
+    /// Only a change of state wakes the watchers.
+    report: watch::Sender<Report>,
+    gauges: Arc<Gauges>,
+}
+
+/// Writes the report of one epoch, and has no effect once a later one has begun.
+#[derive(Clone)]
+pub(crate) struct Reporter {
+    progress: Arc<Progress>,
+    epoch: u64,
+}
+
+impl Progress {
+    pub fn new(gauges: Arc<Gauges>) -> Self {
+        Self { report: watch::Sender::default(), gauges }
+    }
+
+    pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
+        self.report.send_replace(Report { epoch, ..Report::default() });
+        Reporter { progress: self.clone(), epoch }
+    }
+
+    pub fn report(&self) -> Report {
+        Report { waiting: self.gauges.is_waiting(), ..self.report.borrow().clone() }
+    }
+
+    pub fn state_changes(&self) -> watch::Receiver<Report> {
+        self.report.subscribe()
+    }
+}
+
+impl Reporter {
+    pub fn enter(&self, k: usize, phase: Phase) {
+        self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
+    }
+
+    pub fn finish_at(&self, phase: Phase) {
+        self.update(|report| (report.phase, report.done) = (phase, report.total));
+    }
+
+    pub fn expect(&self, units: usize) {
+        self.update(|report| report.total += units as u64);
+    }
+
+    pub fn advance(&self) {
+        self.update(|report| report.done += 1);
+    }
+
+    pub fn all_saved(&self) {
+        self.update(|report| report.saved = true);
+    }
+
+    /// A failure is final, and so is a breakage unless a failure follows.
+    pub fn set_state(&self, state: State) {
+        let finality = |state: &State| match state {
+            State::Reached(Outcome::Failed(_) | Outcome::BadInput(_)) => 2,
+            State::Broken { .. } => 1,
+            _ => 0,
+        };
+        self.update(|report| {
+            if finality(&report.state) == 0 || finality(&state) > finality(&report.state) {
+                report.state = state;
+            }
+        });
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Report)) {
+        self.progress.report.send_if_modified(|report| {
+            let before = report.state.clone();
+            if report.epoch == self.epoch {
+                change(report);
+            }
+            report.state != before
+        });
+    }
+}

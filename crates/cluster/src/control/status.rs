@@ -1,0 +1,76 @@
+//! A job as its leader sees it.
+
+use serde::{Deserialize, Serialize};
+use thresh_report::Fault;
+
+use super::ledger::Outcome;
+use super::messages::Phase;
+
+/// What `thresh status` shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Rises each time that the team changes.
+    pub epoch: u64,
+    /// The node that gave this status.
+    pub leader: usize,
+    /// The members of the council.
+    pub voters: Vec<usize>,
+    /// That of the slowest member.
+    pub phase: Phase,
+    /// The round's k, or 0 before the first round.
+    pub k: usize,
+    /// Units of this phase's work that are done.
+    pub done: u64,
+    /// Units in all, or 0 if that is not known.
+    pub total: u64,
+    /// Whether all input is synced on two nodes.
+    pub saved: bool,
+    /// Whether the contigs are in place.
+    pub published: bool,
+    /// Streams that no client has closed yet.
+    pub open_streams: Vec<String>,
+    /// Nodes that all the others have been waiting for.
+    pub waiting_for: Vec<usize>,
+    /// Why the job cannot go on, if it cannot.
+    pub pause: Option<Pause>,
+    /// How it ended, if it has.
+    pub outcome: Option<Outcome>,
+    /// Every node that the job was started with.
+    pub nodes: Vec<NodeStatus>,
+    /// What it has survived.
+    pub faults: Vec<Fault>,
+}
+
+/// A job that cannot go on waits for a time, and then fails.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pause {
+    /// What is missing, and what to do.
+    pub reason: String,
+    /// Until it fails.
+    pub seconds_left: u64,
+}
+
+/// One node of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its number.
+    pub node: usize,
+    /// Its host, if it has been heard from.
+    pub host: Option<String>,
+    /// Its part in the job.
+    pub role: Role,
+    /// How far it has come, if it is a member.
+    pub phase: Option<Phase>,
+}
+
+/// A node's part in a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// In the present team.
+    Member,
+    /// Alive, and waiting to be needed.
+    Standby,
+    /// Dead, silent, or never started.
+    Absent,
+}

@@ -1,0 +1,97 @@
+//! Which living nodes to leave out for a while: those that keep breaking the team, and those that hold it up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A link or node that breaks again within this time is taken to be at fault, and not just unlucky.
+const REMEMBERED: Duration = Duration::from_secs(120);
+/// A node's first time on the bench. Each further one is twice as long.
+const FIRST_BENCHING: Duration = Duration::from_secs(5);
+/// No node is left out for slowness before all the others have waited this long for it.
+const LEAST_LAG: Duration = Duration::from_secs(10);
+/// A node is named as the one being waited for after this long.
+const NOTABLE_LAG: Duration = Duration::from_secs(2);
+
+/// The two ends of a broken link, the lesser first. A node that fails by itself is both ends.
+pub(super) type Breakage = (usize, usize);
+
+#[derive(Default)]
+pub(super) struct Strikes {
+    struck: BTreeMap<usize, Duration>,
+    /// How often each node has been benched, and until when it last was.
+    benched: BTreeMap<usize, (u32, Duration)>,
+    lag: BTreeMap<usize, Duration>,
+}
+
+impl Strikes {
+    /// Notes what broke a team whose members are all alive. Gives the nodes to bench: few, but one end of each
+    /// breakage that involves an earlier offender.
+    pub fn blame(&mut self, now: Duration, breakages: &BTreeSet<Breakage>, spared: usize) -> Vec<usize> {
+        let offended = |node: &usize| self.struck.get(node).is_some_and(|&struck| now - struck < REMEMBERED);
+        let mut left: Vec<Breakage> = breakages.iter().copied().filter(|(a, b)| offended(a) || offended(b)).collect();
+        let mut culprits = Vec::new();
+        loop {
+            let mut involvement = BTreeMap::<usize, usize>::new();
+            left.iter().flat_map(|&(a, b)| [a, b]).for_each(|node| *involvement.entry(node).or_default() += 1);
+            let worst = involvement.into_iter().max_by_key(|&(node, count)| (count, offended(&node), node != spared));
+            let Some((culprit, _)) = worst else { break };
+            left.retain(|&(a, b)| a != culprit && b != culprit);
+            culprits.push(culprit);
+        }
+        self.struck.extend(breakages.iter().flat_map(|&(a, b)| [(a, now), (b, now)]));
+        culprits
+    }
+
+    /// Notes that everyone else has waited `passed` for these nodes.
+    pub fn note_lag(&mut self, holding_up: &[usize], passed: Duration) {
+        holding_up.iter().for_each(|&node| *self.lag.entry(node).or_default() += passed);
+        self.lag.retain(|node, lag| {
+            *lag = if holding_up.contains(node) { *lag } else { lag.saturating_sub(2 * passed) };
+            !lag.is_zero()
+        });
+    }
+
+    /// The nodes that have by now cost more than it would to do the epoch's work again without them.
+    pub fn laggards(&self, epoch_age: Duration) -> Vec<usize> {
+        self.lagging_by(LEAST_LAG.max(epoch_age / 2))
+    }
+
+    pub fn waited_for(&self) -> Vec<usize> {
+        self.lagging_by(NOTABLE_LAG)
+    }
+
+    fn lagging_by(&self, limit: Duration) -> Vec<usize> {
+        self.lag.iter().filter(|&(_, &lag)| lag > limit).map(|(&node, _)| node).collect()
+    }
+
+    pub fn bench(&mut self, now: Duration, node: usize) {
+        let (times, until) = self.benched.entry(node).or_default();
+        *until = now + FIRST_BENCHING * (1 << (*times).min(4));
+        *times += 1;
+        self.lag.remove(&node);
+    }
+
+    pub fn is_benched(&self, now: Duration, node: usize) -> bool {
+        self.benched.get(&node).is_some_and(|&(_, until)| now < until)
+    }
+
+    /// A new process has no past.
+    pub fn pardon(&mut self, node: usize) {
+        self.struck.remove(&node);
+        self.benched.remove(&node);
+        self.lag.remove(&node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_cut_off_from_several_is_benched_alone_and_only_the_second_time() {
+        let mut strikes = Strikes::default();
+        let breakages = BTreeSet::from([(1, 3), (2, 3), (3, 4)]);
+        assert_eq!(strikes.blame(Duration::from_secs(1), &breakages, 0), [0; 0]);
+        assert_eq!(strikes.blame(Duration::from_secs(9), &breakages, 0), [3]);
+    }
+}

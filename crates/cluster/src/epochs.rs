@@ -1,0 +1,168 @@
+//! Takes a node from team to team.
+//!
+//! Each epoch has connections of its own, so nothing sent in one can arrive in another. A member whose program is
+//! interrupted reports that, and keeps its links open until the next epoch: were it to close them, every peer would
+//! accuse it in turn.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::future::{BoxFuture, FutureExt, join_all};
+use parking_lot::Mutex;
+use thresh_exchange::{Grid, Interrupted, Setup, Team};
+use thresh_transport::Stream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::control::messages::{Bulletin, Roster, State};
+use crate::control::progress::{Progress, Reporter};
+use crate::job::crew::{Crew, Station};
+use crate::job::{self, Memory};
+use crate::platform::Network;
+use crate::rpc;
+use crate::wire::Purpose;
+
+/// Where a link that a peer has dialled meets this node's wish for it, whichever comes first.
+#[derive(Default)]
+pub(crate) struct Lobby {
+    /// By dialler, for the latest epoch that either side has named.
+    meetings: Mutex<BTreeMap<usize, ((u64, u64), Meeting)>>,
+}
+
+enum Meeting {
+    Arrived(Stream),
+    Awaited(oneshot::Sender<Stream>),
+}
+
+impl Lobby {
+    pub fn arrive(&self, job: u64, epoch: u64, from: usize, stream: Stream) {
+        self.meet(job, epoch, from, Meeting::Arrived(stream));
+    }
+
+    fn meet(&self, job: u64, epoch: u64, from: usize, new: Meeting) {
+        let mut meetings = self.meetings.lock();
+        match (meetings.remove(&from), new) {
+            (Some((of, Meeting::Arrived(stream))), Meeting::Awaited(wish))
+            | (Some((of, Meeting::Awaited(wish))), Meeting::Arrived(stream))
+                if of == (job, epoch) =>
+            {
+                // If the wish has been given up, the link is closed.
+                let _ = wish.send(stream);
+            }
+            (Some(later), _) if later.0.0 == job && later.0.1 > epoch => drop(meetings.insert(from, later)),
+            (_, new) => drop(meetings.insert(from, ((job, epoch), new))),
+        }
+    }
+}
+
+pub(crate) struct Epochs {
+    pub station: Arc<Station>,
+    pub network: Arc<dyn Network>,
+    pub lobby: Arc<Lobby>,
+    pub progress: Arc<Progress>,
+}
+
+/// Interrupts the program when its epoch ends, for whatever reason.
+struct Membership(Arc<Team>);
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.0.interrupter().interrupt(Interrupted::Dissolved);
+    }
+}
+
+impl Epochs {
+    /// Never returns.
+    pub async fn run(self) {
+        let mut bulletins = self.station.bulletin.clone();
+        // The program of one epoch hands its memory to that of the next.
+        let mut memory: BoxFuture<Memory> = async { Memory::default() }.boxed();
+        let mut epoch = 0;
+        loop {
+            let Ok(bulletin) = bulletins.wait_for(|it| it.roster.epoch > epoch).await.map(|it| it.clone()) else {
+                return std::future::pending().await;
+            };
+            epoch = bulletin.roster.epoch;
+            self.station.store.fence(epoch);
+            self.station.desk.send_replace(None);
+            if bulletin.admitted {
+                let superseded = async { drop(bulletins.wait_for(|it| it.roster.epoch > epoch).await) };
+                tokio::select! { biased; () = superseded => {}, () = self.take_part(bulletin, &mut memory) => {} }
+            }
+        }
+    }
+
+    /// Never returns, and may be cancelled at any point.
+    async fn take_part(&self, bulletin: Bulletin, memory: &mut BoxFuture<'static, Memory>) {
+        let reporter = self.progress.begin_epoch(bulletin.roster.epoch);
+        let members = bulletin.roster.members(self.station.config.terms.peers.len());
+        let (team, _links) = match self.form_team(&bulletin, &members).await {
+            Ok(team) => (Some(Membership(Arc::new(team))), Vec::new()),
+            Err((state, links)) => {
+                reporter.set_state(state);
+                (None, links)
+            }
+        };
+        if let Some(Membership(team)) = &team {
+            let kept = (&mut *memory).await;
+            *memory = self.start_program(team.clone(), bulletin.roster, reporter.clone(), kept);
+            let cause = team.interruption().await;
+            report(&reporter, &members, cause);
+        }
+        std::future::pending().await
+    }
+
+    /// Lower node numbers dial higher ones. On failure, gives whom to accuse and the links that were made.
+    async fn form_team(&self, bulletin: &Bulletin, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
+        let (config, epoch, patience) = (&self.station.config, bulletin.roster.epoch, bulletin.roster.patience);
+        let rank = members.binary_search(&config.node).expect("this node is admitted");
+        let grid = Grid::new(members.len(), config.terms.routing);
+        let link = |node: usize| async move {
+            let linked = async {
+                if node > config.node {
+                    let purpose = Purpose::Link { job: bulletin.job, epoch, from: config.node };
+                    return rpc::connect(&*self.network, &config.terms.peers[node], purpose).await.map_err(|it| it.to_string());
+                }
+                let (wish, link) = oneshot::channel();
+                self.lobby.meet(bulletin.job, epoch, node, Meeting::Awaited(wish));
+                link.await.map_err(|_| "it has moved on".to_owned())
+            };
+            let linked = timeout(patience, linked).await.unwrap_or_else(|_| Err(format!("none within {patience:.1?}")));
+            linked.map_err(|cause| (node, cause))
+        };
+        let (mut links, mut failures) = (Vec::new(), Vec::new());
+        for linked in join_all(grid.peers(rank).into_iter().map(|peer| link(members[peer]))).await {
+            linked.map_or_else(|failure| failures.push(failure), |link| links.push(link));
+        }
+        if let Some((node, cause)) = failures.first() {
+            let cause = format!("no link to node {node}: {cause}");
+            return Err((State::Broken { accused: failures.iter().map(|&(node, _)| node).collect(), cause }, links));
+        }
+        let (scheduler, gauges) = (self.station.scheduler.clone(), self.station.gauges.clone());
+        let (threads, send_budget) = (config.threads, config.send_budget);
+        Ok(Team::new(Setup { rank, grid, threads, send_budget, patience, scheduler, gauges }, links))
+    }
+
+    fn start_program(&self, team: Arc<Team>, roster: Roster, reporter: Reporter, mut memory: Memory) -> BoxFuture<'static, Memory> {
+        let station = self.station.clone();
+        let program = move || {
+            let crew = Crew::muster(station, team.clone(), roster, reporter);
+            if let Err(cause) = crew.and_then(|crew| job::assemble(&crew, &mut memory)) {
+                team.interrupter().interrupt(cause);
+            }
+            memory
+        };
+        self.station.scheduler.offload(program).boxed()
+    }
+}
+
+fn report(reporter: &Reporter, members: &[usize], cause: Interrupted) {
+    match cause {
+        Interrupted::Dissolved => {}
+        Interrupted::Local(cause) => reporter.set_state(State::Broken { accused: Vec::new(), cause }),
+        Interrupted::Link { peer, cause } => {
+            let cause = format!("lost the link to node {}: {cause}", members[peer]);
+            reporter.set_state(State::Broken { accused: vec![members[peer]], cause });
+        }
+    }
+}

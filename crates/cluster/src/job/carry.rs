@@ -1,0 +1,81 @@
+//! Takes contigs from one round to the next.
+//!
+//! They are saved as batches, on two nodes like any others, and scattered with the reads. Should both copies of one be
+//! lost, the rounds are done again from the first.
+
+use serde::{Deserialize, Serialize};
+use thresh_exchange::Result;
+use thresh_graph::{Chunk, Contigs};
+use thresh_reads::{Batch, BatchBuilder};
+
+use super::copies::Copies;
+use super::crew::Crew;
+use super::ingest::Reads;
+use super::record::Findings;
+use super::roll;
+use crate::source::{BatchId, SourceId, hash_of};
+
+/// A round that is done.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Milestone {
+    findings: Findings,
+    manifest: u64,
+    /// How contigs fall into batches depends on the team, so each epoch's are a source of their own.
+    source: SourceId,
+    epoch: u64,
+    batches: u64,
+}
+
+/// Also gives the next round's input.
+pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Findings) -> Result<(Milestone, Reads)> {
+    let (team, epoch) = (&*crew.team, crew.roster.epoch);
+    let source = hash_of(&(crew.station.bulletin.borrow().job, reads.manifest, &crew.config().terms.options, contigs.k(), epoch));
+    let counts = team.all_gather(contigs.chunks().len() as u64)?;
+    let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
+    let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
+
+    let copies = Copies::new(crew);
+    let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk)).map(|()| id))?;
+    copies.finish()?;
+    crew.barrier()?;
+    let milestone = Milestone { findings, manifest: reads.manifest, source, epoch, batches: counts.iter().sum() };
+    let input = milestone.input(reads, own);
+    Ok((milestone, input))
+}
+
+/// Takes up the furthest milestone that any member remembers, if the team holds all of its contigs.
+pub(super) fn recall(crew: &Crew, reads: &Reads, own: Option<Milestone>) -> Result<Option<(Findings, Reads)>> {
+    let own = own.filter(|milestone| milestone.manifest == reads.manifest);
+    let further = |a, b| std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)));
+    let Some(milestone) = crew.team.all_reduce(own, further)? else { return Ok(None) };
+    let roll = roll::call(crew, &crew.station.store.holdings(milestone.source))?;
+    if roll.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {
+        return Ok(None);
+    }
+    Copies::restore(crew, &roll.to_copy)?;
+    let input = milestone.input(reads, roll.to_scan);
+    Ok(Some((milestone.findings, input)))
+}
+
+impl Milestone {
+    fn input(&self, reads: &Reads, to_scan: Vec<BatchId>) -> Reads {
+        let carried = to_scan.into_iter().map(|id| (reads.batches + id.ordinal as usize, id));
+        Reads {
+            manifest: hash_of(&(reads.manifest, self.source)),
+            summary: reads.summary.clone(),
+            batches: reads.batches + self.batches as usize,
+            to_scan: reads.to_scan.iter().copied().chain(carried).collect(),
+            carried: Some(self.source),
+        }
+    }
+}
+
+fn pack(chunk: &Chunk) -> Batch {
+    let (mut builder, mut packed) = (BatchBuilder::default(), Vec::new());
+    for contig in chunk.contigs() {
+        packed.clear();
+        packed.extend(contig.sequence.words().flat_map(u64::to_le_bytes));
+        builder.push_packed(&packed, 0..contig.sequence.bases());
+    }
+    builder.finish(false)
+}

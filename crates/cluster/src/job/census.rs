@@ -1,0 +1,111 @@
+//! Which batches exist anywhere in the team, and who could make those that do not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fixedbitset::FixedBitSet;
+use serde::{Deserialize, Serialize};
+
+use crate::source::{Extent, Source, list_numbers};
+use crate::store::Held;
+
+const TYPICAL_COMPRESSION: u64 = 5;
+
+/// What is known of one source: by one member, or, once merged, by all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Census {
+    held: FixedBitSet,
+    /// How many batches it has, if that is known yet.
+    batches: Option<u64>,
+    /// Only if every member has heard of it, for only then did each look at its store after the last batch was saved.
+    pub closed: Option<Extent>,
+    /// The ranks that can read the file.
+    readers: FixedBitSet,
+    /// Times of modification other than the one that the job began with, each with the first rank that sees it.
+    pub doubts: BTreeMap<Duration, usize>,
+}
+
+/// Reading to be done. The source is given by its index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Errand {
+    Batch { source: usize, ordinal: u64 },
+    /// A compressed file can only be read from its start.
+    Whole { source: usize },
+}
+
+impl Census {
+    /// What `rank` knows, given the time of modification of the file as it sees it, if it does.
+    pub fn of(source: &Source, holdings: &[Held], rank: usize, sees: Option<Duration>) -> Self {
+        let last_held = || holdings.iter().find(|held| held.is_last).map(|held| held.stamp.id.ordinal + 1);
+        let is_doubtful = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
+        Self {
+            held: holdings.iter().map(|held| held.stamp.id.ordinal as usize).collect(),
+            batches: source.facts().and_then(|facts| facts.batches.or_else(last_held)),
+            closed: source.closed,
+            readers: sees.map(|_| rank).into_iter().collect(),
+            doubts: sees.filter(is_doubtful).map(|modified| (modified, rank)).into_iter().collect(),
+        }
+    }
+
+    /// `other` is of later ranks.
+    pub fn merge(mut self, mut other: Self) -> Self {
+        self.held.union_with(&other.held);
+        self.readers.union_with(&other.readers);
+        other.doubts.append(&mut self.doubts);
+        Self { batches: self.batches.or(other.batches), closed: self.closed.and(other.closed), doubts: other.doubts, ..self }
+    }
+
+    pub fn holds(&self, ordinal: u64) -> bool {
+        self.held.contains(ordinal as usize)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.held.is_clear()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.known_batches().is_some() && self.missing().next().is_none()
+    }
+
+    fn known_batches(&self) -> Option<u64> {
+        self.batches.or(self.closed.map(|extent| extent.batches))
+    }
+
+    fn missing(&self) -> impl Iterator<Item = u64> {
+        (0..self.known_batches().unwrap_or(0)).filter(|&ordinal| !self.holds(ordinal))
+    }
+
+    /// Says what is missing that the team cannot make, and what to do. An open stream lacks nothing yet.
+    pub fn want(&self, source: &Source) -> Option<String> {
+        if self.is_complete() || !self.readers.is_clear() || source.is_stream() && self.closed.is_none() {
+            return None;
+        }
+        let batches = if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
+        let remedy = if source.is_stream() { "submit the stream again" } else { "start a node that can read the file" };
+        Some(format!("batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"))
+    }
+}
+
+/// Shares the reading of missing batches among the ranks that can do it, by their loads in bytes.
+pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> Vec<Vec<Errand>> {
+    let mut errands = vec![Vec::new(); ranks];
+    let mut loads = vec![0; ranks];
+    let readable = censuses.iter().enumerate().filter(|(_, census)| !census.is_complete() && !census.readers.is_clear());
+    let mut files: Vec<_> = readable.filter_map(|(index, census)| Some((index, census, sources[index].facts()?))).collect();
+    // What cannot be divided is placed first, the largest first.
+    files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), std::cmp::Reverse(facts.size)));
+    for (source, census, facts) in files {
+        let mut readers: BTreeSet<(u64, usize)> = census.readers.ones().map(|rank| (loads[rank], rank)).collect();
+        let mut assign = |errand, bytes| {
+            let (_, rank) = readers.pop_first().expect("it has readers");
+            errands[rank].push(errand);
+            loads[rank] += bytes;
+            readers.insert((loads[rank], rank));
+        };
+        match facts.batches {
+            Some(batches) => census.missing().for_each(|ordinal| assign(Errand::Batch { source, ordinal }, 1 + facts.size / batches)),
+            None => assign(Errand::Whole { source }, 1 + TYPICAL_COMPRESSION * facts.size),
+        }
+    }
+    errands
+}

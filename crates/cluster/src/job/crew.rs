@@ -1,0 +1,110 @@
+//! What the job's program works with: its node's [`Station`], and the [`Crew`] of one epoch.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Gauges, Interrupted, Result, Scheduler, Team};
+use thresh_table::Budget;
+use tokio::sync::watch;
+
+use super::lookup::Shelf;
+use super::record::Logbook;
+use crate::config::{Config, Location};
+use crate::control::ledger::Outcome;
+use crate::control::messages::{Bulletin, Phase, Roster, State};
+use crate::control::progress::Reporter;
+use crate::rpc::Caller;
+use crate::source::Source;
+use crate::store::Store;
+use crate::store::copier::{Copier, partners};
+use crate::store::desk::Desk;
+
+/// A copy may have to wait for a busy disk, so it gets this many times a link's patience.
+const COPY_PATIENCE: u32 = 4;
+
+/// The parts of a node that outlast its epochs.
+pub(crate) struct Station {
+    pub config: Arc<Config>,
+    pub store: Arc<Store>,
+    /// Its connections are apart from those of beats and the council, which must not queue behind batches.
+    pub bulk: Arc<Caller>,
+    pub bulletin: watch::Receiver<Bulletin>,
+    pub gauges: Arc<Gauges>,
+    pub scheduler: Arc<dyn Scheduler>,
+    pub budget: Arc<Budget>,
+    pub desk: watch::Sender<Option<Arc<Desk>>>,
+    pub shelf: Mutex<Option<Arc<Shelf>>>,
+    pub logbook: Mutex<Logbook>,
+    pub leader_messages: Arc<AtomicU64>,
+}
+
+impl Station {
+    /// As last heard from the leader.
+    pub fn sources(&self) -> Arc<Vec<Source>> {
+        self.bulletin.borrow().sources.clone().unwrap_or_default()
+    }
+}
+
+/// One member's part in one epoch.
+pub(crate) struct Crew {
+    pub station: Arc<Station>,
+    pub team: Arc<Team>,
+    pub roster: Roster,
+    /// The node number of each rank.
+    pub members: Vec<usize>,
+    pub locations: Vec<Location>,
+    pub copier: Arc<Copier>,
+    pub reporter: Reporter,
+}
+
+impl Crew {
+    /// The whole team must call this.
+    pub fn muster(station: Arc<Station>, team: Arc<Team>, roster: Roster, reporter: Reporter) -> Result<Self> {
+        let members = roster.members(station.config.terms.peers.len());
+        let locations = team.all_gather(station.config.location.clone())?;
+        let copier = Copier {
+            caller: station.bulk.clone(),
+            epoch: roster.epoch,
+            partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),
+            turn: AtomicUsize::new(0),
+            limit: COPY_PATIENCE * roster.patience,
+        };
+        Ok(Self { station, team, roster, members, locations, copier: Arc::new(copier), reporter })
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.station.config
+    }
+
+    pub fn enter(&self, k: usize, phase: Phase) {
+        tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.roster.epoch);
+        self.reporter.enter(k, phase);
+        self.station.logbook.lock().enter(k, phase, self.roster.epoch, self.team.time_at_barriers());
+    }
+
+    pub fn barrier(&self) -> Result<()> {
+        self.team.all_reduce((), |(), ()| ())
+    }
+
+    pub fn sleep(&self, time: Duration) -> Result<()> {
+        self.team.wait(async { tokio::time::sleep(time).await })
+    }
+
+    /// Ends the job. Gives what the program should return.
+    pub fn fail(&self, outcome: Outcome) -> Interrupted {
+        self.reporter.set_state(State::Reached(outcome));
+        Interrupted::Dissolved
+    }
+
+    /// Ends the job unless a quantity has been conserved.
+    pub fn verify<T: PartialEq + Debug>(&self, what: &str, found: T, expected: T) -> Result<()> {
+        if found == expected {
+            return Ok(());
+        }
+        let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
+        Err(self.fail(Outcome::Failed(format!("{complaint}; this is a bug or faulty memory: run again, and report it"))))
+    }
+}

@@ -1,0 +1,102 @@
+//! From reads to contigs: the program that every member of a team runs.
+//!
+//! Each epoch runs it from the top. Everything after the saved batches is a pure function of them, so each step begins
+//! by asking what the members already hold, and does only what is missing. Starting, recovering from a fault and
+//! resuming after a restart are thus the same code.
+
+mod carry;
+mod census;
+mod copies;
+pub mod crew;
+mod ingest;
+pub mod lookup;
+mod placement;
+pub mod publish;
+pub mod record;
+mod roll;
+mod scatter;
+mod table;
+
+use thresh_dna::with_width;
+use thresh_exchange::Result;
+use thresh_graph::Contigs;
+use thresh_report::Round;
+
+use self::carry::Milestone;
+use self::crew::Crew;
+use self::ingest::{Reads, Unchanged};
+use self::record::Findings;
+use self::table::{Counted, Table};
+use crate::control::ledger::Outcome;
+use crate::control::messages::{Phase, State};
+
+/// What a node keeps in memory from one epoch to the next.
+#[derive(Default)]
+pub(crate) struct Memory {
+    unchanged: Unchanged,
+    /// The first round's, which answers lookups.
+    first_table: Table,
+    later_table: Table,
+    milestone: Option<Milestone>,
+    is_published: bool,
+}
+
+pub(crate) fn assemble(crew: &Crew, memory: &mut Memory) -> Result<()> {
+    let terms = &crew.config().terms;
+    let reads = ingest::ingest(crew, &mut memory.unchanged)?;
+    let first_k = terms.options.first_k(|k| reads.summary.kmers(k));
+    if terms.serve {
+        with_width!(first_k, W => memory.first_table.count::<W>(crew, &reads, first_k))?;
+    }
+    // A job that serves lookups goes on losing nodes after it has published.
+    if !crew.team.all_reduce(memory.is_published, |a, b| a || b)? {
+        let (contigs, findings) = run_rounds(crew, memory, &reads, first_k)?;
+        with_width!(contigs.k(), W => publish::publish::<W>(crew, &reads, &contigs, &findings))?;
+        memory.is_published = true;
+    }
+    crew.reporter.finish_at(Phase::Publish);
+    crew.reporter.set_state(State::Reached(Outcome::Published));
+    Ok(())
+}
+
+/// Assembles at each k in turn, beginning after the last round whose contigs the team still holds.
+fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -> Result<(Contigs, Findings)> {
+    let terms = &crew.config().terms;
+    let mut before: Option<(Findings, Reads)> = carry::recall(crew, reads, memory.milestone.clone())?;
+    loop {
+        let (table, input, k) = match &before {
+            None => (&mut memory.first_table, reads, first_k),
+            Some((findings, input)) => (&mut memory.later_table, input, findings.later_ks[findings.rounds.len() - 1]),
+        };
+        let counted = with_width!(k, W => table.count::<W>(crew, input, k))?;
+        let mut findings = before.map_or_else(|| Findings::first(crew, reads, &counted), |(findings, _)| findings);
+        let is_last = findings.rounds.len() == findings.later_ks.len();
+        let (contigs, round) = with_width!(k, W => walk::<W>(crew, table, &counted))?;
+        findings.rounds.push(round);
+        if is_last {
+            return Ok((contigs, findings));
+        }
+        let (milestone, input) = carry::save(crew, reads, &contigs, findings.clone())?;
+        memory.milestone = Some(milestone);
+        if !terms.serve {
+            memory.first_table = Table::default();
+        }
+        before = Some((findings, input));
+    }
+}
+
+/// Joins the table's fragments into unitigs, and checks that these hold each of its k-mers once.
+fn walk<const W: usize>(crew: &Crew, table: &Table, counted: &Counted) -> Result<(Contigs, Round)> {
+    let (team, k, min_count) = (&*crew.team, counted.rules.k, counted.rules.min_count);
+    crew.enter(k, Phase::Link);
+    let linked = thresh_graph::link::<W>(team, k, &table.fragments())?;
+    crew.enter(k, Phase::Join);
+    let contigs = thresh_graph::join::<W>(team, linked)?;
+
+    let own = (contigs.census(team)?, contigs.lengths().count() as u64);
+    let (census, count) = team.all_reduce(own, |a, b| ((a.0.0 + b.0.0, a.0.1.wrapping_add(b.0.1)), a.1 + b.1))?;
+    crew.verify("the k-mers in the unitigs", census, (counted.tally.solid, counted.tally.solid_checksum))?;
+    let kmers_solid = counted.tally.spectrum.at_least(min_count);
+    let round = Round { k, min_count, kmers_solid, join_rounds: contigs.join_rounds(), contigs: count };
+    Ok((contigs, round))
+}

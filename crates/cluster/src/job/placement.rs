@@ -1,0 +1,95 @@
+//! Which member owns each shard. Every member works this out alike, from what all of them hold.
+//!
+//! A shard stays wherever the most of its work is already done. The rest go, heaviest first, to whoever has the least
+//! left to count.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// What one member holds of a table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Stock {
+    /// The digest of the plan that the rest was made under.
+    pub plan: Option<u64>,
+    pub counted: Vec<u32>,
+    /// Copies of shards that other members counted.
+    pub spares: Vec<u32>,
+    pub intakes: Vec<IntakeStock>,
+}
+
+/// Shards whose super-k-mers arrive together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct IntakeStock {
+    pub shards: Vec<u32>,
+    pub is_complete: bool,
+}
+
+impl Stock {
+    pub fn shards(&self) -> usize {
+        self.counted.len() + self.intakes.iter().map(|intake| intake.shards.len()).sum::<usize>()
+    }
+}
+
+/// How an owner comes by a shard, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Means {
+    Counted,
+    Spare,
+    /// From its intake of this index, which has all its parcels.
+    Complete(usize),
+    /// From its intake of this index, which may be a new one that follows the old.
+    Incomplete(usize),
+}
+
+/// The owner of each shard, and its means.
+pub(super) fn place(stocks: &[Stock], weights: &[u64]) -> Vec<(usize, Means)> {
+    let mut placed: Vec<Option<(usize, Means)>> = vec![None; weights.len()];
+    for (rank, stock) in stocks.iter().enumerate() {
+        let mut offer = |shards: &[u32], means| {
+            for &shard in shards {
+                let place = &mut placed[shard as usize];
+                *place = place.filter(|&(_, best)| best <= means).or(Some((rank, means)));
+            }
+        };
+        offer(&stock.counted, Means::Counted);
+        offer(&stock.spares, Means::Spare);
+        for (index, intake) in stock.intakes.iter().enumerate() {
+            offer(&intake.shards, if intake.is_complete { Means::Complete(index) } else { Means::Incomplete(index) });
+        }
+    }
+    let mut loads = vec![0; stocks.len()];
+    for (place, weight) in placed.iter().zip(weights) {
+        if let Some((rank, Means::Complete(_) | Means::Incomplete(_))) = place {
+            loads[*rank] += weight;
+        }
+    }
+    let mut by_load: BTreeSet<(u64, usize)> = loads.into_iter().zip(0..).collect();
+    let mut unplaced: Vec<usize> = (0..weights.len()).filter(|&shard| placed[shard].is_none()).collect();
+    unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
+    for shard in unplaced {
+        let (load, rank) = by_load.pop_first().expect("a team has members");
+        placed[shard] = Some((rank, Means::Incomplete(stocks[rank].intakes.len())));
+        by_load.insert((load + weights[shard].max(1), rank));
+    }
+    placed.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lost_shards_move_and_they_go_to_the_least_busy() {
+        let intake = |shards: &[u32]| IntakeStock { shards: shards.to_vec(), is_complete: true };
+        let stocks = [
+            Stock { counted: vec![0], intakes: vec![intake(&[1, 2])], ..Stock::default() },
+            Stock { counted: vec![2], spares: vec![0, 3], ..Stock::default() },
+            Stock::default(),
+        ];
+        let new = Means::Incomplete(0);
+        let expected = [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (2, new), (1, new)];
+        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5]), expected);
+    }
+}

@@ -1,0 +1,122 @@
+//! Cuts the batches into super-k-mers, and sends those to their owners exactly once.
+//!
+//! The shards that an owner takes on at one time make an [`Intake`]. Each batch sends each intake one parcel, even an
+//! empty one, and the intake keeps a bit for each batch: it ignores a parcel that it has had, and is complete when it
+//! has had all. So an interrupted scatter is simply done again, by whoever now holds each batch. A batch that all old
+//! intakes have had is cut only for new ones, and if there are none it is not read at all.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fixedbitset::FixedBitSet;
+use parking_lot::Mutex;
+use thresh_exchange::{Result, Sink};
+use thresh_table::{Budget, Cutter, Origin, Pile, Plan, Routes};
+
+use super::crew::Crew;
+use super::ingest::Reads;
+use super::placement::{Means, Stock};
+
+/// A parcel's tag is its intake's index above its batch's number.
+const BATCH_BITS: u32 = 48;
+
+pub(super) struct Intake {
+    pub pile: Pile,
+    had: Mutex<FixedBitSet>,
+    /// Part of a parcel may have been added, so no count from this pile can be trusted.
+    is_spoilt: AtomicBool,
+}
+
+impl Intake {
+    pub fn new(plan: &Plan, shards: &[u32], batches: usize, budget: &Arc<Budget>) -> Self {
+        let had = Mutex::new(FixedBitSet::with_capacity(batches));
+        Self { pile: Pile::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.had.lock().is_full()
+    }
+
+    pub fn is_spoilt(&self) -> bool {
+        self.is_spoilt.load(Relaxed)
+    }
+}
+
+struct Intakes(Vec<Arc<Intake>>);
+
+impl Sink for Intakes {
+    fn accept(&self, _: usize, tag: u64, parcel: &[u8]) -> io::Result<()> {
+        let (intake, batch) = (&self.0[(tag >> BATCH_BITS) as usize], tag & ((1 << BATCH_BITS) - 1));
+        if intake.had.lock().put(batch as usize) {
+            return Ok(());
+        }
+        intake.pile.add(parcel).inspect_err(|_| intake.is_spoilt.store(true, Relaxed))
+    }
+}
+
+/// Where the parcels of one batch go.
+struct Lanes {
+    routes: Routes,
+    /// The owner and the intake of each lane.
+    ends: Vec<(usize, usize)>,
+}
+
+impl Lanes {
+    /// To the incomplete intakes for which `wanted(owner, index)` holds.
+    fn new(plan: &Plan, placement: &[(usize, Means)], wanted: impl Fn(usize, usize) -> bool) -> Self {
+        let end_of = |&(owner, means): &(usize, Means)| match means {
+            Means::Incomplete(intake) if wanted(owner, intake) => Some((owner, intake)),
+            _ => None,
+        };
+        let mut lanes: BTreeMap<_, _> = placement.iter().filter_map(end_of).map(|end| (end, 0)).collect();
+        lanes.values_mut().zip(0..).for_each(|(lane, number)| *lane = number);
+        let lane_of_shard: Vec<_> = placement.iter().map(|place| end_of(place).map(|end| lanes[&end])).collect();
+        Self { routes: Routes::new(plan, &lane_of_shard, lanes.len()), ends: lanes.into_keys().collect() }
+    }
+}
+
+/// Completes every intake that `placement` uses. `stocks` are those that it was made from.
+pub(super) fn scatter(
+    crew: &Crew,
+    reads: &Reads,
+    plan: &Plan,
+    stocks: &[Stock],
+    placement: &[(usize, Means)],
+    intakes: Vec<Arc<Intake>>,
+) -> Result<()> {
+    let team = &*crew.team;
+    let to_all = Lanes::new(plan, placement, |_, _| true);
+    if to_all.ends.is_empty() {
+        return Ok(());
+    }
+    let is_old = |owner: usize, intake| intake < stocks[owner].intakes.len();
+    let to_new = Lanes::new(plan, placement, |owner, intake| !is_old(owner, intake));
+
+    let mut lacking = FixedBitSet::with_capacity(reads.batches);
+    if to_all.ends.len() > to_new.ends.len() {
+        for &(_, intake) in to_all.ends.iter().filter(|&&(owner, intake)| owner == team.rank() && is_old(owner, intake)) {
+            lacking.extend(intakes[intake].had.lock().zeroes());
+        }
+        lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
+    }
+    let lanes_for = |batch| if lacking.contains(batch) { &to_all } else { &to_new };
+    let batches: Vec<_> = reads.to_scan.iter().filter(|&&(number, _)| !lanes_for(number).ends.is_empty()).collect();
+
+    crew.reporter.expect(batches.len());
+    team.exchange_into(Arc::new(Intakes(intakes)), |post| {
+        let cut = |(cutter, spans): &mut (Cutter, Vec<_>), index: usize| {
+            let &(number, id) = batches[index];
+            let (batch, lanes) = (crew.station.store.get(id)?, lanes_for(number));
+            let origin = if reads.carried == Some(id.source) { Origin::Carried } else { Origin::Reads };
+            cutter.cut(batch.stretches(spans), origin, &lanes.routes, |lane, parcel| {
+                let (owner, intake) = lanes.ends[lane as usize];
+                post.send(owner, (intake as u64) << BATCH_BITS | number as u64, parcel)
+            })?;
+            crew.reporter.advance();
+            Ok(())
+        };
+        team.for_each(batches.len(), || (Cutter::new(plan), Vec::new()), cut).map(drop)
+    })
+}

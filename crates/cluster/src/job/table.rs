@@ -1,0 +1,257 @@
+//! One member's part of the k-mer table, and how the team completes the whole.
+//!
+//! A shard goes from an intake, through counting, to a [`Sealed`] result. All of these outlast their epoch, tagged with
+//! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_dna::{Solid, Stretches};
+use thresh_exchange::Result;
+use thresh_graph::{Compactor, Fragments};
+use thresh_rules::Rules;
+use thresh_table::{Counter, Plan, Sample, Shard, Tally};
+
+use super::crew::Crew;
+use super::ingest::Reads;
+use super::lookup::{Directory, Shelf};
+use super::placement::{self, IntakeStock, Means, Stock};
+use super::scatter::{self, Intake};
+use crate::control::messages::Phase;
+use crate::source::hash_of;
+
+/// A member's sample is drawn from at least this many of its batches, evenly spaced, since input may be sorted.
+const SAMPLED_BATCHES: usize = 32;
+/// While the threshold is not known, all but singletons stay resident.
+const PROVISIONAL_MIN_COUNT: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Table {
+    /// The manifest of the input, and k.
+    subject: (u64, usize),
+    plan: Option<Arc<Plan>>,
+    /// Each with the shards that it has yet to give up.
+    intakes: Vec<(Vec<u32>, Arc<Intake>)>,
+    sealed: BTreeMap<u32, Sealed>,
+    /// Encoded copies of shards that other members have sealed.
+    spares: BTreeMap<u32, Vec<u8>>,
+}
+
+/// A counted shard.
+struct Sealed {
+    tally: Tally,
+    /// Made as soon as the threshold is known.
+    fragments: Option<Fragments>,
+    /// Kept only if there will be lookups, by clients or by later steps.
+    resident: Option<Arc<Shard>>,
+    /// The node that was sent a spare.
+    spare_on: Option<usize>,
+}
+
+/// What the whole table holds.
+pub(super) struct Counted {
+    pub rules: Rules,
+    pub tally: Tally,
+    /// The rank that owns each shard.
+    pub owners: Vec<usize>,
+}
+
+impl Table {
+    /// Counts whatever the team does not hold yet. It ends with the barrier after which lookups are answered.
+    pub fn count<const W: usize>(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<Counted> {
+        let (terms, options) = (&crew.config().terms, &crew.config().terms.options);
+        crew.enter(k, Phase::Scatter);
+        let (plan, owners) = self.fill(crew, reads, k)?;
+
+        crew.enter(k, Phase::Count);
+        let is_served = terms.serve && reads.carried.is_none();
+        let keep = is_served || !options.unitigs || options.min_count.is_none();
+        self.seal::<W>(crew, &plan, options.min_count, keep)?;
+        if terms.spare_shards && !keep {
+            self.send_spares(crew)?;
+        }
+        let mut tally = self.add_up(crew)?;
+        crew.verify("the counts", tally.spectrum.occurrences(), reads.summary.kmers(k))?;
+        let rules = Rules::new(options, k, &tally.spectrum);
+        if options.min_count.is_none() {
+            self.compact::<W>(crew, &rules)?;
+            tally = self.add_up(crew)?;
+        }
+        let counted = Counted { rules, tally, owners };
+        if is_served {
+            self.shelve(crew, plan, &counted);
+        }
+        Ok(counted)
+    }
+
+    pub fn fragments(&self) -> Vec<&Fragments> {
+        self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
+    }
+
+    /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
+    fn fill(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<usize>)> {
+        let (plan, stocks) = self.take_stock(crew, reads, k)?;
+        let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
+        let placement = placement::place(&stocks, &weights);
+        self.take_on(crew, reads, &plan, &placement);
+
+        let before = crew.team.gauges().sent();
+        let intakes = self.intakes.iter().map(|(_, intake)| intake.clone()).collect();
+        scatter::scatter(crew, reads, &plan, &stocks, &placement, intakes)?;
+        let received = self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum();
+        crew.station.logbook.lock().note_scatter(received, before, crew.team.gauges().sent());
+        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect()))
+    }
+
+    /// Agrees on a plan, drops what was made under any other, and gives what each member holds under it.
+    fn take_stock(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<Stock>)> {
+        let (team, subject) = (&*crew.team, (reads.manifest, k));
+        if self.subject != subject {
+            *self = Self { subject, ..Self::default() };
+        }
+        self.intakes.retain(|(shards, intake)| !shards.is_empty() && !intake.is_spoilt());
+        let mut stocks = team.all_gather(self.stock())?;
+
+        let mut holdings = BTreeMap::<Option<u64>, usize>::new();
+        stocks.iter().for_each(|stock| *holdings.entry(stock.plan).or_default() += stock.shards());
+        let chosen = holdings.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
+        if stocks[team.rank()].plan != chosen {
+            *self = Self { subject, ..Self::default() };
+        }
+        if chosen.is_none() {
+            self.plan = Some(Arc::new(sample(crew, reads, k)?.into_plan(crew.config().terms.remedies)));
+        } else if stocks.iter().any(|stock| stock.plan != chosen) {
+            self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
+        }
+        stocks.iter_mut().filter(|stock| stock.plan != chosen).for_each(|stock| *stock = Stock::default());
+        Ok((self.plan.clone().expect("some member had the plan"), stocks))
+    }
+
+    fn stock(&self) -> Stock {
+        let intake = |(shards, intake): &(Vec<u32>, Arc<Intake>)| IntakeStock { shards: shards.clone(), is_complete: intake.is_complete() };
+        Stock {
+            plan: self.plan.as_ref().map(hash_of),
+            counted: self.sealed.keys().copied().collect(),
+            spares: self.spares.keys().copied().collect(),
+            intakes: self.intakes.iter().map(intake).collect(),
+        }
+    }
+
+    /// Keeps the shards that are placed here, and opens an intake for those among them that are new.
+    fn take_on(&mut self, crew: &Crew, reads: &Reads, plan: &Plan, placement: &[(usize, Means)]) {
+        let own = |shard: u32| Some(placement[shard as usize]).filter(|&(owner, _)| owner == crew.team.rank()).map(|(_, means)| means);
+        self.sealed.retain(|&shard, _| own(shard).is_some());
+        for (shard, spare) in self.spares.extract_if(.., |&shard, _| own(shard) == Some(Means::Spare)) {
+            let (tally, fragments) = postcard::take_from_bytes(&spare).expect("a member encoded it");
+            let fragments = Some(Fragments::from_bytes(fragments));
+            self.sealed.insert(shard, Sealed { tally, fragments, resident: None, spare_on: None });
+        }
+        for (index, (shards, _)) in self.intakes.iter_mut().enumerate() {
+            shards.retain(|&shard| matches!(own(shard), Some(Means::Complete(at) | Means::Incomplete(at)) if at == index));
+        }
+        let is_new = |&shard: &u32| own(shard) == Some(Means::Incomplete(self.intakes.len()));
+        let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
+        if !new.is_empty() {
+            let intake = Intake::new(plan, &new, reads.batches, &crew.station.budget);
+            self.intakes.push((new, Arc::new(intake)));
+        }
+    }
+
+    /// Counts the shards of all intakes, the heaviest first. Given the threshold, it compacts each partition while
+    /// that is still in the cache.
+    fn seal<const W: usize>(&mut self, crew: &Crew, plan: &Plan, min_count: Option<u64>, keep: bool) -> Result<()> {
+        let mut work: Vec<(u32, Arc<Intake>)> = Vec::new();
+        for (shards, intake) in &self.intakes {
+            assert!(shards.is_empty() || intake.is_complete(), "every batch has reached every intake");
+            work.extend(shards.iter().map(|&shard| (shard, intake.clone())));
+        }
+        work.sort_by_key(|&(shard, _)| std::cmp::Reverse(plan.weight(shard)));
+        crew.reporter.expect(work.len());
+
+        let table = Mutex::new(&mut *self);
+        let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
+        crew.team.for_each(work.len(), tools, |(counter, compactor), index| {
+            let (shard, intake) = &work[index];
+            // Counting takes the shard out of its pile, even if it fails.
+            table.lock().intakes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
+            let mut fragments = min_count.map(|_| Fragments::default());
+            let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
+            let counted = counter.count(&intake.pile, *shard, min_count.unwrap_or(PROVISIONAL_MIN_COUNT), keep, compact)?;
+            fragments.iter_mut().for_each(Fragments::shrink_to_fit);
+            let sealed = Sealed { tally: counted.tally, fragments, resident: counted.kept.map(Arc::new), spare_on: None };
+            table.lock().sealed.insert(*shard, sealed);
+            crew.reporter.advance();
+            Ok(())
+        })?;
+        self.intakes.clear();
+        crew.station.logbook.lock().note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
+        Ok(())
+    }
+
+    /// Compacts the shards that were sealed before the threshold was known.
+    fn compact<const W: usize>(&mut self, crew: &Crew, rules: &Rules) -> Result<()> {
+        let work: Vec<_> = self.sealed.values_mut().filter(|sealed| sealed.fragments.is_none()).map(Mutex::new).collect();
+        let compacted = crew.team.for_each(work.len(), || Compactor::<W>::new(rules.k), |compactor, index| {
+            let (mut sealed, mut fragments) = (work[index].lock(), Fragments::default());
+            let shard = sealed.resident.as_ref().expect("it was kept for this");
+            let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
+            (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
+            fragments.shrink_to_fit();
+            sealed.fragments = Some(fragments);
+            Ok(())
+        });
+        compacted.map(drop)
+    }
+
+    fn add_up(&self, crew: &Crew) -> Result<Tally> {
+        let mut own = Tally::default();
+        self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
+        crew.team.all_reduce(own, |mut all, more| {
+            all.merge(&more);
+            all
+        })
+    }
+
+    /// Gives a partner a copy of each sealed shard that has none, so that losing this node costs no rescan.
+    fn send_spares(&mut self, crew: &Crew) -> Result<()> {
+        let lacks_spare = |sealed: &Sealed| sealed.spare_on.is_none_or(|node| !crew.members.contains(&node));
+        let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_spare(sealed));
+        let work: Vec<_> = lacking.zip(crew.copier.partners.iter().copied().cycle()).collect();
+        let spares = crew.team.exchange(|post| {
+            let send = |((&shard, sealed), (partner, node)): ((&u32, &mut Sealed), _)| {
+                sealed.spare_on = Some(node);
+                let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
+                let fragments = sealed.fragments.as_ref().expect("the threshold was given").to_bytes();
+                post.send(partner, shard.into(), &[tally, fragments].concat())
+            };
+            crew.team.map(work, send).map(drop)
+        })?;
+        self.spares.extend(spares.into_iter().map(|spare| (spare.tag as u32, spare.bytes)));
+        Ok(())
+    }
+
+    fn shelve(&self, crew: &Crew, plan: Arc<Plan>, counted: &Counted) {
+        let owners = counted.owners.iter().map(|&rank| crew.members[rank] as u32).collect();
+        let directory = Directory { epoch: crew.roster.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
+        let shards = self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
+        *crew.station.shelf.lock() = Some(Arc::new(Shelf { directory, shards }));
+    }
+}
+
+/// Samples evenly spaced reads of evenly spaced batches, over the whole team.
+fn sample(crew: &Crew, reads: &Reads, k: usize) -> Result<Sample> {
+    let (team, kmers) = (&*crew.team, reads.summary.kmers(k));
+    let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
+    let batch_stride = (reads.batches / team.size() / SAMPLED_BATCHES).clamp(1, sparseness);
+    let batches: Vec<_> = reads.to_scan.iter().filter(|(_, id)| Some(id.source) != reads.carried).step_by(batch_stride).collect();
+    let empty = || Sample::new(k, kmers, team.size());
+    let samples = team.for_each(batches.len(), || (empty(), Vec::new()), |(sample, spans), index| {
+        let batch = crew.station.store.get(batches[index].1)?;
+        let all = batch.stretches(spans);
+        let spans: Vec<_> = all.spans.iter().step_by(sparseness / batch_stride).cloned().collect();
+        sample.add(Stretches { spans: &spans, ..all });
+        Ok(())
+    })?;
+    team.all_reduce(samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty), Sample::merge)
+}

@@ -1,0 +1,175 @@
+//! A node: its parts put together, and the answers that it gives.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use thresh_council::{Council, Peers, RaftCouncil, Slate};
+use thresh_exchange::Gauges;
+use thresh_reads::Batch;
+use thresh_table::Budget;
+use thresh_transport::Stream;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::config::Config;
+use crate::control::coordinator::Event;
+use crate::control::follower::Follower;
+use crate::control::leader::Leader;
+use crate::control::ledger::{Ledger, Outcome};
+use crate::control::progress::Progress;
+use crate::control::seat::{CouncilCalls, seeds};
+use crate::epochs::{Epochs, Lobby};
+use crate::job::crew::Station;
+use crate::job::record::Logbook;
+use crate::platform::Platform;
+use crate::rpc::{self, Caller};
+use crate::source::BatchId;
+use crate::store::{Stamp, Store};
+use crate::wire::{Purpose, Request, Response};
+
+/// A batch that comes while the team is forming waits this long for the desk to open.
+const DESK_WAIT: Duration = Duration::from_millis(500);
+/// After the end, members of the council stay this long, so that whoever has yet to hear of it can.
+const LINGER: Duration = Duration::from_secs(1);
+/// No stream has more batches. It bounds the census, which has a bit for each.
+const MOST_BATCHES: u64 = 1 << 26;
+
+/// One process of a job. Give it its connections with [`Node::accept`], while [`Node::run`] runs.
+pub struct Node {
+    station: Arc<Station>,
+    platform: Platform,
+    council: Arc<dyn Council<Ledger>>,
+    leader: Arc<Leader>,
+    follower: Follower,
+    lobby: Arc<Lobby>,
+}
+
+impl Node {
+    /// Checks what is on the node's disk, and takes its place on the council or beside it.
+    pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
+        Self::start_with(config, platform, |config, peers, slate| Arc::new(RaftCouncil::start(config, peers, slate))).await
+    }
+
+    /// Like [`Node::start`], with another council in place of Raft.
+    pub async fn start_with(
+        config: Config,
+        platform: Platform,
+        council: impl FnOnce(thresh_council::Config, Arc<dyn Peers>, Arc<dyn Slate>) -> Arc<dyn Council<Ledger>>,
+    ) -> io::Result<Arc<Self>> {
+        let config = Arc::new(config);
+        let (own, incarnation) = (platform.clone(), config.incarnation);
+        let store = platform.scheduler.offload(move || Store::open(own, incarnation)).await?;
+
+        let [caller, bulk] = [(); 2].map(|()| Arc::new(Caller::new(platform.network.clone(), &config.terms.peers)));
+        let seat = thresh_council::Config {
+            rank: config.node as u32,
+            incarnation,
+            nodes: config.terms.peers.len() as u32,
+            seeds: seeds(&config.terms.peers).into_iter().map(|seed| seed as u32).collect(),
+            job: config.job_id,
+        };
+        let council = council(seat, Arc::new(CouncilCalls(caller.clone())), Arc::new(platform.clone()));
+
+        let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());
+        let station = Arc::new(Station {
+            config: config.clone(),
+            store: Arc::new(store),
+            bulk,
+            bulletin: bulletin.subscribe(),
+            gauges: gauges.clone(),
+            scheduler: platform.scheduler.clone(),
+            budget: Arc::new(Budget::new(config.memory / 2, &config.spill_dir)),
+            desk: watch::Sender::new(None),
+            shelf: Mutex::default(),
+            logbook: Mutex::new(Logbook::new()),
+            leader_messages: Arc::default(),
+        });
+        let leader = Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
+        let follower = Follower { config, council: council.clone(), caller, progress: Arc::new(Progress::new(gauges)), bulletin };
+        Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
+    }
+
+    /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
+    pub async fn run(&self, on_end: impl FnOnce(&Outcome)) -> Outcome {
+        let epochs = Epochs {
+            station: self.station.clone(),
+            network: self.platform.network.clone(),
+            lobby: self.lobby.clone(),
+            progress: self.follower.progress.clone(),
+        };
+        let mut tasks = tokio::task::JoinSet::new();
+        tasks.spawn(self.leader.clone().run(self.station.bulletin.clone()));
+        tasks.spawn(epochs.run());
+        let peers = &self.station.config.terms.peers;
+        let outcome = self.follower.run(seeds(peers)).await;
+        on_end(&outcome);
+        let is_voter = self.council.watch().borrow().voters.contains(&(self.station.config.node as u32));
+        if is_voter && peers.len() > 1 {
+            tokio::time::sleep(LINGER).await;
+        }
+        outcome
+    }
+
+    /// Serves a connection from another node or a client.
+    pub async fn accept(self: Arc<Self>, mut stream: Stream) {
+        match rpc::greet(&mut stream).await {
+            Ok(Purpose::Link { job, epoch, from }) => self.lobby.arrive(job, epoch, from, stream),
+            Ok(Purpose::Calls) => rpc::serve(stream, |request| self.clone().answer(request)).await,
+            Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
+        }
+    }
+
+    async fn answer(self: Arc<Self>, request: Request) -> Response {
+        let station = &self.station;
+        match request {
+            Request::Ping => Response::Done,
+            Request::Bulletin => Response::Bulletin(station.bulletin.borrow().clone()),
+            Request::Council(message) => Response::Council(self.council.handle(message.into()).await.into()),
+            Request::Beat(beat) => self.leader.beat(*beat).await,
+            Request::Status => self.leader.status(),
+            Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
+            Request::Stop => self.leader.tell(Event::Stop),
+            Request::Close { source, extent } => self.leader.close(source, extent).await,
+            Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
+            Request::Copy { epoch, id, batch, sync } => self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await,
+            Request::Reach(source) => Response::Reach(station.store.holdings(source).last().map_or(0, |held| held.stamp.id.ordinal + 1)),
+            Request::Directory | Request::Lookup { .. } if !station.config.terms.serve => {
+                Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
+            }
+            Request::Directory | Request::Lookup { .. } => {
+                let Some(shelf) = station.shelf.lock().clone() else { return Response::Later("counting is not over".to_owned()) };
+                match request {
+                    Request::Lookup { plan, keys } => station.scheduler.offload(move || shelf.look_up(plan, &keys)).await.map_or_else(Response::Later, Response::Counts),
+                    _ => Response::Directory(shelf.directory.clone()),
+                }
+            }
+        }
+    }
+
+    async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
+        let mut desks = self.station.desk.subscribe();
+        let opened = desks.wait_for(|desk| desk.as_ref().is_some_and(|desk| desk.copier.epoch >= epoch));
+        let Ok(Some(desk)) = timeout(DESK_WAIT, async { opened.await.ok()?.clone() }).await else {
+            return Response::Later("the team is not ready".to_owned());
+        };
+        let sources = self.station.sources();
+        match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
+            (None, _) => Response::Refused("the job has no such stream".to_owned()),
+            (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
+            _ if id.ordinal >= MOST_BATCHES => Response::Refused("too many batches; use a larger --batch-size".to_owned()),
+            (Some(source), Ok(batch)) => desk.submit(source, id.ordinal, batch).await,
+        }
+    }
+
+    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, sync: bool) -> Response {
+        let Ok(batch) = Batch::decode(batch) else { return Response::Later("a copy was damaged on its way".to_owned()) };
+        match self.station.store.take(stamp, batch, sync).await {
+            Ok(true) => Response::Done,
+            Ok(false) => Response::Later("the epoch is over".to_owned()),
+            Err(error) => Response::Later(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a node needs from its machine. A simulator supplies its own.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use thresh_exchange::Scheduler;
+use thresh_transport::{Gate, Stream};
+
+/// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
+pub trait Network: Send + Sync {
+    /// `ConnectionRefused` means that no process is there.
+    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+}
+
+/// A node's folder. All calls block, and nothing survives a loss of power until it has been synced.
+pub trait Disk: Send + Sync {
+    /// The names of its files.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Opens a file, which is made if it is not there.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Replaces `to` in one step.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes the names durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A file on a [`Disk`].
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Cuts it to a length.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Fills the buffer, or fails.
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+    /// Writes all of the bytes, or fails.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the content durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A node's machine.
+#[derive(Clone)]
+pub struct Platform {
+    /// Its way to other nodes.
+    pub network: Arc<dyn Network>,
+    /// Its own folder.
+    pub disk: Arc<dyn Disk>,
+    /// Its threads.
+    pub scheduler: Arc<dyn Scheduler>,
+}
+
+impl Network for Gate {
+    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(Gate::dial(self, address))
+    }
+}
+
+/// A folder of the operating system.
+pub struct Folder(pub PathBuf);
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.0)?.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

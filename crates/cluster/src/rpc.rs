@@ -1,0 +1,200 @@
+//! Requests and responses over shared connections.
+//!
+//! Both ends of a connection first send their version, and the dialler then its [`Purpose`]. After that each frame is
+//! a call's number and a message. Calls overtake each other freely and have no time-out of their own.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use thresh_transport::{Stream, read_frame, write_frame};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::platform::Network;
+use crate::wire::{Purpose, Request, Response};
+
+/// Nodes of different versions refuse each other.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// A batch that holds the longest chromosome still fits.
+const LARGEST_MESSAGE: usize = 1 << 30;
+const LARGEST_GREETING: usize = 256;
+/// The requests of one connection that may be in hand at once. Each counts as at least `LEAST_REQUEST_BYTES`.
+const SERVED_BYTES: usize = 8 << 20;
+const LEAST_REQUEST_BYTES: usize = 32 << 10;
+/// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
+/// partition heals, a new connection works long before TCP retries on the old one.
+const STALE_AFTER: Duration = Duration::from_secs(10);
+
+/// Opens a connection, and checks that the other end runs this version.
+pub(crate) async fn connect(network: &dyn Network, address: &str, purpose: Purpose) -> io::Result<Stream> {
+    let mut stream = network.dial(address).await?;
+    send(&mut stream, &(VERSION, purpose)).await?;
+    let theirs: String = receive(&mut stream, LARGEST_GREETING).await?.0;
+    if theirs != VERSION {
+        let complaint = format!("{address} runs thresh {theirs}, but this is {VERSION}; use one version everywhere");
+        return Err(io::Error::new(ErrorKind::Unsupported, complaint));
+    }
+    Ok(stream)
+}
+
+/// The other side of [`connect`].
+pub(crate) async fn greet(stream: &mut Stream) -> io::Result<Purpose> {
+    send(stream, &VERSION).await?;
+    let ((theirs, purpose), _): ((String, Purpose), _) = receive(stream, LARGEST_GREETING).await?;
+    if theirs == VERSION { Ok(purpose) } else { Err(ErrorKind::Unsupported.into()) }
+}
+
+/// Answers a connection's requests until it closes. Those in hand are then seen through.
+pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(stream: Stream, answer: impl Fn(Request) -> F) {
+    let (mut reader, writer) = tokio::io::split(stream);
+    let writer = Arc::new(tokio::sync::Mutex::new(writer));
+    let room = Arc::new(Semaphore::new(SERVED_BYTES));
+    while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, LARGEST_MESSAGE).await {
+        let claim = room.clone().acquire_many_owned(size.clamp(LEAST_REQUEST_BYTES, SERVED_BYTES) as u32).await;
+        let (response, writer) = (answer(request), writer.clone());
+        tokio::spawn(async move {
+            let response = response.await;
+            // If this fails, so does the next read.
+            let _ = send(&mut *writer.lock().await, &(number, response)).await;
+            drop(claim);
+        });
+    }
+}
+
+/// Calls nodes by number, over one connection to each that is made when first needed.
+pub(crate) struct Caller {
+    network: Arc<dyn Network>,
+    peers: Arc<[String]>,
+    lines: Mutex<BTreeMap<usize, Arc<Line>>>,
+    calls: AtomicU64,
+}
+
+struct Line {
+    /// Callers wait for room, so it holds one request besides the one being written.
+    requests: mpsc::Sender<Vec<u8>>,
+    state: Arc<Mutex<LineState>>,
+    _task: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct LineState {
+    awaited: BTreeMap<u64, oneshot::Sender<Response>>,
+    owing_since: Option<Instant>,
+    failure: Option<(ErrorKind, String)>,
+}
+
+impl Caller {
+    pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
+        Self { network, peers: peers.into(), lines: Mutex::default(), calls: AtomicU64::new(0) }
+    }
+
+    pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
+        let line = self.line(node)?;
+        let number = self.calls.fetch_add(1, Relaxed);
+        let (sender, response) = oneshot::channel();
+        {
+            let mut state = line.state.lock();
+            state.awaited.retain(|_, sender| !sender.is_closed());
+            state.owing_since.get_or_insert_with(Instant::now);
+            if state.failure.is_none() {
+                state.awaited.insert(number, sender);
+            } else {
+                drop(sender);
+            }
+        }
+        if let Ok(room) = line.requests.reserve().await {
+            room.send(encode(&(number, request)));
+        }
+        response.await.map_err(|_| {
+            let (kind, cause) = line.state.lock().failure.clone().unwrap_or((ErrorKind::Other, "shut down".into()));
+            io::Error::new(kind, cause)
+        })
+    }
+
+    pub async fn call_within(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
+        let late = || io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:.1?}"));
+        timeout(limit, self.call(node, request)).await.map_err(|_| late())?
+    }
+
+    fn line(&self, node: usize) -> io::Result<Arc<Line>> {
+        let address = self.peers.get(node).ok_or_else(|| io::Error::other(format!("there is no node {node}")))?;
+        let mut lines = self.lines.lock();
+        let is_sound = |line: &&Arc<Line>| {
+            let state = line.state.lock();
+            state.failure.is_none() && state.owing_since.is_none_or(|since| since.elapsed() < STALE_AFTER)
+        };
+        if let Some(line) = lines.get(&node).filter(is_sound) {
+            return Ok(line.clone());
+        }
+        let line = Arc::new(Line::open(self.network.clone(), address.clone()));
+        lines.insert(node, line.clone());
+        Ok(line)
+    }
+}
+
+impl Line {
+    fn open(network: Arc<dyn Network>, address: String) -> Self {
+        let (requests, queue) = mpsc::channel(1);
+        let state = Arc::<Mutex<LineState>>::default();
+        let mut task = JoinSet::new();
+        let shared = state.clone();
+        task.spawn(async move {
+            let Err(error) = Self::run(&*network, &address, queue, &shared).await else { return };
+            let mut state = shared.lock();
+            state.failure = Some((error.kind(), error.to_string()));
+            state.awaited.clear();
+        });
+        Self { requests, state, _task: task }
+    }
+
+    async fn run(
+        network: &dyn Network,
+        address: &str,
+        mut queue: mpsc::Receiver<Vec<u8>>,
+        state: &Mutex<LineState>,
+    ) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(connect(network, address, Purpose::Calls).await?);
+        let write = async {
+            while let Some(request) = queue.recv().await {
+                write_frame(&mut writer, &[&request]).await?;
+            }
+            Ok(())
+        };
+        let read = async {
+            loop {
+                let ((number, response), _): ((u64, Response), _) = receive(&mut reader, LARGEST_MESSAGE).await?;
+                let mut state = state.lock();
+                state.owing_since = None;
+                if let Some(caller) = state.awaited.remove(&number) {
+                    // The caller may have stopped waiting.
+                    let _ = caller.send(response);
+                }
+            }
+        };
+        tokio::select! { biased; ended = read => ended, ended = write => ended }
+    }
+}
+
+fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages can be encoded")
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    write_frame(stream, &[&encode(message)]).await
+}
+
+/// Also gives the message's size.
+async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<(T, usize)> {
+    let mut frame = Vec::new();
+    read_frame(stream, limit, &mut frame).await?;
+    let message = postcard::from_bytes(&frame).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    Ok((message, frame.len()))
+}

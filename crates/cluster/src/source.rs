@@ -1,0 +1,145 @@
+//! Where reads come from, and how their batches are named.
+
+use std::fmt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use thresh_reads::{Input, InputError};
+
+/// Names a source across restarts. A file's follows from its path and content, so saved batches outlive their job.
+pub type SourceId = u64;
+
+/// A batch is named by where it stands, never by its content, because identical reads count twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    /// Its source.
+    pub source: SourceId,
+    /// Its place in that source, from 0.
+    pub ordinal: u64,
+}
+
+/// A fixed hash of plain data.
+pub(crate) fn hash_of(value: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
+}
+
+/// The number and digest of a source's batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// How many batches.
+    pub batches: u64,
+    /// A digest of their ordinals and contents, whatever the order in which they were added.
+    pub digest: u64,
+}
+
+impl Extent {
+    /// Adds one batch.
+    pub fn add(&mut self, ordinal: u64, batch_digest: u64) {
+        self.merge(Extent { batches: 1, digest: hash_of(&(ordinal, batch_digest)) });
+    }
+
+    pub(crate) fn merge(&mut self, other: Extent) {
+        self.batches += other.batches;
+        self.digest = self.digest.wrapping_add(other.digest);
+    }
+}
+
+/// What can be told of a file without reading it through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileFacts {
+    /// Its size in bytes.
+    pub size: u64,
+    /// Its time of modification. If only this has changed, the whole file is read to see whether more has.
+    pub modified: Duration,
+    pub(crate) fingerprint: u64,
+    /// Known only if the file is not compressed, in which case any node that sees it can make any of its batches.
+    pub(crate) batches: Option<u64>,
+}
+
+impl FileFacts {
+    /// Looks at a file's two ends, unless its size and time of modification are still those of `earlier`.
+    pub fn of(path: &Path, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
+        let metadata = path.metadata().ok();
+        let size = metadata.as_ref().map(|metadata| metadata.len());
+        let modified = metadata.and_then(|m| m.modified().ok()?.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        if let Some(earlier) = earlier.filter(|earlier| (Some(earlier.size), earlier.modified) == (size, modified)) {
+            return Ok(earlier);
+        }
+        let input = Input::open(path)?;
+        Ok(Self { size: input.size(), modified, fingerprint: input.fingerprint(), batches: input.batches(batch_size) })
+    }
+}
+
+/// How a source reaches the job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supply {
+    /// Nodes read it, and can read it again.
+    File(FileFacts),
+    /// A file that this node does not find. A job that has saved its batches does not need it.
+    AbsentFile,
+    /// A client submits it, and closes it.
+    Stream,
+}
+
+/// An input as a node names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declared {
+    /// A file's absolute path, or a stream's name.
+    pub name: String,
+    /// How it reaches the job.
+    pub supply: Supply,
+    /// The bytes of text in each of its batches.
+    pub batch_size: u64,
+}
+
+impl Declared {
+    /// Nothing is known of a stream's content beforehand, so its batches belong to one job alone.
+    pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
+        match &self.supply {
+            Supply::File(facts) => Some(hash_of(&(&self.name, self.batch_size, facts.size, facts.fingerprint))),
+            Supply::AbsentFile => None,
+            Supply::Stream => Some(hash_of(&(&self.name, job))),
+        }
+    }
+}
+
+/// An input that the job has committed to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// What its batches are named by.
+    pub id: SourceId,
+    /// As it was first named.
+    pub declared: Declared,
+    /// Set when a stream's client closes it.
+    pub closed: Option<Extent>,
+}
+
+impl Source {
+    pub(crate) fn is_stream(&self) -> bool {
+        self.declared.supply == Supply::Stream
+    }
+
+    pub(crate) fn facts(&self) -> Option<&FileFacts> {
+        if let Supply::File(facts) = &self.declared.supply { Some(facts) } else { None }
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{} `{}`", if self.is_stream() { "stream" } else { "file" }, self.declared.name)
+    }
+}
+
+/// Ascending numbers for a message, as in `0-3, 7`, cut short if there are many.
+pub(crate) fn list_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
+    const MOST_RUNS: usize = 12;
+    let numbers: Vec<u64> = numbers.into_iter().collect();
+    let runs: Vec<_> = numbers.chunk_by(|&a, &b| a + 1 == b).collect();
+    let text = |run: &&[u64]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        single => single[0].to_string(),
+    };
+    let shown = runs.iter().take(MOST_RUNS).map(text).collect::<Vec<_>>().join(", ");
+    if runs.len() > MOST_RUNS { format!("{shown}, ... ({} in all)", numbers.len()) } else { shown }
+}

@@ -1,0 +1,77 @@
+//! Where a node's second copies go, and their way there.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use thresh_exchange::Interrupted;
+use thresh_reads::Batch;
+
+use crate::config::Location;
+use crate::rpc::Caller;
+use crate::source::BatchId;
+use crate::wire::{Request, Response};
+
+/// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
+const MOST_PARTNERS: usize = 16;
+
+/// The ranks that hold second copies for `rank`: as far from it as any are, and chosen so that all hold about as many.
+pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
+    let others = || (rank + 1..locations.len()).chain(0..rank);
+    let distance = |other: usize| locations[rank].distance(&locations[other]);
+    let farthest = others().map(distance).max();
+    let far: Vec<usize> = others().filter(|&other| Some(distance(other)) == farthest).collect();
+    let among_near = (0..rank).filter(|&other| Some(distance(other)) != farthest).count();
+    let count = far.len().min(MOST_PARTNERS);
+    (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
+}
+
+/// Sends the second copies of one epoch.
+pub(crate) struct Copier {
+    pub caller: Arc<Caller>,
+    pub epoch: u64,
+    /// Each partner's rank and node number. Empty if the job has one node.
+    pub partners: Vec<(usize, usize)>,
+    pub turn: AtomicUsize,
+    pub limit: Duration,
+}
+
+impl Copier {
+    /// Has the next partner write a batch, and sync it if asked to.
+    pub async fn copy(&self, id: BatchId, batch: &Batch, sync: bool) -> Result<(), Interrupted> {
+        if self.partners.is_empty() {
+            return Ok(());
+        }
+        let (peer, node) = self.partners[self.turn.fetch_add(1, Relaxed) % self.partners.len()];
+        let request = Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), sync };
+        let cause = match self.caller.call_within(self.limit, node, &request).await {
+            Ok(Response::Done) => return Ok(()),
+            Ok(Response::Later(cause)) => cause,
+            Ok(other) => format!("an unexpected answer, {other:?}"),
+            Err(error) => error.to_string(),
+        };
+        Err(Interrupted::Link { peer, cause })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_leave_the_rack_or_host_and_are_spread_evenly() {
+        for (nodes, per_host, per_rack) in [(2, 2, 2), (8, 8, 8), (40, 1, 40), (60, 20, 60), (120, 2, 40)] {
+            let at = |node: usize| Location { host: (node / per_host).to_string(), rack: Some((node / per_rack).to_string()) };
+            let locations: Vec<_> = (0..nodes).map(at).collect();
+            let farthest = locations[0].distance(&locations[nodes - 1]);
+            let mut held = vec![0; nodes];
+            for rank in 0..nodes {
+                for partner in partners(rank, &locations) {
+                    assert!(partner != rank && locations[rank].distance(&locations[partner]) == farthest);
+                    held[partner] += 1;
+                }
+            }
+            assert!(held.iter().all(|&count| count == held[0] && count > 0), "{held:?}");
+        }
+    }
+}

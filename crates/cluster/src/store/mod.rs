@@ -1,0 +1,194 @@
+//! The batches that a node holds, and how a batch comes to be on two nodes.
+//!
+//! # Invariants
+//!
+//! - What a store lists was written whole, and checked out when last read. What fails to is forgotten, so the next
+//!   roll call finds one copy and makes another.
+//! - Once it is fenced at an epoch, a store takes nothing from an earlier one. So whatever is acknowledged in one
+//!   epoch is in the holdings with which both of its holders begin the next.
+//! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
+
+pub mod copier;
+pub mod desk;
+mod segment;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+pub(crate) use segment::Stamp;
+use thresh_reads::{Batch, Summary};
+
+use crate::platform::{File, Platform};
+use crate::source::{BatchId, SourceId};
+
+const SEGMENT_PREFIX: &str = "batches-";
+
+/// What is known of a copy without reading it.
+#[derive(Clone)]
+pub(crate) struct Held {
+    pub stamp: Stamp,
+    pub digest: u64,
+    pub is_last: bool,
+    pub summary: Arc<Summary>,
+    file: Arc<dyn File>,
+    offset: u64,
+}
+
+impl Held {
+    fn new(stamp: Stamp, batch: &Batch, file: Arc<dyn File>, offset: u64) -> Self {
+        Self { stamp, digest: batch.digest(), is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
+    }
+}
+
+pub(crate) struct Store {
+    platform: Platform,
+    incarnation: u64,
+    state: Mutex<State>,
+    /// The kernel reports a failed write-back to one sync only, so syncs take turns.
+    syncing: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    held: BTreeMap<BatchId, Held>,
+    fence: u64,
+    /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
+    idle: Vec<(Arc<dyn File>, u64)>,
+    segments_made: usize,
+    unsynced: Vec<Arc<dyn File>>,
+    has_unsynced_names: bool,
+    failure: Option<String>,
+}
+
+impl Store {
+    /// Takes in whatever is sound in the node's folder. It blocks.
+    pub fn open(platform: Platform, incarnation: u64) -> io::Result<Self> {
+        let mut state = State::default();
+        let mut names = platform.disk.list()?;
+        names.sort();
+        for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
+            let file = platform.disk.open(name)?;
+            let take_in = |offset, stamp: Stamp, batch: &Batch| {
+                if state.held.get(&stamp.id).is_none_or(|known| known.stamp.epoch < stamp.epoch) {
+                    state.held.insert(stamp.id, Held::new(stamp, batch, file.clone(), offset));
+                }
+            };
+            if let Err(error) = segment::scan(&*file, take_in) {
+                tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
+            }
+            // The process that wrote it may have died before it synced.
+            state.note_unsynced(&file);
+            state.has_unsynced_names = true;
+        }
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing: Arc::default() })
+    }
+
+    pub fn fence(&self, epoch: u64) {
+        let mut state = self.state.lock();
+        state.fence = state.fence.max(epoch);
+    }
+
+    /// The copies held of a source, in order.
+    pub fn holdings(&self, source: SourceId) -> Vec<Held> {
+        let all = BatchId { source, ordinal: 0 }..=BatchId { source, ordinal: u64::MAX };
+        self.state.lock().held.range(all).map(|(_, held)| held.clone()).collect()
+    }
+
+    /// Writes a copy, unless the same is already here, and does not sync it. It blocks.
+    ///
+    /// Gives `false` if the copy's epoch is over.
+    pub fn put(&self, stamp: Stamp, batch: &Batch) -> io::Result<bool> {
+        let is_held = |state: &State| state.held.get(&stamp.id).is_some_and(|held| held.digest == batch.digest());
+        let idle = {
+            let mut state = self.state.lock();
+            state.check()?;
+            if stamp.epoch < state.fence || is_held(&state) {
+                return Ok(stamp.epoch >= state.fence);
+            }
+            state.idle.pop()
+        };
+        let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
+        let written = segment::write(&*file, offset, stamp, batch);
+        let held = Held::new(stamp, batch, file.clone(), offset);
+
+        let mut state = self.state.lock();
+        state.idle.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
+        written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
+        state.note_unsynced(&file);
+        let is_in_time = stamp.epoch >= state.fence;
+        if is_in_time && !is_held(&state) {
+            state.held.insert(stamp.id, held);
+        }
+        Ok(is_in_time)
+    }
+
+    fn new_segment(&self) -> io::Result<(Arc<dyn File>, u64)> {
+        let number = {
+            let mut state = self.state.lock();
+            state.segments_made += 1;
+            state.segments_made
+        };
+        let file = self.platform.disk.open(&format!("{SEGMENT_PREFIX}{:016x}-{number}", self.incarnation))?;
+        self.state.lock().has_unsynced_names = true;
+        Ok((file, 0))
+    }
+
+    /// Reads a copy and checks it. It blocks.
+    pub fn get(&self, id: BatchId) -> io::Result<Batch> {
+        let held = self.state.lock().held.get(&id).cloned().ok_or_else(|| io::Error::other("a saved batch has gone"))?;
+        let read = segment::read(&*held.file, held.offset).and_then(|(stamp, batch)| {
+            let is_right = stamp.id == id && batch.digest() == held.digest;
+            is_right.then_some(batch).ok_or_else(|| io::Error::other("another is in its place"))
+        });
+        read.map_err(|error| {
+            self.forget(id);
+            io::Error::new(error.kind(), format!("a saved copy of batch {} is lost: {error}", id.ordinal))
+        })
+    }
+
+    pub fn forget(&self, id: BatchId) {
+        self.state.lock().held.remove(&id);
+    }
+
+    /// Makes durable all that was put before the call. Callers that come together share one sync.
+    pub async fn sync(self: &Arc<Self>) -> io::Result<()> {
+        let (store, turn) = (self.clone(), self.syncing.clone().lock_owned().await);
+        let sync = move || {
+            let _turn = turn;
+            let (files, names) = {
+                let mut state = store.state.lock();
+                (std::mem::take(&mut state.unsynced), std::mem::take(&mut state.has_unsynced_names))
+            };
+            let synced = files.iter().try_for_each(|file| file.sync());
+            let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
+            let mut state = store.state.lock();
+            state.failure = state.failure.take().or(synced.err().map(|error| error.to_string()));
+            state.check()
+        };
+        self.platform.scheduler.offload(sync).await
+    }
+
+    /// [`Store::put`] for tasks, followed by a sync if asked for.
+    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, sync: bool) -> io::Result<bool> {
+        let store = self.clone();
+        let is_in_time = self.platform.scheduler.offload(move || store.put(stamp, &batch)).await?;
+        if is_in_time && sync {
+            self.sync().await?;
+        }
+        Ok(is_in_time)
+    }
+}
+
+impl State {
+    fn note_unsynced(&mut self, file: &Arc<dyn File>) {
+        if !self.unsynced.iter().any(|known| Arc::ptr_eq(known, file)) {
+            self.unsynced.push(file.clone());
+        }
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |cause| Err(io::Error::other(format!("its disk failed to sync: {cause}"))))
+    }
+}

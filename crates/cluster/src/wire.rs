@@ -1,0 +1,68 @@
+//! What nodes and clients say to each other, besides the parcels of a team.
+//!
+//! Every request may be repeated, delayed or overtaken without harm.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::control::messages::{Beat, Bulletin};
+use crate::control::status::Status;
+use crate::job::lookup::Directory;
+use crate::source::{BatchId, Extent, SourceId};
+
+/// What a connection is for. It is the dialler's second frame, after its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Calls,
+    /// A link of the team of one epoch.
+    Link { job: u64, epoch: u64, from: usize },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// To any node: is it there?
+    Ping,
+    /// To any node: the latest that it has heard from the leader.
+    Bulletin,
+    /// Between members of the council.
+    Council(Bytes),
+    /// To the leader, from a node.
+    Beat(Box<Beat>),
+    /// To the leader.
+    Status,
+    /// To the leader, from a client that has more reads to come.
+    StillSubmitting,
+    /// To the leader: a stream has no more batches.
+    Close { source: SourceId, extent: Extent },
+    /// To the leader: end the job.
+    Stop,
+    /// To a batch's registrar in that epoch: save it.
+    Submit { epoch: u64, id: BatchId, batch: Bytes },
+    /// To any node: one more than the last ordinal that it holds of a source.
+    Reach(SourceId),
+    /// To any node: hold the second copy of a batch.
+    Copy { epoch: u64, id: BatchId, batch: Bytes, sync: bool },
+    /// To any node: who owns which k-mers.
+    Directory,
+    /// To an owner: the counts of k-mers, each with its place under that plan.
+    Lookup { plan: u64, keys: Bytes },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Done,
+    /// Not now, or not here. Ask again once the job has moved on.
+    Later(String),
+    /// Asking again will not help.
+    Refused(String),
+    /// This node does not lead, and thinks that the given one does.
+    NotLeader(Option<usize>),
+    /// The leader does not know this node: beat again, with a hello.
+    Introduce,
+    Bulletin(Bulletin),
+    Council(Bytes),
+    Status(Box<Status>),
+    Reach(u64),
+    Directory(Directory),
+    Counts(Vec<u64>),
+}

@@ -1,0 +1,215 @@
+//! The options of the commands that assemble.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum};
+use thresh_rules::Options;
+
+/// What to assemble. The result depends on these alone.
+#[derive(Args)]
+pub struct Assembly {
+    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input
+    #[arg(value_name = "READS")]
+    reads: Vec<PathBuf>,
+
+    /// The folder for the results
+    #[arg(short, long, value_name = "OUT")]
+    pub out: PathBuf,
+
+    /// The k-mer length, or an ascending series: odd, 15 to 127 [default: from the reads; 31 with --unitigs]
+    #[arg(short, value_name = "K[,K...]", value_delimiter = ',', value_parser = parse_k)]
+    k: Vec<usize>,
+
+    /// The least count of a solid k-mer, or `auto` to take it from the spectrum
+    #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
+    min_count: MinCount,
+
+    /// Write every maximal unitig of the solid k-mers, with no cleaning and no length filter
+    #[arg(long)]
+    unitigs: bool,
+
+    /// Leave out shorter contigs
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    min_contig_len: usize,
+
+    /// Also write graph.gfa
+    #[arg(long)]
+    gfa: bool,
+
+    /// Overwrite a finished OUT, and discard the state of a job that had other inputs
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Clone, Copy)]
+struct MinCount(Option<u64>);
+
+/// Where and how a job runs. None of this changes the result.
+#[derive(Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Cluster {
+    /// Nodes to start on this machine [default: one for every 4 cores, from 3 to 8]
+    #[arg(long, value_name = "N", conflicts_with = "peers", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub nodes: Option<u16>,
+
+    /// Threads of each node [default: its share of the cores]
+    #[arg(short, long, value_name = "T")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Memory of each node, as in 60G [default: its share of the cgroup's or the machine's]
+    #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
+    pub memory: Option<u64>,
+
+    /// Where nodes keep saved batches, each in a folder of its own [default: OUT/state]
+    #[arg(long, value_name = "DIR")]
+    pub state_dir: Option<PathBuf>,
+
+    /// Keep the saved batches after success, so that a run with other options need not read the input
+    #[arg(long)]
+    pub keep_state: bool,
+
+    /// Every node's host:port, separated by commas, or @FILE with one on each line
+    #[arg(long, value_name = "LIST", requires = "rank")]
+    pub peers: Option<String>,
+
+    /// This node's place among the peers, from 0
+    #[arg(long, value_name = "I", requires = "peers")]
+    pub rank: Option<usize>,
+
+    /// The job's secret, for hosts that share no folder [default: DIR/secret, made if it is not there]
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+
+    /// This machine's name: copies go to different ones [default: the host name]
+    #[arg(long, value_name = "NAME")]
+    pub host: Option<String>,
+
+    /// This machine's rack: copies go to different ones
+    #[arg(long, value_name = "NAME")]
+    pub rack: Option<String>,
+
+    /// Also wait for the reads that `thresh submit --stream NAME` brings
+    #[arg(long, value_name = "NAME")]
+    pub stream: Vec<String>,
+
+    /// Stay up for `thresh query` until `thresh stop`
+    #[arg(long)]
+    pub serve: bool,
+
+    /// Leave the output in parts on the hosts that made them, listed in manifest.json
+    #[arg(long)]
+    pub parts: bool,
+
+    /// How long to wait for what is missing before failing
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    pub pause_limit: u64,
+
+    /// Bytes of input text in each batch
+    #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size)]
+    pub batch_size: u64,
+
+    /// Bytes that may wait to be sent from each node
+    #[arg(long, value_name = "SIZE", default_value = "16M", value_parser = parse_size, hide_short_help = true)]
+    pub send_buffer: u64,
+
+    /// Turn a mechanism off, to measure what it is worth
+    #[arg(long, value_name = "MECHANISM", value_delimiter = ',', hide_short_help = true)]
+    pub without: Vec<Mechanism>,
+}
+
+/// What benchmarks can turn off.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Mechanism {
+    /// Senders combine repeats of hot super-k-mers
+    Combining,
+    /// Hot minimizers are split over several owners
+    Splitting,
+    /// Shards are placed by their sampled weight
+    Weighing,
+    /// Small teams send directly
+    DirectSending,
+    /// Large teams send in two hops
+    Relaying,
+    /// Counted shards are copied to a second node
+    Spares,
+}
+
+#[derive(Args)]
+pub struct Job {
+    #[command(flatten)]
+    pub assembly: Assembly,
+    #[command(flatten)]
+    pub cluster: Cluster,
+}
+
+#[derive(Args)]
+pub struct Reference {
+    #[command(flatten)]
+    pub assembly: Assembly,
+
+    /// Threads [default: all cores]
+    #[arg(short, long, value_name = "T")]
+    pub threads: Option<NonZeroUsize>,
+}
+
+impl Assembly {
+    pub fn options(&self) -> Result<Options> {
+        ensure!(self.k.is_sorted_by(|a, b| a < b), "the values of k must ascend, as in -k 31,63,95");
+        let Self { min_count: MinCount(min_count), unitigs, min_contig_len, gfa, .. } = *self;
+        Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa })
+    }
+
+    /// Absolute, so that every node means the same by them.
+    pub fn paths(&self) -> Result<Vec<PathBuf>> {
+        let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
+        for given in &self.reads {
+            let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
+            let is_new = seen.insert(path.canonicalize().unwrap_or_else(|_| path.clone()));
+            ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
+            paths.push(path);
+        }
+        Ok(paths)
+    }
+}
+
+/// Reads the value of `--peers`.
+pub fn peer_list(given: &str) -> Result<Vec<String>> {
+    let text = match given.strip_prefix('@') {
+        Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?,
+        None => given.replace(',', "\n"),
+    };
+    let peers: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
+    for peer in &peers {
+        let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");
+    }
+    ensure!(!peers.is_empty() && BTreeSet::from_iter(&peers).len() == peers.len(), "list each peer once, as host:port");
+    Ok(peers)
+}
+
+fn parse_k(text: &str) -> Result<usize, String> {
+    match text.parse::<usize>() {
+        Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),
+        Ok(k) if (16..=128).contains(&k) => Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1)),
+        _ => Err("k must be an odd number from 15 to 127".to_owned()),
+    }
+}
+
+fn parse_min_count(text: &str) -> Result<MinCount, String> {
+    match text.parse() {
+        Ok(count @ 1..) => Ok(MinCount(Some(count))),
+        _ if text == "auto" => Ok(MinCount(None)),
+        _ => Err("give a number from 1 up, or `auto`".to_owned()),
+    }
+}
+
+/// A bare K, M, G or T is a power of 1024, as it is for Slurm.
+fn parse_size(text: &str) -> Result<u64, String> {
+    let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
+    let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);
+    size.map(|size| size.0).ok_or_else(|| "give a size such as 512M or 60G".to_owned())
+}

@@ -1,0 +1,52 @@
+//! The commands, and the parts of `assemble`, that talk to a running job.
+
+pub mod pipes;
+pub mod progress;
+pub mod query;
+pub mod status;
+pub mod submit;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use thresh_cluster::Client;
+use thresh_transport::{Gate, Secret};
+
+use crate::args::peer_list;
+use crate::machine;
+use crate::state::{PEERS, SECRET};
+
+/// How to reach a job.
+#[derive(clap::Args)]
+#[command(next_help_heading = "The job")]
+pub struct Contact {
+    /// Its state folder, which holds its addresses and its secret
+    #[arg(long, value_name = "DIR", required_unless_present_all = ["peers", "secret_file"])]
+    state_dir: Option<PathBuf>,
+
+    /// Its nodes, as they were given to them
+    #[arg(long, value_name = "LIST")]
+    peers: Option<String>,
+
+    /// Its secret
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+
+    /// How long to keep trying each request
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u64,
+}
+
+impl Contact {
+    pub fn with_client(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
+        machine::raise_descriptor_limit();
+        let in_state = |name| self.state_dir.clone().unwrap_or_default().join(name);
+        let peers = self.peers.clone().unwrap_or_else(|| format!("@{}", in_state(PEERS).display()));
+        let peers = peer_list(&peers).context("no job is found; give the --state-dir of one that is running")?;
+        let gate = Gate::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
+        let client = Client::new(Arc::new(gate), &peers, Duration::from_secs(self.timeout));
+        machine::runtime(machine::cores().min(8))?.block_on(command(Arc::new(client)))
+    }
+}

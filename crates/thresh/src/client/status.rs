@@ -1,0 +1,41 @@
+//! `thresh status`
+
+use anyhow::Result;
+use thresh_cluster::{Role, Status};
+
+use super::{Contact, progress};
+
+#[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("5")))]
+pub struct Args {
+    /// Print it as JSON
+    #[arg(long)]
+    json: bool,
+
+    #[command(flatten)]
+    contact: Contact,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    args.contact.with_client(async |client| {
+        let status = client.status().await?;
+        println!("{}", if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) });
+        Ok(())
+    })
+}
+
+fn describe(status: &Status) -> String {
+    let with_role = |role| status.nodes.iter().filter(move |node| node.role == role).map(|node| node.node);
+    let mut lines = vec![
+        format!("phase    {}", progress::headline(status)),
+        format!("input    {}", if status.saved { "saved" } else { "not all saved yet" }),
+        format!("nodes    {} of {} at work in epoch {}", with_role(Role::Member).count(), status.nodes.len(), status.epoch),
+        format!("council  {:?}, led by node {}", status.voters, status.leader),
+    ];
+    for (label, role) in [("standby", Role::Standby), ("absent", Role::Absent)] {
+        let nodes: Vec<_> = with_role(role).collect();
+        lines.extend((!nodes.is_empty()).then(|| format!("{label:8} {nodes:?}")));
+    }
+    lines.extend(status.faults.iter().map(|fault| format!("fault    at {:.1} s, in {}: {}", fault.at_seconds, fault.phase, fault.what)));
+    lines.join("\n")
+}

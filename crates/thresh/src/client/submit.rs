@@ -1,0 +1,78 @@
+//! `thresh submit`
+
+use std::io::Read;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use thresh_cluster::{Extent, Submission};
+use thresh_reads::Batch;
+use tokio::runtime::Handle;
+
+use super::Contact;
+
+/// Batches that may await their acknowledgement at once.
+const IN_FLIGHT: usize = 8;
+
+/// Prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCHES` at the end. If it is interrupted,
+/// run it again with the same reads from their start: what is already saved counts only once.
+#[derive(clap::Args)]
+pub struct Args {
+    /// One FASTQ or FASTA file, plain or compressed; `-` is standard input
+    reads: PathBuf,
+
+    /// The name that the job was given with its own --stream
+    #[arg(long, value_name = "NAME")]
+    stream: String,
+
+    /// Leave the stream open
+    #[arg(long)]
+    no_close: bool,
+
+    #[command(flatten)]
+    contact: Contact,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let name = args.reads.display().to_string();
+    let reads: Box<dyn Read + Send> = match name.as_str() {
+        "-" => Box::new(std::io::stdin()),
+        _ => Box::new(std::fs::File::open(&args.reads).with_context(|| format!("cannot read {name}; check the path"))?),
+    };
+    args.contact.with_client(async |client| {
+        tokio::spawn(client.clone().keep_job_waiting());
+        let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
+        let saved = |ordinal, batch: &Batch| println!("saved {ordinal} {}", batch.summary().reads);
+        let extent = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
+        if !args.no_close {
+            stream.close(extent).await?;
+            println!("closed {}", extent.batches);
+        }
+        Ok(())
+    })
+}
+
+/// Blocks until every batch is saved.
+pub fn submit_all(
+    runtime: &Handle,
+    stream: &Submission,
+    name: &str,
+    reads: impl Read + Send,
+    saved: impl Fn(u64, &Batch) + Sync,
+) -> Result<Extent> {
+    measure(stream, name, reads, |ordinal, batch| {
+        runtime.block_on(stream.submit(ordinal, batch))?;
+        saved(ordinal, batch);
+        Ok(())
+    })
+}
+
+/// Cuts reads into the stream's batches, and visits each.
+pub fn measure(stream: &Submission, name: &str, reads: impl Read + Send, visit: impl Fn(u64, &Batch) -> Result<()> + Sync) -> Result<Extent> {
+    let extent = Mutex::new(Extent::default());
+    thresh_reads::for_each_batch_of(name, reads, stream.source().declared.batch_size, IN_FLIGHT, |ordinal, batch| {
+        extent.lock().add(ordinal, batch.digest());
+        visit(ordinal, &batch)
+    })?;
+    Ok(extent.into_inner())
+}

@@ -1,0 +1,54 @@
+//! From the paths on the command line to the inputs that a node declares.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use thresh_cluster::{Declared, FileFacts, Supply};
+
+use crate::args::Job;
+
+/// An input that can be read only once. Whoever opens it submits it as a stream.
+#[derive(Clone)]
+pub struct Pipe {
+    pub stream: String,
+    pub path: PathBuf,
+}
+
+/// `earlier` is what was declared when this state folder was last used. A pipe's stream is named for its path and for
+/// `reader`, since each host's is its own.
+pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+    let batch_size = job.cluster.batch_size;
+    let stream = |name| Declared { name, supply: Supply::Stream, batch_size };
+    let supply_of = |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.supply);
+    let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
+    for path in job.assembly.paths()? {
+        let name = path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
+        let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone() };
+        let is_descriptor = path == *"/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self");
+        let supply = match path.metadata() {
+            Ok(metadata) if metadata.is_dir() => bail!("{name} is a folder; name the files in it"),
+            Ok(metadata) if metadata.is_file() && !is_descriptor => {
+                let known = if let Some(&Supply::File(facts)) = supply_of(&name) { Some(facts) } else { None };
+                Supply::File(FileFacts::of(&path, batch_size, known)?)
+            }
+            Ok(_) => Supply::Stream,
+            Err(_) if supply_of(&pipe.stream) == Some(&Supply::Stream) => Supply::Stream,
+            // Other nodes may have saved its batches, which the leader knows.
+            Err(_) if supply_of(&name).is_some() || job.cluster.peers.is_some() => Supply::AbsentFile,
+            Err(error) => bail!("cannot read {name}: {error}; check the path"),
+        };
+        if supply == Supply::Stream {
+            inputs.push(stream(pipe.stream.clone()));
+            pipes.push(pipe);
+        } else {
+            inputs.push(Declared { name, supply, batch_size });
+        }
+    }
+    Ok((inputs, pipes))
+}
+
+/// Whether a job begun with `earlier` can go on with `inputs`, with nothing read through again.
+pub fn are_same(earlier: &[Declared], inputs: &[Declared]) -> bool {
+    let is_same = |a: &Declared, b: &Declared| a == b || a.name == b.name && b.supply == Supply::AbsentFile;
+    earlier.len() == inputs.len() && inputs.iter().all(|input| earlier.iter().any(|old| is_same(old, input)))
+}

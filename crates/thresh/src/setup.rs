@@ -1,0 +1,63 @@
+//! From the command line to a node's configuration.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use thresh_cluster::{Config, Declared, Location, Terms};
+use thresh_exchange::Routing;
+use thresh_table::Remedies;
+use thresh_transport::Secret;
+
+use crate::args::{Job, Mechanism};
+use crate::machine;
+use crate::state::{SECRET, StateDir};
+
+const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
+
+pub fn state_dir(job: &Job) -> Result<StateDir> {
+    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join("state")))
+}
+
+/// Makes the job's secret unless one is given or already there, and gives its path.
+pub fn secret_file(job: &Job, state: &StateDir) -> Result<PathBuf> {
+    let path = job.cluster.secret_file.clone().unwrap_or_else(|| state.0.join(SECRET));
+    Secret::load_or_create(&path)?;
+    Ok(std::path::absolute(path)?)
+}
+
+/// The configuration that all nodes on this machine share. There are `neighbours` of them.
+pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &[u8], neighbours: usize) -> Result<Config> {
+    let cluster = &job.cluster;
+    ensure!(SEND_BUFFER_RANGE.contains(&cluster.send_buffer), "--send-buffer must be from 4K to 1G");
+    let uses = |mechanism| !cluster.without.contains(&mechanism);
+    let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
+        (true, true) => Routing::Auto,
+        (_, false) => Routing::Direct,
+        (false, true) => Routing::TwoHop,
+    };
+    let remedies = Remedies { combine: uses(Mechanism::Combining), split: uses(Mechanism::Splitting), weigh: uses(Mechanism::Weighing) };
+    Ok(Config {
+        job_id: xxhash_rust::xxh3::xxh3_64_with_seed(secret, peers.len() as u64),
+        terms: Terms {
+            options: job.assembly.options()?,
+            peers,
+            own_inputs: cluster.peers.is_some(),
+            serve: cluster.serve,
+            parts: cluster.parts,
+            routing,
+            remedies,
+            spare_shards: uses(Mechanism::Spares),
+        },
+        node: 0,
+        incarnation: 0,
+        location: Location { host: cluster.host.clone().unwrap_or_else(machine::host_name), rack: cluster.rack.clone() },
+        inputs,
+        out: std::path::absolute(&job.assembly.out)?,
+        spill_dir: PathBuf::new(),
+        threads: cluster.threads.map_or((machine::cores() / neighbours).max(1), usize::from),
+        memory: cluster.memory.unwrap_or(machine::memory() / 10 * 9 / neighbours as u64),
+        send_budget: cluster.send_buffer as usize,
+        pause_limit: Duration::from_secs(cluster.pause_limit),
+    })
+}
