@@ -35,7 +35,8 @@ pub struct Terms {
 impl Terms {
     /// Each term as text, so that a difference can be named. The peers are cut down to a digest.
     pub(crate) fn by_name(&self) -> BTreeMap<String, String> {
-        let fields = |value| if let Ok(serde_json::Value::Object(fields)) = value { fields } else { unreachable!("a struct") };
+        let fields =
+            |value| if let Ok(serde_json::Value::Object(fields)) = value { fields } else { unreachable!("a struct") };
         let mut terms = fields(serde_json::to_value(self));
         terms.remove("options");
         terms.extend(fields(serde_json::to_value(&self.options)));

@@ -121,7 +121,9 @@ impl Epochs {
             let linked = async {
                 if node > config.node {
                     let purpose = Purpose::Link { job: bulletin.job, epoch, from: config.node };
-                    return rpc::connect(&*self.network, &config.terms.peers[node], purpose).await.map_err(|it| it.to_string());
+                    return rpc::connect(&*self.network, &config.terms.peers[node], purpose)
+                        .await
+                        .map_err(|it| it.to_string());
                 }
                 let (wish, link) = oneshot::channel();
                 self.lobby.meet(bulletin.job, epoch, node, Meeting::Awaited(wish));
@@ -143,7 +145,13 @@ impl Epochs {
         Ok(Team::new(Setup { rank, grid, threads, send_budget, patience, scheduler, gauges }, links))
     }
 
-    fn start_program(&self, team: Arc<Team>, roster: Roster, reporter: Reporter, mut memory: Memory) -> BoxFuture<'static, Memory> {
+    fn start_program(
+        &self,
+        team: Arc<Team>,
+        roster: Roster,
+        reporter: Reporter,
+        mut memory: Memory,
+    ) -> BoxFuture<'static, Memory> {
         let station = self.station.clone();
         let program = move || {
             let crew = Crew::muster(station, team.clone(), roster, reporter);

@@ -50,7 +50,8 @@ pub struct Node {
 impl Node {
     /// Checks what is on the node's disk, and takes its place on the council or beside it.
     pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
-        Self::start_with(config, platform, |config, peers, slate| Arc::new(RaftCouncil::start(config, peers, slate))).await
+        Self::start_with(config, platform, |config, peers, slate| Arc::new(RaftCouncil::start(config, peers, slate)))
+            .await
     }
 
     /// Like [`Node::start`], with another council in place of Raft.
@@ -87,8 +88,10 @@ impl Node {
             logbook: Mutex::new(Logbook::new()),
             leader_messages: Arc::default(),
         });
-        let leader = Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
-        let follower = Follower { config, council: council.clone(), caller, progress: Arc::new(Progress::new(gauges)), bulletin };
+        let leader =
+            Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
+        let follower =
+            Follower { config, council: council.clone(), caller, progress: Arc::new(Progress::new(gauges)), bulletin };
         Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
     }
 
@@ -134,15 +137,25 @@ impl Node {
             Request::Stop => self.leader.tell(Event::Stop),
             Request::Close { source, extent } => self.leader.close(source, extent).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
-            Request::Copy { epoch, id, batch, sync } => self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await,
-            Request::Reach(source) => Response::Reach(station.store.holdings(source).last().map_or(0, |held| held.stamp.id.ordinal + 1)),
+            Request::Copy { epoch, id, batch, sync } => {
+                self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await
+            }
+            Request::Reach(source) => {
+                Response::Reach(station.store.holdings(source).last().map_or(0, |held| held.stamp.id.ordinal + 1))
+            }
             Request::Directory | Request::Lookup { .. } if !station.config.terms.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
             Request::Directory | Request::Lookup { .. } => {
-                let Some(shelf) = station.shelf.lock().clone() else { return Response::Later("counting is not over".to_owned()) };
+                let Some(shelf) = station.shelf.lock().clone() else {
+                    return Response::Later("counting is not over".to_owned());
+                };
                 match request {
-                    Request::Lookup { plan, keys } => station.scheduler.offload(move || shelf.look_up(plan, &keys)).await.map_or_else(Response::Later, Response::Counts),
+                    Request::Lookup { plan, keys } => station
+                        .scheduler
+                        .offload(move || shelf.look_up(plan, &keys))
+                        .await
+                        .map_or_else(Response::Later, Response::Counts),
                     _ => Response::Directory(shelf.directory.clone()),
                 }
             }
@@ -159,13 +172,17 @@ impl Node {
         match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
             (None, _) => Response::Refused("the job has no such stream".to_owned()),
             (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
-            _ if id.ordinal >= MOST_BATCHES => Response::Refused("too many batches; use a larger --batch-size".to_owned()),
+            _ if id.ordinal >= MOST_BATCHES => {
+                Response::Refused("too many batches; use a larger --batch-size".to_owned())
+            }
             (Some(source), Ok(batch)) => desk.submit(source, id.ordinal, batch).await,
         }
     }
 
     async fn hold_copy(&self, stamp: Stamp, batch: Bytes, sync: bool) -> Response {
-        let Ok(batch) = Batch::decode(batch) else { return Response::Later("a copy was damaged on its way".to_owned()) };
+        let Ok(batch) = Batch::decode(batch) else {
+            return Response::Later("a copy was damaged on its way".to_owned());
+        };
         match self.station.store.take(stamp, batch, sync).await {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),

@@ -53,7 +53,10 @@ pub(crate) async fn greet(stream: &mut Stream) -> io::Result<Purpose> {
 }
 
 /// Answers a connection's requests until it closes. Those in hand are then seen through.
-pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(stream: Stream, answer: impl Fn(Request) -> F) {
+pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
+    stream: Stream,
+    answer: impl Fn(Request) -> F,
+) {
     let (mut reader, writer) = tokio::io::split(stream);
     let writer = Arc::new(tokio::sync::Mutex::new(writer));
     let room = Arc::new(Semaphore::new(SERVED_BYTES));

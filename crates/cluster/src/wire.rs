@@ -15,7 +15,11 @@ use crate::source::{BatchId, Extent, SourceId};
 pub(crate) enum Purpose {
     Calls,
     /// A link of the team of one epoch.
-    Link { job: u64, epoch: u64, from: usize },
+    Link {
+        job: u64,
+        epoch: u64,
+        from: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

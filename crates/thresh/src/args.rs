@@ -179,7 +179,9 @@ impl Assembly {
 /// Reads the value of `--peers`.
 pub fn peer_list(given: &str) -> Result<Vec<String>> {
     let text = match given.strip_prefix('@') {
-        Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?,
+        Some(path) => {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?
+        }
         None => given.replace(',', "\n"),
     };
     let peers: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
@@ -194,7 +196,9 @@ pub fn peer_list(given: &str) -> Result<Vec<String>> {
 fn parse_k(text: &str) -> Result<usize, String> {
     match text.parse::<usize>() {
         Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),
-        Ok(k) if (16..=128).contains(&k) => Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1)),
+        Ok(k) if (16..=128).contains(&k) => {
+            Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1))
+        }
         _ => Err("k must be an odd number from 15 to 127".to_owned()),
     }
 }

@@ -19,10 +19,12 @@ pub struct Pipe {
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
     let stream = |name| Declared { name, supply: Supply::Stream, batch_size };
-    let supply_of = |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.supply);
+    let supply_of =
+        |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.supply);
     let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
     for path in job.assembly.paths()? {
-        let name = path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
+        let name =
+            path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
         let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone() };
         let is_descriptor = path == *"/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self");
         let supply = match path.metadata() {

@@ -64,7 +64,10 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
         state.remove_nodes(0..other.terms.peers.len());
     }
     if let Some(before) = earlier.as_ref().map(|earlier| earlier.terms.peers.len()).filter(|&before| before != nodes) {
-        bail!("the job in {} has {before} nodes; resume it with --nodes {before}, or start afresh with --force", state.0.display());
+        bail!(
+            "the job in {} has {before} nodes; resume it with --nodes {before}, or start afresh with --force",
+            state.0.display()
+        );
     }
     if nodes == 1 {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
@@ -108,7 +111,9 @@ pub fn run_child(args: &ChildArgs) -> Result<()> {
         // The launcher reads only the first line of all.
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
     };
-    member::runtime_for(&config)?.block_on(member::run(config, args.rank, &state, listener, gate, tell_launcher)).map(drop)
+    member::runtime_for(&config)?
+        .block_on(member::run(config, args.rank, &state, listener, gate, tell_launcher))
+        .map(drop)
 }
 
 /// The nodes' processes, none of which outlives this.
@@ -122,7 +127,12 @@ struct Children {
 }
 
 impl Children {
-    fn start(state: &StateDir, peers: Vec<String>, listeners: Vec<TcpListener>, log: Level) -> Result<(Self, oneshot::Receiver<Outcome>)> {
+    fn start(
+        state: &StateDir,
+        peers: Vec<String>,
+        listeners: Vec<TcpListener>,
+        log: Level,
+    ) -> Result<(Self, oneshot::Receiver<Outcome>)> {
         let (reader, outcome_pipe) = std::io::pipe()?;
         let (sender, outcome) = oneshot::channel();
         std::thread::spawn(move || {
@@ -140,14 +150,20 @@ impl Children {
     /// A child is killed when the thread that started it ends, so this must be called on the main thread.
     fn spawn(&self, node: usize, listener: TcpListener) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"]).arg(&self.state.0);
+        command
+            .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
+            .arg(&self.state.0);
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
         started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
     }
 
     async fn supervise(&mut self, client: &Client, outcome: oneshot::Receiver<Outcome>) -> Result<Outcome> {
         let moving = watch::Sender::new(Instant::now());
-        let progress = progress::show(client, |status| drop(status.pause.is_none().then(|| moving.send_replace(Instant::now()))));
+        let progress = progress::show(client, |status| {
+            if status.pause.is_none() {
+                moving.send_replace(Instant::now());
+            }
+        });
         let restarts = async {
             loop {
                 tokio::time::sleep(SUPERVISION).await;

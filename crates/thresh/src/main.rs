@@ -13,6 +13,8 @@ mod state;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,7 +57,8 @@ enum Command {
 
 fn main() {
     let cli = Cli::parse();
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(cli.log).with_target(false).init();
+    let log = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+    tracing_subscriber::registry().with(log).with(Targets::new().with_target("thresh", cli.log)).init();
     // A node with a broken invariant must not limp on. Once it is gone, the others do its work.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

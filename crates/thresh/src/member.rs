@@ -25,7 +25,8 @@ pub fn run_with_peers(job: &Job) -> Result<()> {
     let state = setup::state_dir(job)?;
     let own = StateDir::create(&state.node(rank))?;
     let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
-    let (inputs, own_pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
+    let (inputs, own_pipes) =
+        inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
     let listener = listen(&peers[rank])?;
     if job.assembly.force && earlier.as_ref().is_some_and(|earlier| !inputs::are_same(earlier, &inputs)) {
         state.remove_nodes(rank..rank + 1);
@@ -72,7 +73,8 @@ pub async fn run(
     std::fs::File::open(&state.0)?.sync_all()?;
     own.write("pid", &std::process::id().to_string())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };
-    let platform = Platform { network: gate.clone(), disk: Arc::new(Folder(own.0.clone())), scheduler: Arc::new(Threads) };
+    let platform =
+        Platform { network: gate.clone(), disk: Arc::new(Folder(own.0.clone())), scheduler: Arc::new(Threads) };
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.0.display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),

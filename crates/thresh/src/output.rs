@@ -12,7 +12,11 @@ use crate::args::Assembly;
 pub fn prepare(assembly: &Assembly) -> Result<()> {
     let out = &assembly.out;
     let is_finished = [CONTIGS, MANIFEST].iter().any(|name| out.join(name).exists());
-    ensure!(assembly.force || !is_finished, "{} holds a finished assembly; choose another OUT, or add --force", out.display());
+    ensure!(
+        assembly.force || !is_finished,
+        "{} holds a finished assembly; choose another OUT, or add --force",
+        out.display()
+    );
     let probe = out.join(format!("{DRAFT_PREFIX}probe-{}", fastrand::u64(..)));
     let writable = fs::create_dir_all(out).and_then(|()| fs::write(&probe, "")).and_then(|()| fs::remove_file(&probe));
     writable.with_context(|| format!("cannot write in {}; choose another OUT", out.display()))?;

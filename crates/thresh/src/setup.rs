@@ -27,7 +27,13 @@ pub fn secret_file(job: &Job, state: &StateDir) -> Result<PathBuf> {
 }
 
 /// The configuration that all nodes on this machine share. There are `neighbours` of them.
-pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &[u8], neighbours: usize) -> Result<Config> {
+pub fn configure(
+    job: &Job,
+    peers: Vec<String>,
+    inputs: Vec<Declared>,
+    secret: &[u8],
+    neighbours: usize,
+) -> Result<Config> {
     let cluster = &job.cluster;
     ensure!(SEND_BUFFER_RANGE.contains(&cluster.send_buffer), "--send-buffer must be from 4K to 1G");
     let uses = |mechanism| !cluster.without.contains(&mechanism);
@@ -36,7 +42,11 @@ pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &
         (_, false) => Routing::Direct,
         (false, true) => Routing::TwoHop,
     };
-    let remedies = Remedies { combine: uses(Mechanism::Combining), split: uses(Mechanism::Splitting), weigh: uses(Mechanism::Weighing) };
+    let remedies = Remedies {
+        combine: uses(Mechanism::Combining),
+        split: uses(Mechanism::Splitting),
+        weigh: uses(Mechanism::Weighing),
+    };
     Ok(Config {
         job_id: xxhash_rust::xxh3::xxh3_64_with_seed(secret, peers.len() as u64),
         terms: Terms {
@@ -51,7 +61,10 @@ pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &
         },
         node: 0,
         incarnation: 0,
-        location: Location { host: cluster.host.clone().unwrap_or_else(machine::host_name), rack: cluster.rack.clone() },
+        location: Location {
+            host: cluster.host.clone().unwrap_or_else(machine::host_name),
+            rack: cluster.rack.clone(),
+        },
         inputs,
         out: std::path::absolute(&job.assembly.out)?,
         spill_dir: PathBuf::new(),

@@ -23,7 +23,8 @@ impl Client {
         let mut unanswered: Vec<u32> = (0..kmers.len() as u32).collect();
         loop {
             let ask = |(owner, (indices, keys)): (u32, (Vec<u32>, Vec<u8>))| {
-                let (request, limit) = (Request::Lookup { plan: directory.digest, keys: keys.into() }, attempts.limit(PROMPT));
+                let (request, limit) =
+                    (Request::Lookup { plan: directory.digest, keys: keys.into() }, attempts.limit(PROMPT));
                 async move { (indices, self.bulk.call_within(limit, owner as usize, &request).await) }
             };
             let answers = join_all(by_owner(&directory, kmers, &unanswered).into_iter().map(ask)).await;
@@ -66,8 +67,13 @@ impl Client {
 }
 
 /// For each owner, the indices of its k-mers and their keys, with those of one shard together.
-fn by_owner<const W: usize>(directory: &Directory, kmers: &[Kmer<W>], indices: &[u32]) -> BTreeMap<u32, (Vec<u32>, Vec<u8>)> {
-    let mut located: Vec<_> = indices.iter().map(|&index| (directory.plan.locate_kmer(kmers[index as usize]), index)).collect();
+fn by_owner<const W: usize>(
+    directory: &Directory,
+    kmers: &[Kmer<W>],
+    indices: &[u32],
+) -> BTreeMap<u32, (Vec<u32>, Vec<u8>)> {
+    let mut located: Vec<_> =
+        indices.iter().map(|&index| (directory.plan.locate_kmer(kmers[index as usize]), index)).collect();
     located.sort_unstable_by_key(|(place, _)| place.shard);
     let mut requests = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for shard in located.chunk_by(|a, b| a.0.shard == b.0.shard) {

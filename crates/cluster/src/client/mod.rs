@@ -63,7 +63,9 @@ impl Attempts {
     async fn after(&mut self, answer: std::io::Result<Response>) -> Result<(), ClientError> {
         let cause = match answer {
             Ok(Response::Refused(reason)) => return Err(ClientError::Refused(reason)),
-            Err(error) if error.kind() == ErrorKind::Unsupported => return Err(ClientError::Refused(error.to_string())),
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                return Err(ClientError::Refused(error.to_string()));
+            }
             Ok(Response::Later(reason)) => reason,
             Ok(_) => "it has no team or no leader".to_owned(),
             Err(error) => error.to_string(),
@@ -87,7 +89,11 @@ impl Client {
 
     /// How the job stands.
     pub async fn status(&self) -> Result<Status, ClientError> {
-        self.ask(&Request::Status, |answer| if let Response::Status(status) = answer { Some(*status.clone()) } else { None }).await
+        self.ask(
+            &Request::Status,
+            |answer| if let Response::Status(status) = answer { Some(*status.clone()) } else { None },
+        )
+        .await
     }
 
     /// Ends the job: well, if it has published its contigs.

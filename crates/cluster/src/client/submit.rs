@@ -38,7 +38,9 @@ impl Client {
         let streams = || bulletin.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
         let source = streams().find(|source| source.declared.name == name).ok_or_else(|| {
             let names: Vec<_> = streams().map(|source| &source.declared.name).collect();
-            ClientError::Refused(format!("the job expects no stream `{name}`, only {names:?}; name it with --stream when starting the job"))
+            ClientError::Refused(format!(
+                "the job expects no stream `{name}`, only {names:?}; name it with --stream when starting the job"
+            ))
         })?;
         Ok(Submission { client: self, source: source.clone() })
     }
@@ -57,7 +59,8 @@ impl Submission<'_> {
         loop {
             let members = bulletin.roster.members(client.nodes);
             let request = Request::Submit { epoch: bulletin.roster.epoch, id, batch: batch.bytes().clone() };
-            match client.bulk.call_within(attempts.limit(SAVING), members[registrar(id, members.len())], &request).await {
+            match client.bulk.call_within(attempts.limit(SAVING), members[registrar(id, members.len())], &request).await
+            {
                 Ok(Response::Done) => return Ok(()),
                 answer => attempts.after(answer).await?,
             }

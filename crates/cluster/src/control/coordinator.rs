@@ -174,7 +174,8 @@ impl Coordinator {
         self.liveness.expect(node, now);
         self.last_arrival = now;
         let (location, inputs, report) = (hello.location, Some(hello.inputs), Report::default());
-        self.followers.insert(node, Follower { incarnation, location, inputs, beat_number: 0, report, advancing: true });
+        self.followers
+            .insert(node, Follower { incarnation, location, inputs, beat_number: 0, report, advancing: true });
         Ok(())
     }
 
@@ -208,10 +209,12 @@ impl Coordinator {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
         let members = self.ledger.view.members.len();
-        let busy: Vec<_> = self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
+        let busy: Vec<_> =
+            self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
         let few_are_busy = members > 2 && busy.len() <= (members / 16).max(1) && self.reports().count() == members;
         // One node may rightly spend minutes on a compressed file that only it can read.
-        let lags = |(node, report): &&(usize, &Report)| report.phase != Phase::Ingest || !self.followers[node].advancing;
+        let lags =
+            |(node, report): &&(usize, &Report)| report.phase != Phase::Ingest || !self.followers[node].advancing;
         let holding_up: Vec<usize> = busy.iter().filter(|_| few_are_busy).filter(lags).map(|&(node, _)| node).collect();
         self.strikes.note_lag(&holding_up, passed);
         for node in self.strikes.laggards(now - self.epoch_began) {
@@ -301,8 +304,10 @@ impl Coordinator {
         if self.ledger.outcome.is_some() {
             commands.push(Command::Restart);
         }
-        let undeclared = self.followers.iter().filter(|&(&node, _)| !self.ledger.declarations.contains_key(&self.slot(node)));
-        let by_slot: BTreeMap<_, _> = undeclared.filter_map(|(&node, it)| Some((self.slot(node), it.inputs.as_ref()?))).collect();
+        let undeclared =
+            self.followers.iter().filter(|&(&node, _)| !self.ledger.declarations.contains_key(&self.slot(node)));
+        let by_slot: BTreeMap<_, _> =
+            undeclared.filter_map(|(&node, it)| Some((self.slot(node), it.inputs.as_ref()?))).collect();
         commands.extend(by_slot.into_iter().map(|(slot, inputs)| Command::Declare(slot, inputs.clone())));
         commands
     }
@@ -318,7 +323,8 @@ impl Coordinator {
         let mut members = old.members.clone();
         members.retain(|node, _| !self.lost.contains_key(node));
         let kept = members.len();
-        let available = self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.strikes.is_benched(now, node));
+        let available =
+            self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.strikes.is_benched(now, node));
         members.extend(available.map(|(&node, follower)| (node, follower.incarnation)));
 
         let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
@@ -330,7 +336,8 @@ impl Coordinator {
             return None;
         }
         let least_patience = Duration::from_secs(6) + 20 * Duration::from_millis(members.len() as u64);
-        let patience = (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
+        let patience =
+            (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
         let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
         let spans_hosts = old.spans_hosts && kept > 0 || hosts.len() > 1;
         Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
@@ -371,7 +378,8 @@ impl Coordinator {
 
     /// Whether nodes that are all starting afresh may yet be joined by more.
     fn is_gathering(&self, now: Duration) -> bool {
-        let is_afresh = self.followers.values().all(|follower| follower.report.epoch == 0) && self.reports_are_due_from_none();
+        let is_afresh =
+            self.followers.values().all(|follower| follower.report.epoch == 0) && self.reports_are_due_from_none();
         let are_all_here = self.followers.values().filter(|follower| follower.inputs.is_none()).count() == self.nodes();
         is_afresh && !are_all_here && now < self.last_arrival + GATHERING
     }
@@ -386,19 +394,28 @@ impl Coordinator {
         }
         let undeclared = self.undeclared();
         if !undeclared.is_empty() {
-            return Some(format!("nodes {} have not joined and named their inputs; start them", list_numbers(undeclared)));
+            return Some(format!(
+                "nodes {} have not joined and named their inputs; start them",
+                list_numbers(undeclared)
+            ));
         }
         let is_usable = |node: &usize| self.followers.contains_key(node) && !self.strikes.is_benched(now, *node);
         let missing = || {
             let missing: Vec<usize> = (0..self.nodes()).filter(|node| !is_usable(node)).collect();
             let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", self.departures.get(node)?)));
-            format!("nodes {} are missing{}", list_numbers(missing.iter().map(|&n| n as u64)), known.unwrap_or_default())
+            format!(
+                "nodes {} are missing{}",
+                list_numbers(missing.iter().map(|&n| n as u64)),
+                known.unwrap_or_default()
+            )
         };
         if !self.lost.is_empty() || self.ledger.view.members.is_empty() {
             return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
         }
         self.reports().find_map(|(_, report)| match &report.state {
-            State::Paused(what) if self.ledger.view.members.len() < self.nodes() => Some(format!("{what}; {}", missing())),
+            State::Paused(what) if self.ledger.view.members.len() < self.nodes() => {
+                Some(format!("{what}; {}", missing()))
+            }
             State::Paused(what) => Some(what.clone()),
             _ => None,
         })
@@ -407,13 +424,19 @@ impl Coordinator {
     fn ending(&self, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
         let limit = self.config.pause_limit.as_secs();
         let reached = self.reports().find_map(|(_, report)| match &report.state {
-            State::Reached(outcome) if *outcome != Outcome::Published || !self.config.terms.serve => Some(outcome.clone()),
+            State::Reached(outcome) if *outcome != Outcome::Published || !self.config.terms.serve => {
+                Some(outcome.clone())
+            }
             _ => None,
         });
         if reached.is_some() {
             reached
         } else if self.stopping {
-            Some(if self.is_published() { Outcome::Published } else { Outcome::Failed("stopped by a client".to_owned()) })
+            Some(if self.is_published() {
+                Outcome::Published
+            } else {
+                Outcome::Failed("stopped by a client".to_owned())
+            })
         } else if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
             self.time_left(now).is_zero().then(|| Outcome::Failed(format!("no headway for {limit} s: {reason}")))
         } else {
@@ -507,7 +530,8 @@ impl Coordinator {
         let view = &self.ledger.view;
         let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
         let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
-        let in_phase = || self.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
+        let in_phase =
+            || self.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
         let node_status = |node| {
             let follower = self.followers.get(&node);
             let is_member = view.members.contains_key(&node) && !self.lost.contains_key(&node);

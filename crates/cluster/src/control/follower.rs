@@ -89,7 +89,12 @@ impl Follower {
         }
     }
 
-    async fn next_bulletin(&self, leader: Option<usize>, mut search: Search, beats: &mut u64) -> Result<Bulletin, String> {
+    async fn next_bulletin(
+        &self,
+        leader: Option<usize>,
+        mut search: Search,
+        beats: &mut u64,
+    ) -> Result<Bulletin, String> {
         let began = Instant::now();
         let interval = beat_interval(self.nodes());
         let mut changes = self.progress.state_changes();
@@ -151,7 +156,15 @@ impl Follower {
         let known = self.bulletin.borrow().clone();
         let sources_version = known.sources.map(|_| known.sources_version);
         let report = self.progress.report();
-        let beat = Beat { node: *node, incarnation: *incarnation, number, hello, report, edition: known.edition, sources_version };
+        let beat = Beat {
+            node: *node,
+            incarnation: *incarnation,
+            number,
+            hello,
+            report,
+            edition: known.edition,
+            sources_version,
+        };
         let answer = self.caller.call_within(CALL_LIMIT, to, &Request::Beat(Box::new(beat))).await;
         let is_broken = answer.as_ref().is_err_and(|error| error.kind() != ErrorKind::TimedOut);
         if is_broken && self.council.watch().borrow().leader == Some(to as u32) && is_gone(&self.caller, to).await {

@@ -44,7 +44,12 @@ struct Office {
 }
 
 impl Leader {
-    pub fn new(config: Arc<Config>, council: Arc<dyn Council<Ledger>>, caller: Arc<Caller>, messages: Arc<AtomicU64>) -> Self {
+    pub fn new(
+        config: Arc<Config>,
+        council: Arc<dyn Council<Ledger>>,
+        caller: Arc<Caller>,
+        messages: Arc<AtomicU64>,
+    ) -> Self {
         let bulletin = watch::Sender::new(None);
         Self { config, council, caller, started: Instant::now(), office: Mutex::default(), bulletin, messages }
     }
@@ -53,7 +58,8 @@ impl Leader {
     pub async fn run(self: Arc<Self>, heard: watch::Receiver<Bulletin>) {
         let mut standing = self.council.watch();
         loop {
-            let Ok(elected) = standing.wait_for(|standing| standing.leading.is_some()).await.map(|it| it.clone()) else {
+            let Ok(elected) = standing.wait_for(|standing| standing.leading.is_some()).await.map(|it| it.clone())
+            else {
                 return;
             };
             let former = Some(heard.borrow().clone()).filter(|heard| heard.roster.epoch > 0).map(|heard| heard.leader);
@@ -63,7 +69,12 @@ impl Leader {
         }
     }
 
-    async fn serve_term(&self, elected: Standing<Ledger>, former: Option<usize>, standing: &mut watch::Receiver<Standing<Ledger>>) {
+    async fn serve_term(
+        &self,
+        elected: Standing<Ledger>,
+        former: Option<usize>,
+        standing: &mut watch::Receiver<Standing<Ledger>>,
+    ) {
         let term = elected.leading.expect("this node leads");
         let (effects, mut queue) = mpsc::unbounded_channel();
         let (coordinator, first) = Coordinator::new(self.now(), self.config.clone(), elected.ledger, former);
@@ -156,7 +167,8 @@ impl Leader {
         let mut bulletin = self.bulletin.subscribe();
         if bulletin.borrow().is_none() {
             let mut standing = self.council.watch();
-            let another_leads = |it: &Standing<Ledger>| it.leader.is_some_and(|leader| leader as usize != self.config.node);
+            let another_leads =
+                |it: &Standing<Ledger>| it.leader.is_some_and(|leader| leader as usize != self.config.node);
             let elected = async {
                 tokio::select! {
                     biased;
@@ -183,7 +195,9 @@ impl Leader {
         let _ = timeout(beat_interval(self.config.terms.peers.len()), async { drop(news.await) }).await;
 
         let office = self.office.lock();
-        let (Some(office), Some(mut latest)) = (office.as_ref(), bulletin.borrow().clone()) else { return self.not_leader() };
+        let (Some(office), Some(mut latest)) = (office.as_ref(), bulletin.borrow().clone()) else {
+            return self.not_leader();
+        };
         latest.admitted = office.coordinator.ledger().view.members.get(&node) == Some(&incarnation);
         latest.sources.take_if(|_| sources_version == Some(latest.sources_version));
         Response::Bulletin(latest)

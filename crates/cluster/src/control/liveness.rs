@@ -68,7 +68,8 @@ impl Liveness {
     pub fn give_up(&mut self, now: Duration) -> Vec<usize> {
         let silent_for = |limit| self.heard.iter().filter(move |&(_, &heard)| now.saturating_sub(heard) > limit);
         let many = silent_for(self.timeout() / 2).count() > (self.heard.len() / 4).max(1);
-        let silent: Vec<usize> = silent_for(self.timeout() * if many { BRAKE } else { 1 }).map(|(&node, _)| node).collect();
+        let silent: Vec<usize> =
+            silent_for(self.timeout() * if many { BRAKE } else { 1 }).map(|(&node, _)| node).collect();
         silent.iter().for_each(|&node| self.forget(node));
         silent
     }

@@ -29,7 +29,13 @@ pub(super) struct Milestone {
 /// Also gives the next round's input.
 pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Findings) -> Result<(Milestone, Reads)> {
     let (team, epoch) = (&*crew.team, crew.roster.epoch);
-    let source = hash_of(&(crew.station.bulletin.borrow().job, reads.manifest, &crew.config().terms.options, contigs.k(), epoch));
+    let source = hash_of(&(
+        crew.station.bulletin.borrow().job,
+        reads.manifest,
+        &crew.config().terms.options,
+        contigs.k(),
+        epoch,
+    ));
     let counts = team.all_gather(contigs.chunks().len() as u64)?;
     let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
     let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
@@ -46,7 +52,9 @@ pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Find
 /// Takes up the furthest milestone that any member remembers, if the team holds all of its contigs.
 pub(super) fn recall(crew: &Crew, reads: &Reads, own: Option<Milestone>) -> Result<Option<(Findings, Reads)>> {
     let own = own.filter(|milestone| milestone.manifest == reads.manifest);
-    let further = |a, b| std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)));
+    let further = |a, b| {
+        std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)))
+    };
     let Some(milestone) = crew.team.all_reduce(own, further)? else { return Ok(None) };
     let roll = roll::call(crew, &crew.station.store.holdings(milestone.source))?;
     if roll.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {

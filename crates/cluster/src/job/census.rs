@@ -28,9 +28,14 @@ pub(super) struct Census {
 /// Reading to be done. The source is given by its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Errand {
-    Batch { source: usize, ordinal: u64 },
+    Batch {
+        source: usize,
+        ordinal: u64,
+    },
     /// A compressed file can only be read from its start.
-    Whole { source: usize },
+    Whole {
+        source: usize,
+    },
 }
 
 impl Census {
@@ -52,7 +57,12 @@ impl Census {
         self.held.union_with(&other.held);
         self.readers.union_with(&other.readers);
         other.doubts.append(&mut self.doubts);
-        Self { batches: self.batches.or(other.batches), closed: self.closed.and(other.closed), doubts: other.doubts, ..self }
+        Self {
+            batches: self.batches.or(other.batches),
+            closed: self.closed.and(other.closed),
+            doubts: other.doubts,
+            ..self
+        }
     }
 
     pub fn holds(&self, ordinal: u64) -> bool {
@@ -80,9 +90,12 @@ impl Census {
         if self.is_complete() || !self.readers.is_clear() || source.is_stream() && self.closed.is_none() {
             return None;
         }
-        let batches = if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
+        let batches =
+            if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
         let remedy = if source.is_stream() { "submit the stream again" } else { "start a node that can read the file" };
-        Some(format!("batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"))
+        Some(format!(
+            "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"
+        ))
     }
 }
 
@@ -90,8 +103,10 @@ impl Census {
 pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> Vec<Vec<Errand>> {
     let mut errands = vec![Vec::new(); ranks];
     let mut loads = vec![0; ranks];
-    let readable = censuses.iter().enumerate().filter(|(_, census)| !census.is_complete() && !census.readers.is_clear());
-    let mut files: Vec<_> = readable.filter_map(|(index, census)| Some((index, census, sources[index].facts()?))).collect();
+    let readable =
+        censuses.iter().enumerate().filter(|(_, census)| !census.is_complete() && !census.readers.is_clear());
+    let mut files: Vec<_> =
+        readable.filter_map(|(index, census)| Some((index, census, sources[index].facts()?))).collect();
     // What cannot be divided is placed first, the largest first.
     files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), std::cmp::Reverse(facts.size)));
     for (source, census, facts) in files {
@@ -103,7 +118,9 @@ pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> 
             readers.insert((loads[rank], rank));
         };
         match facts.batches {
-            Some(batches) => census.missing().for_each(|ordinal| assign(Errand::Batch { source, ordinal }, 1 + facts.size / batches)),
+            Some(batches) => {
+                census.missing().for_each(|ordinal| assign(Errand::Batch { source, ordinal }, 1 + facts.size / batches))
+            }
             None => assign(Errand::Whole { source }, 1 + TYPICAL_COMPRESSION * facts.size),
         }
     }

@@ -41,7 +41,8 @@ impl<'a> Copies<'a> {
     /// Writes the first copy here, and sends the second.
     pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
         self.send(id, batch.clone(), false)?;
-        let is_in_time = self.crew.station.store.put(Stamp { id, epoch: self.crew.roster.epoch, first: true }, &batch)?;
+        let is_in_time =
+            self.crew.station.store.put(Stamp { id, epoch: self.crew.roster.epoch, first: true }, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }
 

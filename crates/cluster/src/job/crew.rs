@@ -105,6 +105,7 @@ impl Crew {
             return Ok(());
         }
         let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
-        Err(self.fail(Outcome::Failed(format!("{complaint}; this is a bug or faulty memory: run again, and report it"))))
+        Err(self
+            .fail(Outcome::Failed(format!("{complaint}; this is a bug or faulty memory: run again, and report it"))))
     }
 }

@@ -55,7 +55,8 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
         let (holdings, censuses) = take_census(crew, &sources, &mut files)?;
         let is_complete = censuses.iter().all(Census::is_complete);
         if is_complete || !is_desk_open {
-            let mut roll = if censuses.iter().all(Census::is_blank) { Roll::default() } else { roll::call(crew, &holdings)? };
+            let mut roll =
+                if censuses.iter().all(Census::is_blank) { Roll::default() } else { roll::call(crew, &holdings)? };
             if !std::mem::replace(&mut is_desk_open, true) {
                 open_desk(crew, std::mem::take(&mut roll.register));
             }
@@ -87,7 +88,9 @@ fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Resul
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }
     let holdings: Vec<_> = sources.iter().map(|source| crew.station.store.holdings(source.id)).collect();
-    let census = |(source, held): (&Source, &Vec<Held>)| Census::of(source, held, crew.team.rank(), seen.get(&source.id).copied());
+    let census = |(source, held): (&Source, &Vec<Held>)| {
+        Census::of(source, held, crew.team.rank(), seen.get(&source.id).copied())
+    };
     let own: Vec<_> = sources.iter().zip(&holdings).map(census).collect();
     let all = crew.team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
     Ok((holdings.concat(), all))
@@ -116,7 +119,8 @@ fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[V
             }
         }
     }
-    let inputs: Result<BTreeMap<_, _>, _> = inputs.into_iter().map(|(source, input)| input.map(|it| (source, it))).collect();
+    let inputs: Result<BTreeMap<_, _>, _> =
+        inputs.into_iter().map(|(source, input)| input.map(|it| (source, it))).collect();
     let inputs = inputs.map_err(|error| Halt::from(error).interrupt(crew))?;
     let copies = Copies::new(crew);
     let save = |source: usize, ordinal, batch| copies.save(BatchId { source: sources[source].id, ordinal }, batch);
@@ -124,7 +128,12 @@ fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[V
     let threads = crew.team.threads().div_ceil(wholes.len().max(1));
     crew.team.map(wholes, |source| {
         let is_wanted = |ordinal| !censuses[source].holds(ordinal);
-        read_whole(crew, &sources[source], threads, |n, batch| if is_wanted(n) { save(source, n, batch) } else { Ok(()) })
+        read_whole(
+            crew,
+            &sources[source],
+            threads,
+            |n, batch| if is_wanted(n) { save(source, n, batch) } else { Ok(()) },
+        )
     })?;
     crew.reporter.expect(batches.len());
     crew.team.for_each(batches.len(), Scratch::default, |scratch, index| {
@@ -135,7 +144,12 @@ fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[V
     copies.finish()
 }
 
-fn read_whole(crew: &Crew, source: &Source, threads: usize, take: impl Fn(u64, Batch) -> Result<()> + Sync) -> Result<()> {
+fn read_whole(
+    crew: &Crew,
+    source: &Source,
+    threads: usize,
+    take: impl Fn(u64, Batch) -> Result<()> + Sync,
+) -> Result<()> {
     let take = |ordinal, batch| {
         crew.reporter.expect(1);
         crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team)
@@ -164,7 +178,8 @@ impl Halt {
 }
 
 fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()> {
-    let mut wants: Vec<String> = censuses.iter().zip(sources).filter_map(|(census, source)| census.want(source)).collect();
+    let mut wants: Vec<String> =
+        censuses.iter().zip(sources).filter_map(|(census, source)| census.want(source)).collect();
     if wants.len() > MOST_WANTS_NAMED {
         let more = wants.drain(MOST_WANTS_NAMED..).count();
         wants.push(format!("and so for {more} more sources"));
@@ -175,12 +190,19 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()
     }
     crew.reporter.set_state(State::AwaitingStreams);
     let mut bulletin = crew.station.bulletin.clone();
-    let are_closed = |it: &Bulletin| it.sources.iter().flat_map(|all| all.iter()).all(|it| !it.is_stream() || it.closed.is_some());
+    let are_closed =
+        |it: &Bulletin| it.sources.iter().flat_map(|all| all.iter()).all(|it| !it.is_stream() || it.closed.is_some());
     crew.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
 }
 
 /// Checks what is held against what each stream was closed with, and against each file that may have changed.
-fn check_contents(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &Roll, unchanged: &mut Unchanged) -> Result<()> {
+fn check_contents(
+    crew: &Crew,
+    sources: &[Source],
+    censuses: &[Census],
+    roll: &Roll,
+    unchanged: &mut Unchanged,
+) -> Result<()> {
     for (source, census) in sources.iter().zip(censuses) {
         let held = roll.extents.get(&source.id).copied().unwrap_or_default();
         if census.closed.is_some_and(|closed| closed != held) {
@@ -190,7 +212,9 @@ fn check_contents(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &R
         for (&modified, _) in census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank()) {
             if !unchanged.contains(&(source.id, modified)) && extent_of(crew, source)? != held {
                 let complaint = format!("{source} has changed since this job began");
-                return Err(crew.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force"))));
+                return Err(
+                    crew.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
+                );
             }
             unchanged.insert((source.id, modified));
         }

@@ -19,7 +19,7 @@ mod table;
 
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::Contigs;
+use thresh_graph::{Census, Contigs};
 use thresh_report::Round;
 
 use self::carry::Milestone;
@@ -94,8 +94,12 @@ fn walk<const W: usize>(crew: &Crew, table: &Table, counted: &Counted) -> Result
     let contigs = thresh_graph::join::<W>(team, linked)?;
 
     let own = (contigs.census(team)?, contigs.lengths().count() as u64);
-    let (census, count) = team.all_reduce(own, |a, b| ((a.0.0 + b.0.0, a.0.1.wrapping_add(b.0.1)), a.1 + b.1))?;
-    crew.verify("the k-mers in the unitigs", census, (counted.tally.solid, counted.tally.solid_checksum))?;
+    let (census, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
+    crew.verify(
+        "the k-mers in the unitigs",
+        census,
+        Census { kmers: counted.tally.solid, checksum: counted.tally.solid_checksum },
+    )?;
     let kmers_solid = counted.tally.spectrum.at_least(min_count);
     let round = Round { k, min_count, kmers_solid, join_rounds: contigs.join_rounds(), contigs: count };
     Ok((contigs, round))

@@ -89,7 +89,8 @@ mod tests {
             Stock::default(),
         ];
         let new = Means::Incomplete(0);
-        let expected = [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (2, new), (1, new)];
+        let expected =
+            [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (2, new), (1, new)];
         assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5]), expected);
     }
 }

@@ -67,7 +67,12 @@ struct Copy {
     file: String,
 }
 
-pub(super) fn publish<const W: usize>(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: &Findings) -> Result<()> {
+pub(super) fn publish<const W: usize>(
+    crew: &Crew,
+    reads: &Reads,
+    contigs: &Contigs,
+    findings: &Findings,
+) -> Result<()> {
     let (team, config) = (&*crew.team, crew.config());
     crew.enter(contigs.k(), Phase::Publish);
     let printer = Printer::new::<W>(team, contigs, config.terms.options.gfa)?;
@@ -99,7 +104,13 @@ pub(super) fn publish<const W: usize>(crew: &Crew, reads: &Reads, contigs: &Cont
         reveal(crew, &manifest).map_err(|error| cannot_write(crew, error))?;
     }
     if team.rank() == 0 {
-        tracing::info!("wrote {} contigs of {} bases in {} on {}", run.contigs, run.contig_bases, out.display(), config.location.host);
+        tracing::info!(
+            "wrote {} contigs of {} bases in {} on {}",
+            run.contigs,
+            run.contig_bases,
+            out.display(),
+            config.location.host
+        );
     }
     crew.barrier()
 }
@@ -128,7 +139,10 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
 
     let (mut created, mut files) = (BTreeMap::new(), BTreeMap::new());
     for (rank, holders) in holders.iter().enumerate() {
-        let Some(name) = holders.iter().position(|&holder| holder == team.rank()).map(|copy| name_of(rank, copy)) else { continue };
+        let Some(name) = holders.iter().position(|&holder| holder == team.rank()).map(|copy| name_of(rank, copy))
+        else {
+            continue;
+        };
         if !created.contains_key(&name) {
             let file = File::create(config.out.join(&name)).map_err(|error| cannot_write(crew, error))?;
             created.insert(name.clone(), Arc::new(file));
@@ -145,18 +159,28 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
     // This is no sign of a slow node: one host may have to sync what all have written.
     team.wait(syncing)?.map_err(|error| cannot_write(crew, error))?;
 
-    let copy = |rank, (copy, &holder): (usize, &usize)| Copy { host: crew.locations[holder].host.clone(), file: name_of(rank, copy) };
-    let part = |(rank, crc32): (usize, u32)| {
-        Part { bytes: sizes[rank], crc32, copies: holders[rank].iter().enumerate().map(|it| copy(rank, it)).collect() }
+    let copy = |rank, (copy, &holder): (usize, &usize)| Copy {
+        host: crew.locations[holder].host.clone(),
+        file: name_of(rank, copy),
+    };
+    let part = |(rank, crc32): (usize, u32)| Part {
+        bytes: sizes[rank],
+        crc32,
+        copies: holders[rank].iter().enumerate().map(|it| copy(rank, it)).collect(),
     };
     let parts: Vec<Part> = team.all_gather(crc32)?.into_iter().enumerate().map(part).collect();
-    Ok(Document { bytes: sizes.iter().sum(), crc32: combined(parts.iter().map(|part| (part.crc32, part.bytes))), parts })
+    Ok(Document {
+        bytes: sizes.iter().sum(),
+        crc32: combined(parts.iter().map(|part| (part.crc32, part.bytes))),
+        parts,
+    })
 }
 
 /// Writes this member's pieces straight into the draft if it has that open, and otherwise sends them to their holders.
 /// Gives their checksum.
 fn deliver(crew: &Crew, text: &Text, start: u64, files: Files, draft: Option<&File>, holders: &[usize]) -> Result<u32> {
-    let offsets: Vec<u64> = text.sizes.iter().scan(start, |next, size| Some(std::mem::replace(next, *next + size))).collect();
+    let offsets: Vec<u64> =
+        text.sizes.iter().scan(start, |next, size| Some(std::mem::replace(next, *next + size))).collect();
     crew.reporter.expect(offsets.len());
     let delivered = crew.team.exchange_into(Arc::new(files), |post| {
         crew.team.for_each(offsets.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), piece| {
@@ -170,7 +194,8 @@ fn deliver(crew: &Crew, text: &Text, start: u64, files: Files, draft: Option<&Fi
             }
         })
     });
-    let delivered = delivered.map_err(|cause| if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause })?;
+    let delivered = delivered
+        .map_err(|cause| if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause })?;
     let checksums: BTreeMap<usize, u32> = delivered.into_iter().flat_map(|(_, checksums)| checksums).collect();
     Ok(combined(checksums.into_values().zip(text.sizes.iter().copied())))
 }
@@ -228,5 +253,7 @@ fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// A stale member, whose draft a later epoch has cleared away, is not listened to.
 fn cannot_write(crew: &Crew, error: impl std::fmt::Display) -> Interrupted {
     let (out, host) = (crew.config().out.display(), &crew.config().location.host);
-    crew.fail(Outcome::Failed(format!("cannot write in {out} on {host}: {error}; make room or mend it, and run the same command again")))
+    crew.fail(Outcome::Failed(format!(
+        "cannot write in {out} on {host}: {error}; make room or mend it, and run the same command again"
+    )))
 }

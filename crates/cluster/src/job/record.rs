@@ -82,14 +82,21 @@ impl Findings {
 }
 
 /// The whole team must call this. Only rank 0 gets every node's load.
-pub(super) fn describe(crew: &Crew, reads: &Reads, findings: &Findings, contigs: &Contigs, contigs_crc32: u32) -> Result<Run> {
+pub(super) fn describe(
+    crew: &Crew,
+    reads: &Reads,
+    findings: &Findings,
+    contigs: &Contigs,
+    contigs_crc32: u32,
+) -> Result<Run> {
     let (team, station, terms) = (&*crew.team, &*crew.station, &crew.config().terms);
     let lengths = team.all_reduce(own_lengths(crew, contigs)?, add_lengths)?;
     let before_barrier = Instant::now();
     crew.barrier()?;
     let own = postcard::to_stdvec(&own_load(crew, before_barrier.elapsed())).expect("a load can be encoded");
     let loads = team.exchange(|post| post.send(0, 0, &own))?;
-    let mut per_node: Vec<NodeLoad> = loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
+    let mut per_node: Vec<NodeLoad> =
+        loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
     per_node.sort_by_key(|load| load.node);
 
     let (logbook, spectrum) = (station.logbook.lock(), &findings.tally.spectrum);

@@ -47,7 +47,13 @@ pub(super) struct Roll {
 
 pub(super) fn call(crew: &Crew, holdings: &[Held]) -> Result<Roll> {
     let (team, holder) = (&*crew.team, crew.team.rank());
-    let claim = |held: &Held| Claim { holder, id: held.stamp.id, digest: held.digest, epoch: held.stamp.epoch, first: held.stamp.first };
+    let claim = |held: &Held| Claim {
+        holder,
+        id: held.stamp.id,
+        digest: held.digest,
+        epoch: held.stamp.epoch,
+        first: held.stamp.first,
+    };
     let claims = send(team, holdings.iter().map(|held| (registrar(held.stamp.id, team.size()), claim(held))))?;
 
     let firsts = holdings.iter().filter(|held| held.stamp.first).count();
@@ -116,7 +122,8 @@ mod tests {
     fn a_batch_is_copied_unless_two_hosts_hold_its_latest_content() {
         let locations = ["a", "a", "b"].map(|host| Location { host: host.to_owned(), rack: None });
         let id = |ordinal| BatchId { source: 7, ordinal };
-        let claim = |(holder, ordinal, digest, epoch)| Claim { holder, id: id(ordinal), digest, epoch, first: holder == 0 };
+        let claim =
+            |(holder, ordinal, digest, epoch)| Claim { holder, id: id(ordinal), digest, epoch, first: holder == 0 };
         let claims = [(0, 0, 5, 1), (2, 0, 5, 1), (0, 1, 6, 1), (1, 1, 6, 1), (0, 2, 7, 1), (2, 2, 8, 2)].map(claim);
         let (register, orders) = decide(claims.to_vec(), &locations, true);
         assert_eq!(register.into_values().collect::<Vec<_>>(), [5, 6, 8]);

@@ -96,7 +96,8 @@ pub(super) fn scatter(
 
     let mut lacking = FixedBitSet::with_capacity(reads.batches);
     if to_all.ends.len() > to_new.ends.len() {
-        for &(_, intake) in to_all.ends.iter().filter(|&&(owner, intake)| owner == team.rank() && is_old(owner, intake)) {
+        for &(_, intake) in to_all.ends.iter().filter(|&&(owner, intake)| owner == team.rank() && is_old(owner, intake))
+        {
             lacking.extend(intakes[intake].had.lock().zeroes());
         }
         lacking = team.all_reduce(lacking, |a, b| &a | &b)?;

@@ -129,7 +129,10 @@ impl Table {
     }
 
     fn stock(&self) -> Stock {
-        let intake = |(shards, intake): &(Vec<u32>, Arc<Intake>)| IntakeStock { shards: shards.clone(), is_complete: intake.is_complete() };
+        let intake = |(shards, intake): &(Vec<u32>, Arc<Intake>)| IntakeStock {
+            shards: shards.clone(),
+            is_complete: intake.is_complete(),
+        };
         Stock {
             plan: self.plan.as_ref().map(hash_of),
             counted: self.sealed.keys().copied().collect(),
@@ -140,7 +143,9 @@ impl Table {
 
     /// Keeps the shards that are placed here, and opens an intake for those among them that are new.
     fn take_on(&mut self, crew: &Crew, reads: &Reads, plan: &Plan, placement: &[(usize, Means)]) {
-        let own = |shard: u32| Some(placement[shard as usize]).filter(|&(owner, _)| owner == crew.team.rank()).map(|(_, means)| means);
+        let own = |shard: u32| {
+            Some(placement[shard as usize]).filter(|&(owner, _)| owner == crew.team.rank()).map(|(_, means)| means)
+        };
         self.sealed.retain(|&shard, _| own(shard).is_some());
         for (shard, spare) in self.spares.extract_if(.., |&shard, _| own(shard) == Some(Means::Spare)) {
             let (tally, fragments) = postcard::take_from_bytes(&spare).expect("a member encoded it");
@@ -148,7 +153,9 @@ impl Table {
             self.sealed.insert(shard, Sealed { tally, fragments, resident: None, spare_on: None });
         }
         for (index, (shards, _)) in self.intakes.iter_mut().enumerate() {
-            shards.retain(|&shard| matches!(own(shard), Some(Means::Complete(at) | Means::Incomplete(at)) if at == index));
+            shards.retain(
+                |&shard| matches!(own(shard), Some(Means::Complete(at) | Means::Incomplete(at)) if at == index),
+            );
         }
         let is_new = |&shard: &u32| own(shard) == Some(Means::Incomplete(self.intakes.len()));
         let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
@@ -177,9 +184,11 @@ impl Table {
             table.lock().intakes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
             let mut fragments = min_count.map(|_| Fragments::default());
             let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
-            let counted = counter.count(&intake.pile, *shard, min_count.unwrap_or(PROVISIONAL_MIN_COUNT), keep, compact)?;
+            let counted =
+                counter.count(&intake.pile, *shard, min_count.unwrap_or(PROVISIONAL_MIN_COUNT), keep, compact)?;
             fragments.iter_mut().for_each(Fragments::shrink_to_fit);
-            let sealed = Sealed { tally: counted.tally, fragments, resident: counted.kept.map(Arc::new), spare_on: None };
+            let sealed =
+                Sealed { tally: counted.tally, fragments, resident: counted.kept.map(Arc::new), spare_on: None };
             table.lock().sealed.insert(*shard, sealed);
             crew.reporter.advance();
             Ok(())
@@ -191,16 +200,21 @@ impl Table {
 
     /// Compacts the shards that were sealed before the threshold was known.
     fn compact<const W: usize>(&mut self, crew: &Crew, rules: &Rules) -> Result<()> {
-        let work: Vec<_> = self.sealed.values_mut().filter(|sealed| sealed.fragments.is_none()).map(Mutex::new).collect();
-        let compacted = crew.team.for_each(work.len(), || Compactor::<W>::new(rules.k), |compactor, index| {
-            let (mut sealed, mut fragments) = (work[index].lock(), Fragments::default());
-            let shard = sealed.resident.as_ref().expect("it was kept for this");
-            let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
-            (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-            fragments.shrink_to_fit();
-            sealed.fragments = Some(fragments);
-            Ok(())
-        });
+        let work: Vec<_> =
+            self.sealed.values_mut().filter(|sealed| sealed.fragments.is_none()).map(Mutex::new).collect();
+        let compacted = crew.team.for_each(
+            work.len(),
+            || Compactor::<W>::new(rules.k),
+            |compactor, index| {
+                let (mut sealed, mut fragments) = (work[index].lock(), Fragments::default());
+                let shard = sealed.resident.as_ref().expect("it was kept for this");
+                let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
+                (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
+                fragments.shrink_to_fit();
+                sealed.fragments = Some(fragments);
+                Ok(())
+            },
+        );
         compacted.map(drop)
     }
 
@@ -234,7 +248,8 @@ impl Table {
     fn shelve(&self, crew: &Crew, plan: Arc<Plan>, counted: &Counted) {
         let owners = counted.owners.iter().map(|&rank| crew.members[rank] as u32).collect();
         let directory = Directory { epoch: crew.roster.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
-        let shards = self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
+        let shards =
+            self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
         *crew.station.shelf.lock() = Some(Arc::new(Shelf { directory, shards }));
     }
 }
@@ -244,14 +259,22 @@ fn sample(crew: &Crew, reads: &Reads, k: usize) -> Result<Sample> {
     let (team, kmers) = (&*crew.team, reads.summary.kmers(k));
     let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
     let batch_stride = (reads.batches / team.size() / SAMPLED_BATCHES).clamp(1, sparseness);
-    let batches: Vec<_> = reads.to_scan.iter().filter(|(_, id)| Some(id.source) != reads.carried).step_by(batch_stride).collect();
+    let batches: Vec<_> =
+        reads.to_scan.iter().filter(|(_, id)| Some(id.source) != reads.carried).step_by(batch_stride).collect();
     let empty = || Sample::new(k, kmers, team.size());
-    let samples = team.for_each(batches.len(), || (empty(), Vec::new()), |(sample, spans), index| {
-        let batch = crew.station.store.get(batches[index].1)?;
-        let all = batch.stretches(spans);
-        let spans: Vec<_> = all.spans.iter().step_by(sparseness / batch_stride).cloned().collect();
-        sample.add(Stretches { spans: &spans, ..all });
-        Ok(())
-    })?;
-    team.all_reduce(samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty), Sample::merge)
+    let samples = team.for_each(
+        batches.len(),
+        || (empty(), Vec::new()),
+        |(sample, spans), index| {
+            let batch = crew.station.store.get(batches[index].1)?;
+            let all = batch.stretches(spans);
+            let spans: Vec<_> = all.spans.iter().step_by(sparseness / batch_stride).cloned().collect();
+            sample.add(Stretches { spans: &spans, ..all });
+            Ok(())
+        },
+    )?;
+    team.all_reduce(
+        samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty),
+        Sample::merge,
+    )
 }

@@ -61,7 +61,10 @@ mod tests {
     #[test]
     fn copies_leave_the_rack_or_host_and_are_spread_evenly() {
         for (nodes, per_host, per_rack) in [(2, 2, 2), (8, 8, 8), (40, 1, 40), (60, 20, 60), (120, 2, 40)] {
-            let at = |node: usize| Location { host: (node / per_host).to_string(), rack: Some((node / per_rack).to_string()) };
+            let at = |node: usize| Location {
+                host: (node / per_host).to_string(),
+                rack: Some((node / per_rack).to_string()),
+            };
             let locations: Vec<_> = (0..nodes).map(at).collect();
             let farthest = locations[0].distance(&locations[nodes - 1]);
             let mut held = vec![0; nodes];

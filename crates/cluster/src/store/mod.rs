@@ -137,7 +137,8 @@ impl Store {
 
     /// Reads a copy and checks it. It blocks.
     pub fn get(&self, id: BatchId) -> io::Result<Batch> {
-        let held = self.state.lock().held.get(&id).cloned().ok_or_else(|| io::Error::other("a saved batch has gone"))?;
+        let held =
+            self.state.lock().held.get(&id).cloned().ok_or_else(|| io::Error::other("a saved batch has gone"))?;
         let read = segment::read(&*held.file, held.offset).and_then(|(stamp, batch)| {
             let is_right = stamp.id == id && batch.digest() == held.digest;
             is_right.then_some(batch).ok_or_else(|| io::Error::other("another is in its place"))

@@ -62,12 +62,18 @@ fn feed(runtime: &Handle, client: &Client, pipe: &Pipe, is_resuming: bool, compa
         if !is_empty {
             comparing.fetch_add(1, SeqCst);
             let is_same = measure(&stream, &name, reads?, |_, _| Ok(()))? == closed;
-            ensure!(is_same, "{name} brings other reads than when this job began; remove its state folder to start afresh");
+            ensure!(
+                is_same,
+                "{name} brings other reads than when this job began; remove its state folder to start afresh"
+            );
             comparing.fetch_sub(1, SeqCst);
         }
         return Ok(());
     }
-    ensure!(!is_resuming || !is_empty, "the job was interrupted before it had saved all of {name}; supply those reads again, from their start");
+    ensure!(
+        !is_resuming || !is_empty,
+        "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
+    );
     let extent = submit_all(runtime, &stream, &name, reads.with_context(|| format!("cannot read {name}"))?, |_, _| ())?;
     Ok(runtime.block_on(stream.close(extent))?)
 }

@@ -48,7 +48,9 @@ fn query<const W: usize>(args: &Args, client: &Client, k: usize) -> Result<()> {
     let mut kmers = Vec::new();
     for given in &args.kmers {
         ensure!(given.len() == k, "`{given}` has {} letters, but the job counts {k}-mers", given.len());
-        kmers.push(Kmer::from_letters(given.as_bytes()).with_context(|| format!("`{given}` has a letter other than ACGT"))?);
+        kmers.push(
+            Kmer::from_letters(given.as_bytes()).with_context(|| format!("`{given}` has a letter other than ACGT"))?,
+        );
     }
     if let Some(path) = &args.fasta {
         thresh_reads::for_each_record(path, |_, letters| {

@@ -29,13 +29,23 @@ fn describe(status: &Status) -> String {
     let mut lines = vec![
         format!("phase    {}", progress::headline(status)),
         format!("input    {}", if status.saved { "saved" } else { "not all saved yet" }),
-        format!("nodes    {} of {} at work in epoch {}", with_role(Role::Member).count(), status.nodes.len(), status.epoch),
+        format!(
+            "nodes    {} of {} at work in epoch {}",
+            with_role(Role::Member).count(),
+            status.nodes.len(),
+            status.epoch
+        ),
         format!("council  {:?}, led by node {}", status.voters, status.leader),
     ];
     for (label, role) in [("standby", Role::Standby), ("absent", Role::Absent)] {
         let nodes: Vec<_> = with_role(role).collect();
         lines.extend((!nodes.is_empty()).then(|| format!("{label:8} {nodes:?}")));
     }
-    lines.extend(status.faults.iter().map(|fault| format!("fault    at {:.1} s, in {}: {}", fault.at_seconds, fault.phase, fault.what)));
+    lines.extend(
+        status
+            .faults
+            .iter()
+            .map(|fault| format!("fault    at {:.1} s, in {}: {}", fault.at_seconds, fault.phase, fault.what)),
+    );
     lines.join("\n")
 }

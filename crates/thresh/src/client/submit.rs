@@ -68,7 +68,12 @@ pub fn submit_all(
 }
 
 /// Cuts reads into the stream's batches, and visits each.
-pub fn measure(stream: &Submission, name: &str, reads: impl Read + Send, visit: impl Fn(u64, &Batch) -> Result<()> + Sync) -> Result<Extent> {
+pub fn measure(
+    stream: &Submission,
+    name: &str,
+    reads: impl Read + Send,
+    visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
+) -> Result<Extent> {
     let extent = Mutex::new(Extent::default());
     thresh_reads::for_each_batch_of(name, reads, stream.source().declared.batch_size, IN_FLIGHT, |ordinal, batch| {
         extent.lock().add(ordinal, batch.digest());
