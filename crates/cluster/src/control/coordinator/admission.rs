@@ -1,0 +1,100 @@
+//! Who may join, and what the job commits to when they do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Coordinator, Effect, Follower, Unheard};
+use crate::control::ledger::Command;
+use crate::control::messages::{Beat, Hello, Report};
+use crate::source::{Declared, Supply, hash_of};
+
+impl Coordinator {
+    pub fn on_beat(&mut self, now: Duration, beat: Beat) -> Result<Vec<Effect>, Unheard> {
+        let node = beat.node;
+        let is_new = self.followers.get(&node).is_none_or(|known| known.incarnation != beat.incarnation);
+        if is_new {
+            self.welcome(now, node, beat.incarnation, beat.hello.ok_or(Unheard::Stranger)?)?;
+        }
+        self.liveness.hear(node, now);
+        if let Some(inputs) = &self.followers[&node].inputs
+            && self.ledger.declarations.contains_key(&self.slot(node))
+        {
+            let verdict = self.check_inputs(node, inputs);
+            self.followers.get_mut(&node).expect("it is known").inputs = None;
+            verdict.inspect_err(|_| self.lose(node, "its inputs differ"))?;
+        }
+        let follower = self.followers.get_mut(&node).expect("it is known");
+        if beat.number <= follower.beat_number {
+            return Ok(Vec::new());
+        }
+        let is_news = follower.report.state != beat.report.state;
+        follower.advancing = (follower.report.done, follower.report.total) != (beat.report.done, beat.report.total);
+        (follower.beat_number, follower.report) = (beat.number, beat.report);
+
+        let mut effects = self.take_complaint(now, node);
+        if is_news || is_new && self.followers.len() == self.nodes() {
+            effects.extend(self.decide(now));
+        }
+        Ok(effects)
+    }
+
+    fn welcome(&mut self, now: Duration, node: usize, incarnation: u64, hello: Hello) -> Result<(), Unheard> {
+        if let Some((name, ours)) = self.terms.iter().find(|&(name, ours)| hello.terms.get(name) != Some(ours)) {
+            let theirs = hello.terms.get(name).map_or("not set", String::as_str);
+            let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", self.config.node);
+            return Err(Unheard::Refused(format!("node {node} cannot join: {difference}; give all the same options")));
+        }
+        self.check_inputs(node, &hello.inputs)?;
+        if self.ledger.view.members.get(&node).is_some_and(|&member| member != incarnation) {
+            self.lose(node, "it was restarted");
+            self.strikes.pardon(node);
+        }
+        self.liveness.expect(node, now);
+        self.last_arrival = now;
+        let (location, inputs, report) = (hello.location, Some(hello.inputs), Report::default());
+        self.followers
+            .insert(node, Follower { incarnation, location, inputs, beat_number: 0, report, advancing: true });
+        Ok(())
+    }
+
+    fn check_inputs(&self, node: usize, inputs: &[Declared]) -> Result<(), Unheard> {
+        let refusal = if !self.ledger.declarations.contains_key(&self.slot(node)) {
+            let absent = inputs.iter().find(|input| input.supply == Supply::AbsentFile);
+            absent.map(|input| format!("node {node} cannot find `{}`; check the path", input.name))
+        } else if inputs.is_empty() && self.config.terms.own_inputs {
+            // A blank replacement for a lost host can still do its share of the work.
+            None
+        } else {
+            self.ledger.changed_input(self.slot(node), inputs).map(|change| {
+                format!("the inputs are not those that this job began with: {change}; restore them, or start afresh with --force")
+            })
+        };
+        refusal.map_or(Ok(()), |refusal| Err(Unheard::Refused(refusal)))
+    }
+
+    /// What the ledger must hold before a team can form.
+    pub(super) fn bookkeeping(&self) -> Vec<Command> {
+        let mut commands = Vec::new();
+        if self.ledger.job.is_none() {
+            commands.push(Command::Found(hash_of(&self.config.incarnation)));
+        }
+        if self.ledger.outcome.is_some() {
+            commands.push(Command::Restart);
+        }
+        let undeclared =
+            self.followers.iter().filter(|&(&node, _)| !self.ledger.declarations.contains_key(&self.slot(node)));
+        let by_slot: BTreeMap<_, _> =
+            undeclared.filter_map(|(&node, it)| Some((self.slot(node), it.inputs.as_ref()?))).collect();
+        commands.extend(by_slot.into_iter().map(|(slot, inputs)| Command::Declare(slot, inputs.clone())));
+        commands
+    }
+
+    pub(super) fn slot(&self, node: usize) -> usize {
+        if self.config.terms.own_inputs { node } else { 0 }
+    }
+
+    pub(super) fn undeclared(&self) -> Vec<u64> {
+        let slots = 0..=self.slot(self.nodes() - 1);
+        slots.filter(|slot| !self.ledger.declarations.contains_key(slot)).map(|slot| slot as u64).collect()
+    }
+}

@@ -1,0 +1,203 @@
+//! The leader's decisions. It takes events and returns effects, and knows no socket and no clock.
+//!
+//! The team changes when a member is lost, when living members cannot work together, when one holds up all the rest,
+//! and when a node on standby is worth the restart that admitting it costs. A job that cannot go on pauses, and fails
+//! once it has made no headway for the pause limit.
+
+mod admission;
+mod outlook;
+mod regrouping;
+mod standstill;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::ledger::{Command, Ledger};
+use super::liveness::Liveness;
+use super::messages::{Phase, Report, State, beat_interval};
+use super::strikes::Strikes;
+use crate::config::{Config, Location};
+use crate::source::Declared;
+
+/// A leader is replaced only after a silence, which counts against it as a member too.
+const FORMER_LEADER_SILENCE: Duration = Duration::from_millis(1000);
+
+pub(crate) enum Event {
+    Tick,
+    /// No process listens at this node's address.
+    Gone(usize),
+    /// The ledger has changed.
+    Committed(Arc<Ledger>),
+    /// The last proposal has been committed or refused.
+    Answered,
+    /// A client has more reads to come.
+    ClientSeen,
+    /// A client wants the job to end.
+    Stop,
+}
+
+#[derive(Debug)]
+pub(crate) enum Effect {
+    Propose(Command),
+    /// See whether this node's process is still there.
+    Probe(usize),
+    /// Tell the user.
+    Warn(String),
+}
+
+/// Why a beat was not taken.
+pub(crate) enum Unheard {
+    Stranger,
+    Refused(String),
+}
+
+/// A node that is alive, as far as the leader knows.
+struct Follower {
+    incarnation: u64,
+    location: Location,
+    /// Until the ledger holds them.
+    inputs: Option<Vec<Declared>>,
+    beat_number: u64,
+    report: Report,
+    /// Whether its last beat showed more work done than the one before.
+    advancing: bool,
+}
+
+pub(crate) struct Coordinator {
+    config: Arc<Config>,
+    terms: BTreeMap<String, String>,
+    ledger: Arc<Ledger>,
+    followers: BTreeMap<usize, Follower>,
+    liveness: Liveness,
+    strikes: Strikes,
+    /// Members of the present view that are to be left out, and why.
+    lost: BTreeMap<usize, String>,
+    /// Why each node that is not in the team left it.
+    departures: BTreeMap<usize, String>,
+    /// When the first complaint about the present view came, and whom all of them accuse.
+    complaints: Option<(Duration, BTreeSet<usize>)>,
+    proposing: bool,
+    stopping: bool,
+    epoch_began: Duration,
+    last_arrival: Duration,
+    client_seen: Duration,
+    /// Since when the job has paused or regrouped without getting further than `furthest`.
+    troubled_since: Option<Duration>,
+    furthest: (usize, Phase),
+    pause: Option<String>,
+}
+
+impl Coordinator {
+    /// Takes over a job. Its members have from now until the time-out to find their new leader.
+    pub fn new(now: Duration, config: Arc<Config>, ledger: Arc<Ledger>, former: Option<usize>) -> (Self, Vec<Effect>) {
+        let mut liveness = Liveness::new(now, beat_interval(config.terms.peers.len()));
+        ledger.view.members.keys().for_each(|&node| liveness.expect(node, now));
+        let former = former.filter(|&node| node != config.node && ledger.view.members.contains_key(&node));
+        former.inspect(|&node| liveness.expect(node, now.saturating_sub(FORMER_LEADER_SILENCE)));
+        let coordinator = Self {
+            terms: config.terms.by_name(),
+            config,
+            ledger,
+            followers: BTreeMap::new(),
+            liveness,
+            strikes: Strikes::default(),
+            lost: BTreeMap::new(),
+            departures: BTreeMap::new(),
+            complaints: None,
+            proposing: false,
+            stopping: false,
+            epoch_began: now,
+            last_arrival: now,
+            client_seen: now,
+            troubled_since: None,
+            furthest: (0, Phase::Start),
+            pause: None,
+        };
+        (coordinator, former.map(Effect::Probe).into_iter().collect())
+    }
+
+    pub fn on(&mut self, now: Duration, event: Event) -> Vec<Effect> {
+        match event {
+            Event::Tick => self.tick(now),
+            Event::Gone(node) => self.lose(node, "its process is gone"),
+            Event::Committed(ledger) => self.adopt(now, ledger),
+            Event::Answered => self.proposing = false,
+            Event::ClientSeen => self.client_seen = now,
+            Event::Stop => self.stopping = true,
+        }
+        self.decide(now)
+    }
+
+    fn tick(&mut self, now: Duration) {
+        let passed = self.liveness.tick(now);
+        let timeout = self.liveness.timeout();
+        for node in self.liveness.give_up(now) {
+            self.lose(node, &format!("it was silent for over {timeout:.1?}"));
+        }
+        let members = self.ledger.view.members.len();
+        let busy: Vec<_> =
+            self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
+        let few_are_busy = members > 2 && busy.len() <= (members / 16).max(1) && self.reports().count() == members;
+        // One node may rightly spend minutes on a compressed file that only it can read.
+        let lags =
+            |(node, report): &&(usize, &Report)| report.phase != Phase::Ingest || !self.followers[node].advancing;
+        let holding_up: Vec<usize> = busy.iter().filter(|_| few_are_busy).filter(lags).map(|&(node, _)| node).collect();
+        self.strikes.note_lag(&holding_up, passed);
+        for node in self.strikes.laggards(now - self.epoch_began) {
+            self.bench(now, node, "it held up all the others");
+        }
+        let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
+        let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
+        if is_calm && (reached > self.furthest || now - self.epoch_began > 3 * self.ledger.view.patience) {
+            self.furthest = self.furthest.max(reached);
+            self.troubled_since = None;
+        }
+    }
+
+    fn decide(&mut self, now: Duration) -> Vec<Effect> {
+        if self.proposing || self.outcome().is_some() {
+            return Vec::new();
+        }
+        let mut effects = Vec::new();
+        let mut commands = self.bookkeeping();
+        let regrouping = self.regrouping(now, &commands);
+        let pause = self.reason_to_pause(now, &commands).filter(|_| regrouping.is_none());
+        if pause.is_some() || regrouping.as_ref().is_some_and(|(_, faults)| !faults.is_empty()) {
+            self.troubled_since.get_or_insert(now);
+        }
+        if let Some(reason) = pause.as_ref().filter(|_| pause != self.pause) {
+            effects.push(Effect::Warn(format!("paused for up to {} s: {reason}", self.time_left(now).as_secs())));
+        }
+        self.pause = pause;
+
+        if let Some(outcome) = self.ending(now, regrouping.as_ref().and_then(|(_, faults)| faults.last())) {
+            let witnesses = self.followers.values().map(|follower| follower.incarnation);
+            let members = self.ledger.view.members.values().copied();
+            commands.push(Command::End(outcome, witnesses.chain(members).chain([self.config.incarnation]).collect()));
+        } else if let Some((view, faults)) = regrouping {
+            effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
+            commands.push(Command::Regroup(view, faults));
+        }
+        if !commands.is_empty() {
+            self.proposing = true;
+            effects.push(Effect::Propose(Command::All(commands)));
+        }
+        effects
+    }
+
+    fn nodes(&self) -> usize {
+        self.config.terms.peers.len()
+    }
+
+    /// What a member has said of the present epoch.
+    fn report_of(&self, node: usize) -> Option<&Report> {
+        let (view, follower) = (&self.ledger.view, self.followers.get(&node)?);
+        let is_current = follower.report.epoch == view.epoch && view.members.get(&node) == Some(&follower.incarnation);
+        is_current.then_some(&follower.report)
+    }
+
+    fn reports(&self) -> impl Iterator<Item = (usize, &Report)> {
+        self.ledger.view.members.keys().filter_map(|&node| Some((node, self.report_of(node)?)))
+    }
+}

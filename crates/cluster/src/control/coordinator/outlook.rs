@@ -1,0 +1,76 @@
+//! What the coordinator tells nodes, clients and the council.
+
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::control::ledger::{Ledger, View};
+use crate::control::messages::{Bulletin, Phase, Roster};
+use crate::control::status::{NodeStatus, Pause, Role, Status};
+use crate::source::hash_of;
+
+impl Coordinator {
+    /// The number, incarnation and host of each node that is fit to vote. `None` while members are yet to be heard from.
+    pub fn candidates(&self) -> Option<impl Iterator<Item = (usize, u64, &str)>> {
+        let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains_key(node);
+        let is_known = self.ledger.view.epoch > 0 && self.ledger.view.members.keys().all(is_accounted_for);
+        is_known.then(|| self.followers.iter().map(|(&node, it)| (node, it.incarnation, it.location.host.as_str())))
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// What every node is told, sources included.
+    pub fn bulletin(&self, voters: Vec<usize>) -> Bulletin {
+        let View { epoch, ref members, patience, spans_hosts } = self.ledger.view;
+        let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
+        let (sources_version, outcome) = (self.ledger.sources_version(), self.outcome().cloned());
+        Bulletin {
+            edition: hash_of(&(self.config.incarnation, epoch, sources_version, &outcome, &voters)),
+            job: self.ledger.job.unwrap_or_default(),
+            leader: self.config.node,
+            voters,
+            roster: Roster { epoch, absent, patience, spans_hosts },
+            admitted: false,
+            sources_version,
+            sources: (epoch > 0).then(|| self.ledger.sources.clone()),
+            faults: self.ledger.faults.clone(),
+            outcome,
+        }
+    }
+
+    pub fn status(&self, now: Duration, voters: Vec<usize>) -> Status {
+        let view = &self.ledger.view;
+        let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
+        let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
+        let in_phase =
+            || self.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
+        let node_status = |node| {
+            let follower = self.followers.get(&node);
+            let is_member = view.members.contains_key(&node) && !self.lost.contains_key(&node);
+            NodeStatus {
+                node,
+                host: follower.map(|follower| follower.location.host.clone()),
+                role: if is_member { Role::Member } else { follower.map_or(Role::Absent, |_| Role::Standby) },
+                phase: self.report_of(node).map(|report| report.phase),
+            }
+        };
+        Status {
+            epoch: view.epoch,
+            leader: self.config.node,
+            voters,
+            phase,
+            k,
+            done: in_phase().map(|report| report.done).sum(),
+            total: in_phase().map(|report| report.total).sum(),
+            saved: view.epoch > 0 && view.members.keys().all(|&node| self.report_of(node).is_some_and(|it| it.saved)),
+            published: self.is_published(),
+            open_streams: self.open_streams(),
+            waiting_for: self.strikes.waited_for(),
+            pause: self.pause.clone().map(|reason| Pause { reason, seconds_left: self.time_left(now).as_secs() }),
+            outcome: self.outcome().cloned(),
+            nodes: (0..self.nodes()).map(node_status).collect(),
+            faults: self.ledger.faults.clone(),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! When the team changes, and who is in the next one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use thresh_report::Fault;
+
+use super::{Coordinator, Effect};
+use crate::control::ledger::{Command, Ledger, View};
+use crate::control::messages::State;
+use crate::control::strikes::Breakage;
+
+/// The first team waits this long after the latest arrival for nodes that have not come.
+const GATHERING: Duration = Duration::from_secs(5);
+/// Complaints about one fault come from many nodes, and the culprit is found from them all.
+const SETTLING: Duration = Duration::from_millis(300);
+
+impl Coordinator {
+    pub(super) fn take_complaint(&mut self, now: Duration, node: usize) -> Vec<Effect> {
+        let Some(State::Broken { accused, .. }) = self.report_of(node).map(|report| report.state.clone()) else {
+            return Vec::new();
+        };
+        let (_, probed) = self.complaints.get_or_insert_with(|| (now, BTreeSet::new()));
+        accused.into_iter().filter(|&accused| probed.insert(accused)).map(Effect::Probe).collect()
+    }
+
+    pub(super) fn lose(&mut self, node: usize, why: &str) {
+        self.followers.remove(&node);
+        self.liveness.forget(node);
+        self.leave_out(node, why);
+    }
+
+    pub(super) fn bench(&mut self, now: Duration, node: usize, why: &str) {
+        self.strikes.bench(now, node);
+        self.leave_out(node, why);
+    }
+
+    fn leave_out(&mut self, node: usize, why: &str) {
+        if self.ledger.view.members.contains_key(&node) {
+            self.lost.entry(node).or_insert_with(|| why.to_owned());
+            self.departures.insert(node, self.lost[&node].clone());
+        }
+    }
+
+    pub(super) fn adopt(&mut self, now: Duration, ledger: Arc<Ledger>) {
+        let is_new_epoch = ledger.view.epoch != self.ledger.view.epoch;
+        self.ledger = ledger;
+        if is_new_epoch {
+            (self.epoch_began, self.complaints) = (now, None);
+        }
+        // A member may have been lost while its view was being committed.
+        let members = &self.ledger.view.members;
+        self.lost.retain(|node, _| !is_new_epoch && members.contains_key(node));
+        for (&node, &incarnation) in members.iter().filter(|_| is_new_epoch) {
+            if self.followers.get(&node).is_some_and(|follower| follower.incarnation != incarnation) {
+                self.lost.insert(node, "it was restarted".to_owned());
+            } else if !self.followers.contains_key(&node) {
+                self.liveness.expect(node, now);
+            }
+        }
+    }
+
+    /// The next view, if it is time for one, and the faults that call for it.
+    pub(super) fn regrouping(&mut self, now: Duration, bookkeeping: &[Command]) -> Option<(View, Vec<Fault>)> {
+        if !bookkeeping.is_empty() || !self.undeclared().is_empty() || self.is_gathering(now) {
+            return None;
+        }
+        let breakage = self.lost.is_empty().then(|| self.judge_complaints(now)).flatten();
+        let old = &self.ledger.view;
+        // A member that has not found this leader yet is not lost until its time is up.
+        let mut members = old.members.clone();
+        members.retain(|node, _| !self.lost.contains_key(node));
+        let kept = members.len();
+        let available =
+            self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.strikes.is_benched(now, node));
+        members.extend(available.map(|(&node, follower)| (node, follower.incarnation)));
+
+        let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
+        let is_worth_admitting = members.len() - kept > if is_idle { 0 } else { kept / 3 };
+        // Only a council that has lost entries can be behind its nodes.
+        let latest = self.followers.values().map(|follower| follower.report.epoch).fold(old.epoch, u64::max);
+        let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || latest > old.epoch;
+        if !is_due || members.len() < self.config.terms.copies() {
+            return None;
+        }
+        let least_patience = Duration::from_secs(6) + 20 * Duration::from_millis(members.len() as u64);
+        let patience =
+            (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
+        let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
+        let spans_hosts = old.spans_hosts && kept > 0 || hosts.len() > 1;
+        Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
+    }
+
+    /// Once all who are accused have shown themselves alive, benches the repeat offenders and says what happened.
+    fn judge_complaints(&mut self, now: Duration) -> Option<String> {
+        let (since, accused) = self.complaints.as_ref()?;
+        let has_answered = |&node: &usize| self.liveness.has_heard_since(node, *since + SETTLING / 2);
+        if now < *since + SETTLING || !accused.iter().all(has_answered) {
+            return None;
+        }
+        let (mut breakages, mut causes) = (BTreeSet::<Breakage>::new(), BTreeMap::new());
+        for (node, report) in self.reports() {
+            let State::Broken { accused, cause } = &report.state else { continue };
+            let others = if accused.is_empty() { &[node][..] } else { accused };
+            breakages.extend(others.iter().map(|&other| (node.min(other), node.max(other))));
+            causes.insert(node, cause.clone());
+        }
+        self.complaints = None;
+        for node in self.strikes.blame(now, &breakages, self.config.node) {
+            self.bench(now, node, causes.get(&node).map_or("others cannot reach it", String::as_str));
+        }
+        causes.pop_first().map(|(node, cause)| format!("node {node} reports: {cause}"))
+    }
+
+    fn faults(&self, now: Duration, kept: usize, breakage: Option<String>) -> Vec<Fault> {
+        let phase = self.reports().map(|(_, report)| report.phase).min().unwrap_or_default().to_string();
+        let fault = |node, what| Fault { at_seconds: now.as_secs_f64(), phase: phase.clone(), node, what };
+        if self.lost.is_empty() {
+            breakage.map(|what| fault(None, what)).into_iter().collect()
+        } else if kept == 0 {
+            vec![fault(None, "every node was restarted".to_owned())]
+        } else {
+            self.lost.iter().map(|(&node, why)| fault(Some(node), format!("lost node {node}: {why}"))).collect()
+        }
+    }
+
+    /// Whether nodes that are all starting afresh may yet be joined by more.
+    pub(super) fn is_gathering(&self, now: Duration) -> bool {
+        let is_afresh = self.followers.values().all(|follower| follower.report.epoch == 0) && self.are_all_newcomers();
+        let are_all_here = self.followers.values().filter(|follower| follower.inputs.is_none()).count() == self.nodes();
+        is_afresh && !are_all_here && now < self.last_arrival + GATHERING
+    }
+
+    fn are_all_newcomers(&self) -> bool {
+        self.followers.iter().all(|(node, follower)| self.ledger.view.members.get(node) != Some(&follower.incarnation))
+    }
+}
