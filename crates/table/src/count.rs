@@ -8,16 +8,12 @@ use thresh_dna::Solid;
 
 use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, state_of};
 use crate::kernel::Instructions;
-use crate::pages::prefetch;
 use crate::pile::Pile;
 use crate::plan::Plan;
 use crate::record::{CARRIED, Record, SLACK, Stream};
 use crate::shard::Shard;
 use crate::tally::{Tallier, Tally};
 use crate::unroll::Unroller;
-
-/// Bytes of a pile that are on their way to the cache. The hardware's own guess stops at every small page.
-const READ_AHEAD: usize = 2048;
 
 /// A counted shard.
 pub struct Counted {
@@ -90,10 +86,7 @@ impl<const W: usize> Counter<W> {
         let stream = Stream { padded, k: self.k };
         let mut entries = stream.entries().map(
             #[inline(always)]
-            |(offset, entry)| {
-                prefetch(padded.as_ptr().wrapping_add(offset + READ_AHEAD));
-                (stream.record(entry), state_of(entry.weight))
-            },
+            |(_, entry)| (stream.record(entry), state_of(entry.weight)),
         );
         let mut inserts = 0;
         while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {

@@ -81,7 +81,7 @@ pub struct Cutter {
 }
 
 impl Cutter {
-    /// Buffers grow with the first batch, to about twice the size of its parcels.
+    /// Buffers grow with the first batch, to two or three times the size of its parcels.
     pub fn new(plan: &Plan) -> Self {
         Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), parcel: Vec::new() }
     }
@@ -124,12 +124,13 @@ struct Outlet<const W: usize> {
     plan: Plan,
     combiner: Combiner<W>,
     streams: Vec<Vec<u8>>,
+    batch_bytes_max: usize,
 }
 
 impl<const W: usize> Sorter<W> {
     fn new(plan: &Plan) -> Self {
         let streams = vec![Vec::new(); plan.shards()];
-        let outlet = Outlet { plan: plan.clone(), combiner: Combiner::default(), streams };
+        let outlet = Outlet { plan: plan.clone(), combiner: Combiner::default(), streams, batch_bytes_max: 0 };
         Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], outlet }
     }
 }
@@ -137,7 +138,7 @@ impl<const W: usize> Sorter<W> {
 impl<const W: usize> Sort for Sorter<W> {
     fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
         let Self { block, wanted, outlet } = self;
-        outlet.streams.iter_mut().for_each(Vec::clear);
+        outlet.clear();
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
@@ -158,6 +159,18 @@ impl<const W: usize> Sort for Sorter<W> {
 }
 
 impl<const W: usize> Outlet<W> {
+    /// If reads are sorted, every shard in turn has a batch in which it is heavy. The room for that is not kept.
+    fn clear(&mut self) {
+        let room: usize = self.streams.iter().map(Vec::capacity).sum();
+        self.batch_bytes_max = self.batch_bytes_max.max(self.streams.iter().map(Vec::len).sum());
+        for stream in &mut self.streams {
+            if room > 3 * self.batch_bytes_max {
+                stream.shrink_to_fit();
+            }
+            stream.clear();
+        }
+    }
+
     #[inline(always)]
     fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64) {
         let (layout, streams) = (block.layout, &mut *self.streams);

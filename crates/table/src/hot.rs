@@ -86,9 +86,12 @@ fn split<const W: usize>(plan: &Plan, home: u32, record: Record<W>, mut visit: i
     for run in places[first..=last].chunk_by(|a, b| a == b) {
         let foreign = [start > first, start + run.len() <= last];
         let kmers = run.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]);
-        if let Some(place) = run[0].filter(|_| kmers > 0) {
-            let header = Header::new(kmers, foreign, place.partition);
-            let piece = Record::untrimmed(&bytes, HEADER_BASES + start - usize::from(foreign[0]), header);
+        // Two k-mers at a time, or a homopolymer would send its one junction a record of every length.
+        for done in (0..kmers).step_by(2) {
+            let Some(place) = run[0] else { break };
+            let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + 2 >= kmers];
+            let header = Header::new((kmers - done).min(2), foreign_ends, place.partition);
+            let piece = Record::untrimmed(&bytes, HEADER_BASES + start - usize::from(foreign[0]) + done, header);
             visit(place.shard, piece.trimmed(plan.k()));
         }
         start += run.len();

@@ -48,9 +48,10 @@ impl Layout {
         let partition_bits = home_bits.saturating_sub(shard_bits).min(PARTITION_BITS_MAX);
         let home_bits = shard_bits + partition_bits;
         // Short minimizers make long super-k-mers, but of the 4^m / 2 only about one in k - m is often chosen, and
-        // every partition needs a few of those.
+        // much fewer of those than partitions would make partitions outgrow the cache.
         let longest = (k - 3).min(16);
-        let m = (7..longest).find(|&m| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << home_bits).unwrap_or(longest);
+        let m =
+            (7..longest).find(|&m| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1)).unwrap_or(longest);
         Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(14)) }
     }
 

@@ -20,6 +20,8 @@ pub const SLACK: usize = 80;
 pub const CARRIED: u64 = 0;
 /// The header takes the room of this many bases.
 pub const HEADER_BASES: usize = 8;
+/// Bytes of a stream that are on their way to the cache. The hardware's own guess stops at every small page.
+const READ_AHEAD: usize = 1024;
 const LONG_WEIGHT: u64 = 64;
 
 /// The first two bytes of a record.
@@ -225,6 +227,7 @@ impl Stream<'_> {
         std::iter::from_fn(move || {
             let offset = next;
             let entry = (offset < self.len()).then(|| self.entry(offset))?;
+            prefetch(self.padded.as_ptr().wrapping_add(offset + READ_AHEAD));
             next = entry.end;
             Some((offset, entry))
         })
