@@ -1,8 +1,8 @@
 //! The hash table that counts super-k-mers and k-mers alike: open addressing, linear probing, reused while it is hot.
 //!
-//! Entries lie end to end in the order of their first sighting, and the table proper holds only their numbers, so it can
-//! be sparse and yet small. A hit and a first sighting take the same path, so only a collision can be mispredicted. New
-//! entries wait in a short stage while their slots are prefetched.
+//! A hit and a first sighting take the same path through [`Counts::add`], so only a collision can be mispredicted, and
+//! the table is kept sparse enough for those to be rare. A list of the filled slots makes draining cost only what was
+//! put in, and gives the keys back in the order of their first sighting.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -46,33 +46,31 @@ const fn factors() -> [u64; 9] {
 /// A key of whole words, and its state.
 #[derive(Clone, Copy, Zeroable)]
 #[repr(C)]
-struct Entry<K>(K, State);
+struct Slot<K>(K, State);
 
-// SAFETY: both fields are `Pod`, and `Counts::default` asserts that there is no padding before any entry is cast.
-unsafe impl<K: Pod> Pod for Entry<K> {}
+// SAFETY: both fields are `Pod`, and `Counts::default` asserts that there is no padding before any slot is cast.
+unsafe impl<K: Pod> Pod for Slot<K> {}
 
 /// Entries that wait for their slots to reach the cache.
 pub const STAGE: usize = 128;
 
 /// States by key.
 pub struct Counts<K> {
-    /// Numbers of entries, or zero. Only the first `1 << bits` are in use, and at most one in [`SPARSENESS`] is filled.
-    slots: Pages<u32>,
+    /// Only the first `1 << bits` are in use; the rest are empty. At most half of those are filled.
+    slots: Pages<Slot<K>>,
     bits: u32,
-    /// Entry zero has the state zero, and `len` follow it.
-    entries: Pages<Entry<K>>,
+    /// Has room for every slot that may be filled, and one more.
+    filled: Vec<u32>,
     len: usize,
-    staged: [(Entry<K>, u64); STAGE],
+    staged: [(Slot<K>, u64); STAGE],
     staged_len: usize,
 }
 
-const SPARSENESS: usize = 4;
-
 impl<K: Pod> Default for Counts<K> {
     fn default() -> Self {
-        const { assert!(size_of::<Entry<K>>() == size_of::<K>() + size_of::<State>()) };
-        let staged = [(Entry::zeroed(), 0); STAGE];
-        Self { slots: Pages::zeroed(2), bits: 1, entries: Pages::zeroed(1), len: 0, staged, staged_len: 0 }
+        const { assert!(size_of::<Slot<K>>() == size_of::<K>() + size_of::<State>()) };
+        let staged = [(Slot::zeroed(), 0); STAGE];
+        Self { slots: Pages::zeroed(2), bits: 1, filled: vec![0; 2], len: 0, staged, staged_len: 0 }
     }
 }
 
@@ -85,15 +83,12 @@ impl<K: Pod> Counts<K> {
     /// Sizes an empty table. It still grows if it must.
     pub fn expect(&mut self, keys: usize) {
         assert_eq!(self.len, 0, "only an empty table is sized");
-        self.resize_slots(keys);
-    }
-
-    fn resize_slots(&mut self, keys: usize) {
-        let slots = (SPARSENESS * keys.max(1)).next_power_of_two();
-        assert!(slots <= 1 << 32, "a table has at most 2^30 keys");
+        let slots = (2 * keys).max(16).next_power_of_two();
+        assert!(slots <= 1 << 32, "a table has fewer than 2^31 keys");
         self.bits = slots.ilog2();
         if self.slots.len() < slots {
             self.slots = Pages::zeroed(slots);
+            self.filled = vec![0; slots / 2 + 1];
         }
     }
 
@@ -111,8 +106,8 @@ impl<K: Pod> Counts<K> {
         }
         let (slots, shift, mut added) = (self.slots.as_ptr(), 64 - self.bits, 0);
         for (staged, (key, state)) in self.staged[self.staged_len..][..most].iter_mut().zip(entries) {
-            *staged = (Entry(key, state), hash(&key));
-            prefetch(slots.wrapping_add((staged.1 >> shift) as usize));
+            *staged = (Slot(key, state), hash(&key));
+            prefetch_slot(slots.wrapping_add((staged.1 >> shift) as usize));
             added += 1;
         }
         self.staged_len += added;
@@ -127,76 +122,72 @@ impl<K: Pod> Counts<K> {
 
     #[inline(always)]
     fn commit(&mut self) {
-        if SPARSENESS * self.len_bound() > 1 << self.bits || self.len_bound() >= self.entries.len() {
+        if 2 * self.len_bound() > 1 << self.bits {
             self.grow();
         }
         let staged = &self.staged[..std::mem::take(&mut self.staged_len)];
-        let (slots, entries, mut len) = (&mut self.slots[..1 << self.bits], &mut *self.entries, self.len);
-        let (shift, last) = (64 - self.bits, slots.len() - 1);
-        if len * size_of::<Entry<K>>() > 1 << 19 {
-            for (_, hash) in staged {
-                let entry = entries.as_ptr().wrapping_add(slots[(hash >> shift) as usize & last] as usize);
-                prefetch(entry);
-                prefetch(entry.wrapping_add(1).wrapping_byte_sub(1));
-            }
-        }
-        for (Entry(key, state), hash) in staged {
-            let mut at = (hash >> shift) as usize & last;
-            let (number, before) = loop {
-                let number = slots[at] as usize;
-                let entry = &entries[number];
-                if takes(entry, key) {
-                    break (number, entry.1);
-                }
-                std::hint::cold_path();
-                at = (at + 1) & last;
-            };
-            len += usize::from(number == 0);
-            let number = std::hint::select_unpredictable(number == 0, len, number);
-            entries[number] = Entry(*key, (before & !(state & FLAGS)) + state);
-            slots[at] = number as u32;
-        }
-        self.len = len;
+        self.len = insert(&mut self.slots[..1 << self.bits], &mut self.filled, self.len, staged);
     }
 
     #[cold]
     fn grow(&mut self) {
-        let keys = self.len_bound();
-        if keys >= self.entries.len() {
-            let mut entries = Pages::zeroed(2 * keys);
-            entries[..=self.len].copy_from_slice(&self.entries[..=self.len]);
-            self.entries = entries;
-        }
-        if SPARSENESS * keys > 1 << self.bits {
-            self.slots[..1 << self.bits].fill(0);
-            self.resize_slots(keys);
-            let slots = &mut self.slots[..1 << self.bits];
-            for (number, entry) in (1..).zip(&self.entries[1..][..self.len]) {
-                let mut at = (hash(&entry.0) >> (64 - self.bits)) as usize;
-                while slots[at] != 0 {
-                    at = (at + 1) & (slots.len() - 1);
-                }
-                slots[at] = number;
-            }
-        }
+        let (keys, mut entries) = (self.len_bound(), Vec::with_capacity(self.len));
+        self.drain_slots(|key, state| entries.push((Slot(key, state), hash(&key))));
+        self.expect(keys);
+        self.len = insert(&mut self.slots[..1 << self.bits], &mut self.filled, 0, &entries);
     }
 
-    /// Empties the table, in the order of first sightings.
+    /// Empties the table.
     #[inline(always)]
-    pub fn drain(&mut self, mut visit: impl FnMut(K, State)) {
+    pub fn drain(&mut self, visit: impl FnMut(K, State)) {
         self.commit();
-        if self.len > 0 {
-            self.slots[..1 << self.bits].fill(0);
-        }
-        for entry in &self.entries[1..][..std::mem::take(&mut self.len)] {
-            visit(entry.0, entry.1);
+        self.drain_slots(visit);
+    }
+
+    #[inline(always)]
+    fn drain_slots(&mut self, mut visit: impl FnMut(K, State)) {
+        let (slots, filled) = (&mut *self.slots, &self.filled[..std::mem::take(&mut self.len)]);
+        for (number, &at) in filled.iter().enumerate() {
+            if let Some(&later) = filled.get(number + 16) {
+                prefetch_slot(slots.as_ptr().wrapping_add(later as usize));
+            }
+            let slot = &mut slots[at as usize];
+            visit(slot.0, std::mem::take(&mut slot.1));
         }
     }
 }
 
-/// Whether an entry is the empty one or holds the key, as one test: which of the two it is cannot be predicted.
+/// Puts entries, each with its hash, into slots of which `len` are filled, and returns how many are then.
 #[inline(always)]
-fn takes<K: Pod>(entry: &Entry<K>, key: &K) -> bool {
-    let difference = words(&entry.0).iter().zip(words(key)).fold(0, |bits, (held, sought)| bits | held ^ sought);
-    u128::from(difference) * u128::from(entry.1) == 0
+fn insert<K: Pod>(slots: &mut [Slot<K>], filled: &mut [u32], mut len: usize, entries: &[(Slot<K>, u64)]) -> usize {
+    assert!(slots.len() > 1 && slots.len().is_power_of_two() && len + entries.len() < filled.len());
+    let (shift, last) = (64 - slots.len().ilog2(), slots.len() - 1);
+    for (Slot(key, state), hash) in entries {
+        let mut at = (hash >> shift) as usize;
+        // SAFETY: the shift and the mask both keep `at` below the number of slots, a power of two.
+        while !takes(unsafe { slots.get_unchecked(at) }, key) {
+            std::hint::cold_path();
+            at = (at + 1) & last;
+        }
+        // SAFETY: `at` is as above, and `len` grows by at most one for each entry, for which there is room.
+        let (slot, next) = unsafe { (slots.get_unchecked_mut(at), filled.get_unchecked_mut(len)) };
+        len += usize::from(slot.1 == 0);
+        (*slot, *next) = (Slot(*key, (slot.1 & !(state & FLAGS)) + state), at as u32);
+    }
+    len
+}
+
+#[inline(always)]
+fn prefetch_slot<K>(slot: *const Slot<K>) {
+    prefetch(slot);
+    if 64 % size_of::<Slot<K>>() != 0 {
+        prefetch(slot.wrapping_add(1).wrapping_byte_sub(1));
+    }
+}
+
+/// Whether a slot is empty or holds the key, as one test: which of the two it is cannot be predicted.
+#[inline(always)]
+fn takes<K: Pod>(slot: &Slot<K>, key: &K) -> bool {
+    let difference = words(&slot.0).iter().zip(words(key)).fold(0, |bits, (held, sought)| bits | held ^ sought);
+    (u128::from(difference) * u128::from(slot.1)) == 0
 }
