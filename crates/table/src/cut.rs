@@ -143,10 +143,7 @@ impl<const W: usize> Sort for Sorter<W> {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
                 #[inline(always)]
-                || match weight {
-                    1 => outlet.send_cold(block, cold, 1),
-                    _ => outlet.send_cold(block, cold, weight),
-                },
+                || outlet.send_cold(block, cold, weight),
             );
             block.instructions.run(
                 #[inline(always)]

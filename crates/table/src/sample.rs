@@ -24,6 +24,8 @@ const EVIDENCE_MIN: f64 = 32.0;
 const COMBINED_SHARE_MAX: f64 = 0.6;
 /// A slot that outweighs this share of a node's fair load is split, which leaves a margin for a wrong guess.
 const NODE_SHARE_MAX: f64 = 0.6;
+/// The same for records that were seen only once. If they really are all distinct, each costs four times the usual work.
+const LONE_SHARE_MAX: f64 = 0.3;
 /// A slot that outweighs one part in so many of the job is split even if its node could take it, or one thread would
 /// be left counting it alone, far outside its cache.
 const PARTS_MIN: f64 = 1000.0;
@@ -130,11 +132,11 @@ impl Sample {
         let layout = self.layout;
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
-        let giant_share = (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64);
-        let load_max = total * giant_share.min(NODE_SHARE_MAX / self.nodes as f64);
+        let too_heavy = |load: f64, share: f64| load > (total * self.job_share(share)).max(EVIDENCE_MIN);
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
-            if remedies.split && load > load_max.max(EVIDENCE_MIN) {
+            if remedies.split && (too_heavy(load, NODE_SHARE_MAX) || too_heavy(self.slots[slot].lone(), LONE_SHARE_MAX))
+            {
                 heat[slot] = Heat::Split;
                 // A record is split into one for each junction.
                 split_load += load * layout.window() as f64 / 2.0;
@@ -155,11 +157,17 @@ impl Sample {
         }
     }
 
+    /// The share of the job that is a share of one node's load, or that makes a giant partition if that is less.
+    fn job_share(&self, node_share: f64) -> f64 {
+        let giant_share = (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64);
+        giant_share.min(node_share / self.nodes as f64)
+    }
+
     /// Whether a slot is worth combining, and how many of its sampled records would then be sent.
     fn combined(&self, slot: &Sightings, remedies: Remedies) -> (Heat, f64) {
         let window_share = (self.bases as f64 / (self.windows.max(1) * BATCH_BASES) as f64).min(1.0);
         let (all, repeated) = (f64::from(slot.all), f64::from(slot.second));
-        let left = f64::from(slot.first) - repeated + repeated * window_share;
+        let left = slot.lone() + repeated * window_share;
         if remedies.combine && all >= EVIDENCE_MIN && left <= COMBINED_SHARE_MAX * all {
             (Heat::Combined, left)
         } else {
@@ -169,6 +177,10 @@ impl Sample {
 }
 
 impl Sightings {
+    fn lone(&self) -> f64 {
+        f64::from(self.first) - f64::from(self.second)
+    }
+
     fn add(&mut self, other: Self) {
         self.all = self.all.saturating_add(other.all);
         self.first = self.first.saturating_add(other.first);
