@@ -28,5 +28,5 @@ pub use control::messages::Phase;
 pub use control::status::{NodeStatus, Pause, Role, Status};
 pub use job::publish::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
 pub use node::Node;
-pub use platform::{Disk, File, Folder, Network, Platform};
+pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use source::{Declared, Extent, FileFacts, Source, Supply};

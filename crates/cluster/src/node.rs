@@ -90,8 +90,8 @@ impl Node {
         });
         let leader =
             Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
-        let follower =
-            Follower { config, council: council.clone(), caller, progress: Arc::new(Progress::new(gauges)), bulletin };
+        let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
+        let follower = Follower { config, council: council.clone(), caller, progress, bulletin };
         Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
     }
 

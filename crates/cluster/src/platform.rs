@@ -10,6 +10,8 @@ use futures_util::future::BoxFuture;
 use thresh_exchange::Scheduler;
 use thresh_transport::{Gate, Stream};
 
+use crate::control::messages::Phase;
+
 /// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
 pub trait Network: Send + Sync {
     /// `ConnectionRefused` means that no process is there.
@@ -42,6 +44,16 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
+/// Follows a node's program, and may hold it up. That is how tests aim a fault at a phase.
+pub trait Observer: Send + Sync {
+    /// The program begins a phase.
+    fn enter(&self, _epoch: u64, _k: usize, _phase: Phase) {}
+    /// It has done one more unit of that phase's work.
+    fn advance(&self) {}
+}
+
+impl Observer for () {}
+
 /// A node's machine.
 #[derive(Clone)]
 pub struct Platform {
@@ -51,6 +63,15 @@ pub struct Platform {
     pub disk: Arc<dyn Disk>,
     /// Its threads.
     pub scheduler: Arc<dyn Scheduler>,
+    /// Whoever watches it.
+    pub observer: Arc<dyn Observer>,
+}
+
+impl Platform {
+    /// A machine that nobody watches.
+    pub fn new(network: Arc<dyn Network>, disk: Arc<dyn Disk>, scheduler: Arc<dyn Scheduler>) -> Self {
+        Self { network, disk, scheduler, observer: Arc::new(()) }
+    }
 }
 
 impl Network for Gate {

@@ -24,7 +24,7 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::{pipes, progress};
 use crate::state::{LAUNCH, PEERS, StateDir};
-use crate::{inputs, machine, member, output, setup};
+use crate::{Refit, inputs, machine, member, output, setup};
 
 const MOST_RESTARTS: usize = 3;
 const SUPERVISION: Duration = Duration::from_millis(250);
@@ -96,7 +96,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     result.and_then(member::conclude).inspect_err(|_| output::withdraw(&job.assembly.out))
 }
 
-pub fn run_child(args: &ChildArgs) -> Result<()> {
+pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let state = StateDir(args.state_dir.clone());
     let Launch { config, secret_file, launcher } = state.read_json(LAUNCH).context("the launcher's notes are gone")?;
@@ -112,7 +112,7 @@ pub fn run_child(args: &ChildArgs) -> Result<()> {
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
     };
     member::runtime_for(&config)?
-        .block_on(member::run(config, args.rank, &state, listener, gate, tell_launcher))
+        .block_on(member::run(config, args.rank, &state, listener, gate, refit, tell_launcher))
         .map(drop)
 }
 

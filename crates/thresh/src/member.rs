@@ -12,12 +12,12 @@ use tokio::runtime::Runtime;
 use crate::args::{Job, peer_list};
 use crate::client::{pipes, progress};
 use crate::state::{PEERS, StateDir};
-use crate::{inputs, machine, output, setup};
+use crate::{Refit, inputs, machine, output, setup};
 
 const DECLARED: &str = "inputs.json";
 
 /// One of the nodes of `--peers`.
-pub fn run_with_peers(job: &Job) -> Result<()> {
+pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
     let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
@@ -44,7 +44,7 @@ pub fn run_with_peers(job: &Job) -> Result<()> {
         if rank == 0 {
             tokio::spawn(async move { progress::show(&client, |_| ()).await });
         }
-        feeders.beside(run(config, rank, &state, listener, gate, |_| ())).await
+        feeders.beside(run(config, rank, &state, listener, gate, refit, |_| ())).await
     })?;
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
         state.remove_nodes(rank..rank + 1);
@@ -66,6 +66,7 @@ pub async fn run(
     state: &StateDir,
     listener: TcpListener,
     gate: Arc<Gate>,
+    refit: Refit,
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
     let own = StateDir::create(&state.node(node))?;
@@ -73,8 +74,7 @@ pub async fn run(
     std::fs::File::open(&state.0)?.sync_all()?;
     own.write("pid", &std::process::id().to_string())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };
-    let platform =
-        Platform { network: gate.clone(), disk: Arc::new(Folder(own.0.clone())), scheduler: Arc::new(Threads) };
+    let platform = refit(Platform::new(gate.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads)));
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.0.display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),

@@ -7,11 +7,13 @@ use tokio::sync::watch;
 
 use super::ledger::Outcome;
 use super::messages::{Phase, Report, State};
+use crate::platform::Observer;
 
 pub(crate) struct Progress {
     /// Only a change of state wakes the watchers.
     report: watch::Sender<Report>,
     gauges: Arc<Gauges>,
+    observer: Arc<dyn Observer>,
 }
 
 /// Writes the report of one epoch, and has no effect once a later one has begun.
@@ -22,8 +24,8 @@ pub(crate) struct Reporter {
 }
 
 impl Progress {
-    pub fn new(gauges: Arc<Gauges>) -> Self {
-        Self { report: watch::Sender::default(), gauges }
+    pub fn new(gauges: Arc<Gauges>, observer: Arc<dyn Observer>) -> Self {
+        Self { report: watch::Sender::default(), gauges, observer }
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
@@ -43,6 +45,7 @@ impl Progress {
 impl Reporter {
     pub fn enter(&self, k: usize, phase: Phase) {
         self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
+        self.progress.observer.enter(self.epoch, k, phase);
     }
 
     pub fn finish_at(&self, phase: Phase) {
@@ -55,6 +58,7 @@ impl Reporter {
 
     pub fn advance(&self) {
         self.update(|report| report.done += 1);
+        self.progress.observer.advance();
     }
 
     pub fn all_saved(&self) {
