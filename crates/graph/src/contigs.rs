@@ -56,6 +56,11 @@ impl Contigs {
         &self.chunks
     }
 
+    /// The number of this node's contigs.
+    pub fn count(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.count as u64).sum()
+    }
+
     /// The length in bases of each of this node's contigs.
     pub fn lengths(&self) -> impl Iterator<Item = u64> + '_ {
         self.chunks.iter().flat_map(Chunk::contigs).map(|contig| contig.sequence.bases() as u64)

@@ -45,8 +45,7 @@ pub struct Printer<'a> {
 impl<'a> Printer<'a> {
     /// Names the contigs and, for `gfa`, finds their links. The whole team must call this.
     pub fn new<const W: usize>(team: &Team, contigs: &'a Contigs, gfa: bool) -> Result<Self> {
-        let count: u64 = contigs.chunks.iter().map(|chunk| chunk.count as u64).sum();
-        let counts = team.all_gather(count)?;
+        let counts = team.all_gather(contigs.count())?;
         let before = |rank: usize| counts[..rank].iter().sum::<u64>();
         let name = |next: &mut u64, count: usize| Some(std::mem::replace(next, *next + count as u64));
         let names: Vec<_> = contigs.chunks.iter().map(|chunk| chunk.count).scan(before(team.rank()), name).collect();

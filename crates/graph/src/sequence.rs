@@ -86,7 +86,7 @@ impl<'a> Sequence<'a> {
 
     /// The packed form, 32 bases to a word with the first in the lowest bits. Bits past the end are zero.
     #[inline]
-    pub fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
+    pub(crate) fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
         (0..self.words.len()).map(move |word| self.window(32 * word as isize) & first_bases(self.len - 32 * word))
     }
 

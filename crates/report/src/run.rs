@@ -67,6 +67,10 @@ pub struct Round {
     pub min_count: u64,
     /// Distinct k-mers that reach it.
     pub kmers_solid: u64,
+    /// K-mers below it that bridged a gap.
+    pub kmers_rescued: u64,
+    /// K-mers that were removed as errors or, in the last round, left out with contigs too short or doubtful to write.
+    pub kmers_removed: u64,
     /// Batched rounds that the longest joining took.
     pub join_rounds: u32,
     /// Contigs that came of it.

@@ -40,8 +40,8 @@ pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Find
     let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
     let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
 
-    let copies = Copies::new(crew);
-    let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk)).map(|()| id))?;
+    let (copies, next_k) = (Copies::new(crew), findings.later_ks[findings.rounds.len() - 1]);
+    let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk, next_k)).map(|()| id))?;
     copies.finish()?;
     crew.barrier()?;
     let milestone = Milestone { findings, manifest: reads.manifest, source, epoch, batches: counts.iter().sum() };
@@ -78,12 +78,11 @@ impl Milestone {
     }
 }
 
-fn pack(chunk: &Chunk) -> Batch {
-    let (mut builder, mut packed) = (BatchBuilder::default(), Vec::new());
-    for contig in chunk.contigs() {
-        packed.clear();
-        packed.extend(contig.sequence.words().flat_map(u64::to_le_bytes));
-        builder.push_packed(&packed, 0..contig.sequence.bases());
+/// Leaves out the contigs that are too short to hold a k-mer of the next round.
+fn pack(chunk: &Chunk, next_k: usize) -> Batch {
+    let mut builder = BatchBuilder::default();
+    for contig in chunk.contigs().filter(|contig| contig.sequence.bases() >= next_k) {
+        builder.push_packed(contig.packed(), 0..contig.sequence.bases());
     }
     builder.finish(false)
 }

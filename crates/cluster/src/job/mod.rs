@@ -16,17 +16,17 @@ pub mod record;
 mod roll;
 mod scatter;
 mod table;
+mod walk;
 
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::{Census, Contigs};
-use thresh_report::Round;
+use thresh_graph::Contigs;
 
 use self::carry::Milestone;
 use self::crew::Crew;
 use self::ingest::{Reads, Unchanged};
 use self::record::Findings;
-use self::table::{Counted, Table};
+use self::table::Table;
 use crate::control::ledger::Outcome;
 use crate::control::messages::{Phase, State};
 
@@ -71,7 +71,7 @@ fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -
         let counted = with_width!(k, W => table.count::<W>(crew, input, k))?;
         let mut findings = before.map_or_else(|| Findings::first(crew, reads, &counted), |(findings, _)| findings);
         let is_last = findings.rounds.len() == findings.later_ks.len();
-        let (contigs, round) = with_width!(k, W => walk::<W>(crew, table, &counted))?;
+        let (contigs, round) = with_width!(k, W => walk::walk::<W>(crew, table, &counted, is_last))?;
         findings.rounds.push(round);
         if is_last {
             return Ok((contigs, findings));
@@ -83,24 +83,4 @@ fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -
         }
         before = Some((findings, input));
     }
-}
-
-/// Joins the table's fragments into unitigs, and checks that these hold each of its k-mers once.
-fn walk<const W: usize>(crew: &Crew, table: &Table, counted: &Counted) -> Result<(Contigs, Round)> {
-    let (team, k, min_count) = (&*crew.team, counted.rules.k, counted.rules.min_count);
-    crew.enter(k, Phase::Link);
-    let linked = thresh_graph::link::<W>(team, k, &table.fragments())?;
-    crew.enter(k, Phase::Join);
-    let contigs = thresh_graph::join::<W>(team, linked)?;
-
-    let own = (contigs.census(team)?, contigs.lengths().count() as u64);
-    let (census, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
-    crew.verify(
-        "the k-mers in the unitigs",
-        census,
-        Census { kmers: counted.tally.solid, checksum: counted.tally.solid_checksum },
-    )?;
-    let kmers_solid = counted.tally.spectrum.at_least(min_count);
-    let round = Round { k, min_count, kmers_solid, join_rounds: contigs.join_rounds(), contigs: count };
-    Ok((contigs, round))
 }

@@ -89,6 +89,15 @@ impl Table {
         self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
     }
 
+    pub fn plan(&self) -> &Plan {
+        self.plan.as_ref().expect("counting is over")
+    }
+
+    /// One of this member's shards, in a job that cleans.
+    pub fn resident(&self, shard: u32) -> &Shard {
+        self.sealed[&shard].resident.as_ref().expect("it was kept for rescue")
+    }
+
     /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
     fn fill(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<usize>)> {
         let (plan, stocks) = self.take_stock(crew, reads, k)?;

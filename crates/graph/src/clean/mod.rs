@@ -77,8 +77,7 @@ struct Graph<'a, const W: usize> {
 impl<'a, const W: usize> Graph<'a, W> {
     fn new(team: &'a Team, unitigs: Contigs, rules: &'a Rules) -> Result<Self> {
         assert_eq!(unitigs.k, rules.k, "the rules are this round's");
-        let count: u64 = unitigs.chunks.iter().map(|chunk| chunk.count as u64).sum();
-        let total = team.all_reduce(count, |left, right| left + right)?;
+        let total = team.all_reduce(unitigs.count(), |left, right| left + right)?;
         let (home_routes, crossroads_routes) =
             (unitigs.routes, Routes::for_words(team, 2 * total * Visit::<W>::WORDS as u64));
         let homes = team.map(unitigs.chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {

@@ -1,0 +1,76 @@
+//! From a counted table to a round's contigs. Each step shows that it lost no k-mer and invented none.
+
+use std::io;
+
+use thresh_dna::Kmer;
+use thresh_exchange::Result;
+use thresh_graph::{Census, Changes, Contigs, Counts};
+use thresh_report::Round;
+use thresh_rules::Around;
+use thresh_table::{Place, Plan};
+
+use super::crew::Crew;
+use super::table::{Counted, Table};
+use crate::control::messages::Phase;
+
+/// Only the contigs of the last round are filtered: the next round can use the others.
+pub(super) fn walk<const W: usize>(
+    crew: &Crew,
+    table: &Table,
+    counted: &Counted,
+    is_last: bool,
+) -> Result<(Contigs, Round)> {
+    let (team, Counted { rules, tally, owners }) = (&*crew.team, counted);
+    crew.enter(rules.k, Phase::Link);
+    let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
+    crew.enter(rules.k, Phase::Join);
+    let mut contigs = thresh_graph::join::<W>(team, linked)?;
+
+    let mut changes = Changes::default();
+    if !crew.config().terms.options.unitigs {
+        crew.enter(rules.k, Phase::Clean);
+        (contigs, changes) =
+            thresh_graph::clean::<W>(team, contigs, rules, &Resident { table, plan: table.plan(), owners })?;
+        if is_last {
+            changes.removed = changes.removed + contigs.keep_written(team, rules)?;
+        }
+    }
+
+    let own = (contigs.census(team)?, changes, contigs.count());
+    let (census, changes, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
+    let graph = Census { kmers: tally.solid, checksum: tally.solid_checksum };
+    crew.verify("the k-mers in the contigs, with those removed,", census + changes.removed, graph + changes.rescued)?;
+    let round = Round {
+        k: rules.k,
+        min_count: rules.min_count,
+        kmers_solid: tally.spectrum.at_least(rules.min_count),
+        kmers_rescued: changes.rescued.kmers,
+        kmers_removed: changes.removed.kmers,
+        join_rounds: contigs.join_rounds(),
+        contigs: count,
+    };
+    Ok((contigs, round))
+}
+
+/// The table as rescue sees it. A partition's number is its shard's, then its own.
+struct Resident<'a> {
+    table: &'a Table,
+    plan: &'a Plan,
+    owners: &'a [usize],
+}
+
+impl<const W: usize> Counts<W> for Resident<'_> {
+    fn partition_of(&self, junction: Kmer<W>) -> u64 {
+        let Place { shard, partition } = self.plan.locate_junction(junction);
+        u64::from(shard) << 32 | u64::from(partition)
+    }
+
+    fn holder_of(&self, partition: u64) -> usize {
+        self.owners[(partition >> 32) as usize]
+    }
+
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()> {
+        let place = Place { shard: (partition >> 32) as u32, partition: partition as u32 };
+        self.table.resident(place.shard).open(place, visit)
+    }
+}
