@@ -35,14 +35,18 @@ pub fn page(sample: &str, run: &Run, spectrum: &Spectrum, estimate: Option<Estim
 fn summary(run: &Run) -> String {
     let ks: Vec<_> = run.rounds.iter().map(|round| round.k.to_string()).collect();
     format!(
-        "thresh {} assembled {} of reads into {} at k = {}, with {} on {}, and survived {}.",
+        "thresh {} assembled {} of reads into {} at k = {}, with {} on {}{}.",
         run.version,
         text::bases(run.bases as f64),
         if run.options.unitigs { "unitigs" } else { "contigs" },
         ks.join(", "),
         plural(run.nodes, "node"),
         plural(run.hosts, "host"),
-        plural(run.faults.len(), "fault"),
+        if run.faults.is_empty() {
+            String::new()
+        } else {
+            format!(", and survived {}", plural(run.faults.len(), "fault"))
+        },
     )
 }
 
@@ -72,7 +76,7 @@ fn contigs(run: &Run) -> String {
 
 fn timeline(run: &Run) -> String {
     let note = if run.faults.is_empty() { "No fault disturbed the run." } else { "Red lines are the faults below." };
-    card("Time per phase", note, &plots::timeline(run))
+    card("Time per phase", &format!("Gaps are spent gathering the nodes. {note}"), &plots::timeline(run))
 }
 
 fn faults(run: &Run) -> String {

@@ -28,7 +28,8 @@ pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>)
     chart.boxes("solid", bars.range(min_count..).map(bar));
     chart.mark("threshold", min_count as f64 - 0.5, &format!("min-count {min_count}"));
     if let Some(Estimate { coverage, .. }) = estimate {
-        chart.mark("guide", coverage, &format!("{}×", text::rounded(coverage)));
+        let has_room = (coverage - min_count as f64).abs() > end as f64 / 8.0;
+        chart.mark("guide", coverage, &if has_room { format!("{}×", text::rounded(coverage)) } else { String::new() });
     }
     chart.finish()
 }
