@@ -26,8 +26,10 @@ use crate::wire::Purpose;
 #[derive(Default)]
 pub(crate) struct Lobby {
     /// By dialler, for the latest epoch that either side has named.
-    meetings: Mutex<BTreeMap<usize, ((u64, u64), Meeting)>>,
+    meetings: Mutex<BTreeMap<usize, (JobAndEpoch, Meeting)>>,
 }
+
+type JobAndEpoch = (u64, u64);
 
 enum Meeting {
     Arrived(Stream),
