@@ -134,7 +134,7 @@ impl Node {
             Request::Beat(beat) => self.leader.beat(*beat).await,
             Request::Status => self.leader.status(),
             Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
-            Request::Stop => self.leader.tell(Event::Stop),
+            Request::Stop => self.leader.stop(),
             Request::Close { source, extent } => self.leader.close(source, extent).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Copy { epoch, id, batch, sync } => {

@@ -67,7 +67,7 @@ fn hostile_reads(rng: &mut Rng, k: usize) -> Vec<String> {
             0 => read = reverse_complement(&first),
             1 => read = first,
             2 => read.make_ascii_lowercase(),
-            3 => read.insert(rng.usize(..=read.len()), rng.choice("NnRYKMSW".chars()).unwrap()),
+            3 => read.insert(rng.usize(..=read.len()), rng.choice(*b"NnRYKMSW").unwrap().into()),
             _ => {}
         }
         reads.push(read);

@@ -214,6 +214,13 @@ impl Leader {
         self.feed(event).map_or_else(|| self.not_leader(), |()| Response::Done)
     }
 
+    pub fn stop(&self) -> Response {
+        if self.office.lock().as_ref().is_some_and(|office| !office.coordinator.may_stop()) {
+            return Response::Later("the contigs are not published yet".to_owned());
+        }
+        self.tell(Event::Stop)
+    }
+
     pub async fn close(&self, id: SourceId, extent: Extent) -> Response {
         if self.feed(Event::ClientSeen).and(self.council.propose(Command::Close(id, extent)).await.ok()).is_none() {
             return self.not_leader();

@@ -67,6 +67,11 @@ impl Coordinator {
         }
     }
 
+    /// A job that serves lookups is stopped only once it has published, unless it is waiting for something.
+    pub fn may_stop(&self) -> bool {
+        !self.config.terms.serve || self.is_published() || self.pause.is_some() || !self.open_streams().is_empty()
+    }
+
     pub(super) fn time_left(&self, now: Duration) -> Duration {
         (self.troubled_since.unwrap_or(now) + self.config.pause_limit).saturating_sub(now)
     }
