@@ -132,3 +132,16 @@ pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
 pub fn rank(forward: u32, reverse: u32) -> u32 {
     (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) + u32::from(reverse < forward)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes and clients of different builds must agree on where a junction lives.
+    #[test]
+    fn the_layout_and_the_home_are_pinned() {
+        let layout = Layout::new(31, 500_000_000_000, 400);
+        assert_eq!(layout, Layout { k: 31, m: 13, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
+        assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 559_619);
+    }
+}
