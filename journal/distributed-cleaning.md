@@ -30,3 +30,9 @@ that change's alone; the bound on the work is.
 Compaction at k = 63 and 127 stalled on choosing between two whole k-mers, which the compiler does through memory.
 Choosing word by word, and probing in a loop of its own, took the phase on `wheat` at 20 Mb from 1.38 to 0.86 CPU s at
 k = 63 and from 2.36 to 1.29 at k = 127. At k = 31 it changed nothing.
+
+## On the cluster
+
+`wheat` at 100 Mb on 8 nodes of 4 threads; one run each, on a machine with twice as much other work as cores. The
+default (k = 63, 113, 127) took 15.0 s and 198 CPU s, against 4.6 s and 43 CPU s for `--unitigs -k 31`. Cleaning was
+0.8 to 1.1 s of each round. In the profile, the largest part of it is the table's: indexing anchors and answering walks.
