@@ -9,12 +9,27 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use thresh_rules::Options;
 
+/// Stands among the peers for a node that was never started. Connections to it are refused at once.
+pub const NOWHERE: &str = "127.0.0.1:0";
+
 /// What to assemble. The result depends on these alone.
 #[derive(Args)]
 pub struct Assembly {
     /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
+
+    /// First mates, separated by commas. Mates are assembled as single reads
+    #[arg(short = '1', value_name = "FILES", value_delimiter = ',')]
+    first_mates: Vec<PathBuf>,
+
+    /// Second mates, a file for each of -1
+    #[arg(short = '2', value_name = "FILES", value_delimiter = ',')]
+    second_mates: Vec<PathBuf>,
+
+    /// A file that names more READS, one on each line
+    #[arg(short, long, value_name = "FILE")]
+    list: Option<PathBuf>,
 
     /// The folder for the results
     #[arg(short, long, value_name = "OUT")]
@@ -60,11 +75,11 @@ pub struct Cluster {
     #[arg(short, long, value_name = "T")]
     pub threads: Option<NonZeroUsize>,
 
-    /// Memory of each node, as in 60G [default: its share of the cgroup's or the machine's]
+    /// Memory of each node, as in 60G [default: its share of the allocation, the cgroup or the machine]
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 
-    /// Where nodes keep saved batches, each in a folder of its own [default: OUT/state]
+    /// Where nodes keep saved batches, each in a folder of its own [default: OUT/state; under srun, in $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 
@@ -83,6 +98,10 @@ pub struct Cluster {
     /// The job's secret, for hosts that share no folder [default: DIR/secret, made if it is not there]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+
+    /// Under srun, the name or IP address at which other tasks reach this one [default: the host name]
+    #[arg(long, value_name = "HOST", env = "THRESH_ADDRESS")]
+    pub address: Option<String>,
 
     /// This machine's name: copies go to different ones [default: the host name]
     #[arg(long, value_name = "NAME")]
@@ -165,8 +184,11 @@ impl Assembly {
 
     /// Absolute, so that every node means the same by them.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
+        let (first, second) = (self.first_mates.len(), self.second_mates.len());
+        ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
+        let listed = self.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
         let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-        for given in &self.reads {
+        for given in [&self.reads, &self.first_mates, &self.second_mates, &listed].into_iter().flatten() {
             let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
             let is_new = seen.insert(path.canonicalize().unwrap_or_else(|_| path.clone()));
             ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
@@ -174,6 +196,12 @@ impl Assembly {
         }
         Ok(paths)
     }
+}
+
+fn listed_paths(list: &Path) -> Result<Vec<PathBuf>> {
+    let text = std::fs::read_to_string(list);
+    let text = text.with_context(|| format!("cannot read {} as a list of paths, one on each line", list.display()))?;
+    Ok(text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')).map(Into::into).collect())
 }
 
 /// Reads the value of `--peers`.
@@ -189,7 +217,11 @@ pub fn peer_list(given: &str) -> Result<Vec<String>> {
         let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");
     }
-    ensure!(!peers.is_empty() && BTreeSet::from_iter(&peers).len() == peers.len(), "list each peer once, as host:port");
+    let mut seen = BTreeSet::new();
+    ensure!(
+        !peers.is_empty() && peers.iter().all(|peer| peer == NOWHERE || seen.insert(peer)),
+        "list each peer once, as host:port"
+    );
     Ok(peers)
 }
 

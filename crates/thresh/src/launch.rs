@@ -52,13 +52,16 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
     let nodes = job.cluster.nodes.map_or((machine::cores() / 4).clamp(3, 8), usize::from);
     job.assembly.options()?;
-    output::prepare(&job.assembly)?;
+    output::check(&job.assembly)?;
     let state = setup::state_dir(job)?;
     let _lock = state.lock()?;
     let mut earlier = state.read_json::<Launch>(LAUNCH).map(|launch| launch.config);
     let declared = inputs::declare(job, earlier.as_ref().map_or(&[], |earlier| &earlier.inputs), "");
-    let (inputs, own_pipes) = declared.inspect_err(|_| state.remove_if_unused())?;
-    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    let admitted = declared.and_then(|(inputs, pipes)| {
+        ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+        state.ensure_room(&inputs, nodes, nodes).map(|()| (inputs, pipes))
+    });
+    let (inputs, own_pipes) = admitted.inspect_err(|_| state.remove_if_unused())?;
     let is_other_job = |it: &mut Config| it.terms.peers.len() != nodes || !inputs::are_same(&it.inputs, &inputs);
     if let Some(other) = earlier.take_if(|it| job.assembly.force && is_other_job(it)) {
         state.remove_nodes(0..other.terms.peers.len());
@@ -78,6 +81,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let secret_file = setup::secret_file(job, &state)?;
     let config = setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, nodes)?;
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
+    output::prepare(&job.assembly)?;
     state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id() })?;
     state.write(PEERS, &peers.join("\n"))?;
 

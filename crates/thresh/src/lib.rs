@@ -4,39 +4,61 @@ mod args;
 mod client;
 mod inputs;
 mod launch;
+mod log;
 mod machine;
 mod member;
 mod output;
 mod setup;
+mod slurm;
 mod state;
+mod volume;
 
 use std::ffi::OsString;
+use std::io::Write;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use thresh_cluster::Platform;
 use tracing::Level;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 /// Has the last word on what a node runs on. The fault tests put a network and a disk that fail in its way.
 pub type Refit = fn(Platform) -> Platform;
 
+const FIRST_STEPS: &str = "\
+A first run:
+  thresh assemble -o out -1 reads_1.fq.gz -2 reads_2.fq.gz
+
+The contigs are then in out/contigs.fa, and out/report.html describes the run.";
+
+const WAYS_TO_ASSEMBLE: &str = "\
+Examples:
+  On this machine:
+    thresh assemble -o out -1 reads_1.fq.gz -2 reads_2.fq.gz
+  Exact unitigs, from a pipe:
+    samtools fastq reads.bam | thresh assemble -k 31 --min-count 2 --unitigs -o out -
+  Under Slurm, with one node in each task:
+    srun --no-kill --kill-on-bad-exit=0 --wait=0 thresh assemble -o out --list files.txt
+  On each of three hosts that share nothing, with its own rank and its own reads:
+    thresh assemble --peers a:7000,b:7000,c:7000 --rank 0 --secret-file secret -o out lane0.fq.gz
+
+If a job is interrupted, run the same command again: it resumes.";
+
 /// Assembles short reads into contigs on a cluster, and gives the same bytes whatever fails on the way.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
 
     /// How much to log: error, warn, info or debug
-    #[arg(long, global = true, env = "THRESH_LOG", default_value = "info", value_name = "LEVEL")]
+    #[arg(long, global = true, env = "THRESH_LOG", default_value = "info", value_name = "LEVEL", display_order = 100)]
     log: Level,
 }
 
 #[derive(Subcommand)]
 enum Command {
     /// Assemble reads, on nodes started here or as one node of a job that spans hosts
+    #[command(after_help = WAYS_TO_ASSEMBLE)]
     Assemble(args::Job),
     /// Assemble reads in one process, plainly: the definition of the right answer
     Reference(args::Reference),
@@ -53,6 +75,9 @@ enum Command {
     Status(client::status::Args),
     /// End a running job
     Stop(client::Contact),
+    /// Print a script that completes commands and options in your shell
+    #[command(after_help = "Example:\n  thresh completions bash > ~/.local/share/bash-completion/completions/thresh")]
+    Completions { shell: clap_complete::Shell },
     /// One of the nodes that `assemble` starts
     #[command(hide = true)]
     LaunchedNode(launch::ChildArgs),
@@ -61,8 +86,7 @@ enum Command {
 /// Carries out a command line, and ends the process.
 pub fn main(args: impl IntoIterator<Item = OsString>, refit: Refit) -> ! {
     let cli = Cli::parse_from(args);
-    let log = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
-    tracing_subscriber::registry().with(log).with(Targets::new().with_target("thresh", cli.log)).init();
+    log::start(cli.log);
     // A node with a broken invariant must not limp on. Once it is gone, the others do its work.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -78,13 +102,21 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
         Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => {
             member::run_with_peers(&job, refit)
         }
-        Command::Assemble(job) | Command::Node(job) => launch::run(&job, log),
+        Command::Assemble(job) | Command::Node(job) => match slurm::Step::current() {
+            Some(step) if job.cluster.nodes.is_none() => slurm::run(&job, &step, refit),
+            _ => launch::run(&job, log),
+        },
         Command::LaunchedNode(args) => launch::run_child(&args, refit),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
         Command::Submit(args) => client::submit::run(&args),
         Command::Query(args) => client::query::run(&args),
         Command::Status(args) => client::status::run(&args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "thresh", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
         Command::Stop(contact) => contact.with_client(async |client| Ok(client.stop().await?)),
     }
 }
@@ -92,8 +124,9 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
 fn reference(args: &args::Reference) -> Result<()> {
     let (options, paths) = (args.assembly.options()?, args.assembly.paths()?);
     anyhow::ensure!(!paths.is_empty(), "no reads were given; name FASTQ or FASTA files");
-    output::prepare(&args.assembly)?;
+    output::check(&args.assembly)?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let reads = thresh_reference::Reads::from_files(&paths)?;
+    output::prepare(&args.assembly)?;
     thresh_reference::assemble(&reads, &options).write(&args.assembly.out)
 }

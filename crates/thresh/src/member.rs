@@ -1,6 +1,7 @@
 //! Makes this process one node of a job.
 
 use std::net::{IpAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -11,46 +12,70 @@ use tokio::runtime::Runtime;
 
 use crate::args::{Job, peer_list};
 use crate::client::{pipes, progress};
+use crate::inputs::Pipe;
 use crate::state::{PEERS, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
 
-const DECLARED: &str = "inputs.json";
+/// What a node named when its folder was last used.
+pub const DECLARED: &str = "inputs.json";
+
+/// A node that no launcher looks after.
+pub struct Member {
+    pub config: Config,
+    pub rank: usize,
+    pub state: StateDir,
+    pub listener: TcpListener,
+    pub secret_file: PathBuf,
+    pub shows_progress: bool,
+}
 
 /// One of the nodes of `--peers`.
 pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
     let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    output::prepare(&job.assembly)?;
+    output::check(&job.assembly)?;
     let state = setup::state_dir(job)?;
-    let own = StateDir::create(&state.node(rank))?;
+    let own = StateDir(state.node(rank));
     let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
     let (inputs, own_pipes) =
         inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
-    let listener = listen(&peers[rank])?;
+    let listener = listen_as_peer(&peers[rank])?;
     if job.assembly.force && earlier.as_ref().is_some_and(|earlier| !inputs::are_same(earlier, &inputs)) {
         state.remove_nodes(rank..rank + 1);
     }
-    StateDir::create(&own.0)?.write_json(DECLARED, &inputs)?;
-    state.write(PEERS, &peers.join("\n"))?;
-
-    let secret_file = setup::secret_file(job, &state)?;
     let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[rank])).count();
-    let config = setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, neighbours)?;
-    let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
-    let client = Arc::new(Client::new(gate.clone(), &peers, config.pause_limit));
-    let outcome = runtime_for(&config)?.block_on(async {
-        let feeders = pipes::Feeders::start(&client, own_pipes, earlier.is_some());
-        if rank == 0 {
-            tokio::spawn(async move { progress::show(&client, |_| ()).await });
+    state.ensure_room(&inputs, 1, peers.len())?;
+    let secret_file = setup::secret_file(job, &state)?;
+    let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, neighbours)?;
+
+    output::prepare(&job.assembly)?;
+    StateDir::create(&own.0)?.write_json(DECLARED, &config.inputs)?;
+    state.write(PEERS, &config.terms.peers.join("\n"))?;
+    let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
+    conclude(member.serve(job, own_pipes, earlier.is_some(), refit)?)
+}
+
+impl Member {
+    /// Works until the job ends, and clears away its state unless that is of further use.
+    pub fn serve(self, job: &Job, own_pipes: Vec<Pipe>, is_resuming: bool, refit: Refit) -> Result<Outcome> {
+        let Self { config, rank, state, listener, secret_file, shows_progress } = self;
+        let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
+        let client = Arc::new(Client::new(gate.clone(), &config.terms.peers, config.pause_limit));
+        let outcome = runtime_for(&config)?.block_on(async {
+            let feeders = pipes::Feeders::start(&client, own_pipes, is_resuming);
+            let working = feeders.beside(run(config, rank, &state, listener, gate, refit, |_| ()));
+            tokio::select! {
+                outcome = working => outcome,
+                never = progress::show(&client, |_| ()), if shows_progress => match never {},
+            }
+        })?;
+        if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
+            state.remove_nodes(rank..rank + 1);
+            state.remove_idle_nodes();
         }
-        feeders.beside(run(config, rank, &state, listener, gate, refit, |_| ())).await
-    })?;
-    if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
-        state.remove_nodes(rank..rank + 1);
-        state.remove_if_unused();
+        Ok(outcome)
     }
-    conclude(outcome)
 }
 
 /// Connections get at least two threads, so that one slow write to disk cannot silence the node.
@@ -89,13 +114,16 @@ pub fn conclude(outcome: Outcome) -> Result<()> {
     }
 }
 
-/// Listens on the very address if the peers name one, and on all of this machine's if they name the machine.
-fn listen(address: &str) -> Result<TcpListener> {
+fn listen_as_peer(address: &str) -> Result<TcpListener> {
     let (host, port) = address.rsplit_once(':').expect("peers have ports");
     ensure!(port != "0", "the peer `{address}` needs a fixed port");
+    listen(host, port.parse()?).with_context(|| format!("cannot be {address}; check --rank, or choose another port"))
+}
+
+/// Listens on the very address if `host` is one, and on all of this machine's if it is the machine's name.
+pub fn listen(host: &str, port: u16) -> std::io::Result<TcpListener> {
     let is_literal = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let listener = thresh_transport::listen(if is_literal { address.to_owned() } else { format!("0.0.0.0:{port}") });
-    listener.with_context(|| format!("cannot listen on {address}; check --rank, or choose another port"))
+    thresh_transport::listen(format!("{}:{port}", if is_literal { host } else { "0.0.0.0" }))
 }
 
 fn host_of(address: &str) -> Option<&str> {

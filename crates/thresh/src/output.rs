@@ -8,22 +8,30 @@ use thresh_cluster::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
 
 use crate::args::Assembly;
 
-/// Makes sure that results can be written, and that none of an earlier run could be taken for this one's.
+/// Makes sure that no result of an earlier run could be taken for this one's. Call it once nothing else can be refused.
 pub fn prepare(assembly: &Assembly) -> Result<()> {
+    check(assembly)?;
+    if is_finished(&assembly.out) {
+        withdraw(&assembly.out);
+    }
+    Ok(())
+}
+
+fn is_finished(out: &Path) -> bool {
+    [CONTIGS, MANIFEST].iter().any(|name| out.join(name).exists())
+}
+
+/// Makes sure that results can and may be written.
+pub fn check(assembly: &Assembly) -> Result<()> {
     let out = &assembly.out;
-    let is_finished = [CONTIGS, MANIFEST].iter().any(|name| out.join(name).exists());
     ensure!(
-        assembly.force || !is_finished,
+        assembly.force || !is_finished(out),
         "{} holds a finished assembly; choose another OUT, or add --force",
         out.display()
     );
     let probe = out.join(format!("{DRAFT_PREFIX}probe-{}", fastrand::u64(..)));
     let writable = fs::create_dir_all(out).and_then(|()| fs::write(&probe, "")).and_then(|()| fs::remove_file(&probe));
-    writable.with_context(|| format!("cannot write in {}; choose another OUT", out.display()))?;
-    if is_finished {
-        withdraw(out);
-    }
-    Ok(())
+    writable.with_context(|| format!("cannot write in {}; choose another OUT", out.display()))
 }
 
 /// Removes the files that say that an assembly is finished.

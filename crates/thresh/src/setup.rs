@@ -11,12 +11,12 @@ use thresh_transport::Secret;
 
 use crate::args::{Job, Mechanism};
 use crate::machine;
-use crate::state::{SECRET, StateDir};
+use crate::state::{SECRET, STATE, StateDir};
 
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 pub fn state_dir(job: &Job) -> Result<StateDir> {
-    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join("state")))
+    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
 }
 
 /// Makes the job's secret unless one is given or already there, and gives its path.

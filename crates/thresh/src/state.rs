@@ -4,6 +4,7 @@
 //! secret        the job's secret, unless it was given in another file
 //! peers         every node's address, for clients
 //! launch.json   what `assemble` gave the nodes that it started
+//! meeting-*/    where the tasks of `srun` find each other
 //! node-N/       one node's saved batches and council log, and its `pid`
 //! ```
 
@@ -11,13 +12,23 @@ use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use thresh_cluster::{Declared, Supply};
 
+use crate::volume::Volume;
+
+/// Its name in OUT, where it is unless the user says otherwise.
+pub const STATE: &str = "state";
 pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 pub const LAUNCH: &str = "launch.json";
+
+/// Two copies of a file's batches are smaller than this many times the file, short of freakish compression.
+const MOST_GROWTH: u64 = 8;
 
 /// A folder that only its owner can enter.
 #[derive(Clone)]
@@ -58,16 +69,57 @@ impl StateDir {
         serde_json::from_slice(&fs::read(self.0.join(name)).ok()?).ok()
     }
 
+    /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes`, cannot fit.
+    pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
+        let files = inputs.iter().filter_map(|input| match input.supply {
+            Supply::File(facts) => Some((Path::new(&input.name), facts.size)),
+            _ => None,
+        });
+        let files: Vec<_> = files.collect();
+        let share = |bytes: u64| bytes / nodes as u64 * here as u64;
+        let free = rustix::fs::statvfs(&self.0).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        if share(files.iter().map(|&(_, size)| size).sum()) < free / MOST_GROWTH || self.has_nodes() {
+            return Ok(());
+        }
+        let packed = files.par_iter().map(|&(path, _)| Ok(Volume::of(path)?.packed_bytes())).sum::<Result<u64>>()?;
+        let needed = share(packed * nodes.min(2) as u64);
+        ensure!(
+            needed <= free,
+            "the saved reads need about {} in {}, but {} is free; make room, or choose another --state-dir",
+            ByteSize(needed),
+            self.0.display(),
+            ByteSize(free)
+        );
+        Ok(())
+    }
+
     /// Removes these nodes' folders, side by side because they are large.
     pub fn remove_nodes(&self, nodes: std::ops::Range<usize>) {
-        use rayon::prelude::*;
         nodes.into_par_iter().for_each(|node| drop(fs::remove_dir_all(self.node(node))));
+    }
+
+    /// Removes the folders of nodes that are not running, and then the rest if nothing else is left.
+    pub fn remove_idle_nodes(&self) {
+        for folder in self.node_folders() {
+            if let Ok(_lock) = Self(folder.clone()).lock() {
+                let _ = fs::remove_dir_all(folder);
+            }
+        }
+        self.remove_if_unused();
+    }
+
+    fn node_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node-")).map(|entry| entry.path())
+    }
+
+    fn has_nodes(&self) -> bool {
+        self.node_folders().next().is_some()
     }
 
     /// Once no node's folder is left, removes the rest. Files that are not ours stay, and so does their folder.
     pub fn remove_if_unused(&self) {
-        let mut entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
-        if !entries.any(|entry| entry.file_name().to_string_lossy().starts_with("node-")) {
+        if !self.has_nodes() {
             [SECRET, PEERS, LAUNCH].iter().for_each(|name| drop(fs::remove_file(self.0.join(name))));
             let _ = fs::remove_dir(&self.0);
         }

@@ -105,7 +105,7 @@ impl Follower {
         let mut calls: FuturesUnordered<_> = leader.map(|leader| call(leader, false)).into_iter().collect();
         let mut asked: BTreeSet<usize> = leader.into_iter().collect();
         let mut next_try = began + leader.map_or(Duration::ZERO, |_| interval + OVERDUE.max(2 * interval));
-        let (mut retry, mut other_version) = (FIRST_RETRY, None);
+        let (mut retry, mut other_version, mut has_met_stranger) = (FIRST_RETRY, None, false);
         let (mut seconds, mut next_second) = (0, began + SECOND);
         loop {
             tokio::select! {
@@ -122,6 +122,10 @@ impl Follower {
                         }
                         Ok(Response::NotLeader(Some(hint))) => search.prefer(hint),
                         Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
+                        Err(error) if error.kind() == ErrorKind::PermissionDenied && !has_met_stranger => {
+                            tracing::warn!("{error}; give every node the same --secret-file");
+                            has_met_stranger = true;
+                        }
                         Ok(_) | Err(_) => {}
                     }
                     asked.remove(&node);

@@ -23,6 +23,8 @@ pub struct Status {
     pub done: u64,
     /// Units in all, or 0 if that is not known.
     pub total: u64,
+    /// The bytes of input text in a batch, which is the unit of ingesting and of scattering.
+    pub batch_size: u64,
     /// Whether all input is synced on two nodes.
     pub saved: bool,
     /// Whether the contigs are in place.

@@ -150,10 +150,9 @@ fn read_whole(
     threads: usize,
     take: impl Fn(u64, Batch) -> Result<()> + Sync,
 ) -> Result<()> {
-    let take = |ordinal, batch| {
-        crew.reporter.expect(1);
-        crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team)
-    };
+    let text_bytes = Input::open(&source.declared.name).map_or(0, |input| input.estimated_text_bytes());
+    crew.reporter.expect(text_bytes.div_ceil(source.declared.batch_size) as usize);
+    let take = |ordinal, batch| crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
     let read = thresh_reads::for_each_batch(&source.declared.name, source.declared.batch_size, threads, take);
     read.map(drop).map_err(|halt| halt.interrupt(crew))
 }

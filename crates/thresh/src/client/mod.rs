@@ -10,20 +10,24 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use thresh_cluster::Client;
 use thresh_transport::{Gate, Secret};
 
 use crate::args::peer_list;
 use crate::machine;
-use crate::state::{PEERS, SECRET};
+use crate::state::{PEERS, SECRET, STATE};
 
 /// How to reach a job.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The job")]
 pub struct Contact {
+    /// Its output folder, for a job under srun or one that was given no --state-dir
+    #[arg(short, long, value_name = "OUT", conflicts_with = "state_dir")]
+    out: Option<PathBuf>,
+
     /// Its state folder, which holds its addresses and its secret
-    #[arg(long, value_name = "DIR", required_unless_present_all = ["peers", "secret_file"])]
+    #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
 
     /// Its nodes, as they were given to them
@@ -42,9 +46,13 @@ pub struct Contact {
 impl Contact {
     pub fn with_client(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
         machine::raise_descriptor_limit();
-        let in_state = |name| self.state_dir.clone().unwrap_or_default().join(name);
+        let state = self.state_dir.clone().or_else(|| Some(self.out.as_ref()?.join(STATE)));
+        let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some();
+        ensure!(is_named, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
+        let in_state = |name| state.clone().unwrap_or_default().join(name);
         let peers = self.peers.clone().unwrap_or_else(|| format!("@{}", in_state(PEERS).display()));
-        let peers = peer_list(&peers).context("no job is found; give the --state-dir of one that is running")?;
+        let peers =
+            peer_list(&peers).context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
         let gate = Gate::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
         let client = Client::new(Arc::new(gate), &peers, Duration::from_secs(self.timeout));
         machine::runtime(machine::cores().min(8))?.block_on(command(Arc::new(client)))

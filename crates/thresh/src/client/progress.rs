@@ -3,59 +3,94 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use thresh_cluster::{Client, Status};
+use thresh_cluster::{Client, Phase, Status};
 use tokio::time::{Instant, sleep};
 
 const POLL: Duration = Duration::from_millis(250);
-/// A log gets a line for each phase that is seen, and otherwise one this often.
+/// A log gets a line for each phase that is seen and each node that is waited for, and otherwise one this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-const BAR: &str = "{elapsed:>4} [{bar:28}] {percent:>3}% {per_sec:>12} {eta:>4} left  {wide_msg}";
+/// It must stay one line, which is all that a node's log message clears before it prints.
+const BAR: &str = "{elapsed:>3} [{bar:16}] {wide_msg}";
 
 /// Passes each status to `observe` as well.
 pub async fn show(client: &Client, mut observe: impl FnMut(&Status)) -> Infallible {
     let style = ProgressStyle::with_template(BAR).expect("the template is valid").progress_chars("=> ");
     let bar = ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear);
-    let (mut shown, mut logged) = (None, Instant::now());
+    let (mut pace, mut logged, mut waited_for) = (None::<Pace>, Instant::now(), Vec::new());
     loop {
         sleep(POLL).await;
         let Ok(status) = client.status().await else { continue };
         observe(&status);
-        let step = Some((status.epoch, status.k, status.phase, status.published));
-        let is_new_step = std::mem::replace(&mut shown, step) != step;
-        if is_new_step {
-            bar.reset_eta();
+        let is_new_step = pace.as_ref().is_none_or(|pace| pace.step != step_of(&status));
+        pace.take_if(|_| is_new_step);
+        let pace = pace.get_or_insert(Pace { step: step_of(&status), since: Instant::now(), done_then: status.done });
+        let line = describe(&status, pace.units_per_second(&status));
+        let is_new_wait = !status.waiting_for.iter().all(|node| waited_for.contains(node));
+        waited_for = status.waiting_for;
+        if bar.is_hidden() && (is_new_step || is_new_wait || !status.published && logged.elapsed() > LOG_INTERVAL) {
+            tracing::info!("{line}");
+            logged = Instant::now();
         }
         bar.set_length(status.total.max(1));
         bar.set_position(status.done);
-        bar.set_message(headline(&status));
-        if bar.is_hidden() && (is_new_step || !status.published && logged.elapsed() > LOG_INTERVAL) {
-            tracing::info!("{}", headline(&status));
-            logged = Instant::now();
-        }
+        bar.set_message(line);
     }
 }
 
 /// What the job is doing or waiting for, in one line.
 pub fn headline(status: &Status) -> String {
+    describe(status, None)
+}
+
+type Step = (u64, usize, Phase, bool);
+
+fn step_of(status: &Status) -> Step {
+    (status.epoch, status.k, status.phase, status.published)
+}
+
+/// Where a step stood when it was first seen.
+struct Pace {
+    step: Step,
+    since: Instant,
+    done_then: u64,
+}
+
+impl Pace {
+    fn units_per_second(&self, status: &Status) -> Option<f64> {
+        let units = status.done.checked_sub(self.done_then).filter(|&units| units > 0)?;
+        Some(units as f64 / self.since.elapsed().as_secs_f64())
+    }
+}
+
+fn describe(status: &Status, units_per_second: Option<f64>) -> String {
     if let Some(pause) = &status.pause {
         return format!("paused, and fails in {} s: {}", pause.seconds_left, pause.reason);
     }
     if status.published {
         return "published".to_owned();
     }
-    let mut line = status.phase.to_string();
-    if status.k > 0 {
-        line += &format!(" at k={}", status.k);
+    let mut parts =
+        vec![if status.k > 0 { format!("{} at k={}", status.phase, status.k) } else { status.phase.to_string() }];
+    for node in status.waiting_for.iter().map(|&node| &status.nodes[node]) {
+        parts.push(format!("waiting for node {} on {}", node.node, node.host.as_deref().unwrap_or("an unknown host")));
     }
     if status.total > 0 {
-        line += &format!(", {} of {}", status.done, status.total);
+        parts.push(format!("{}%", (100 * status.done / status.total).min(100)));
+    }
+    if let Some(rate) = units_per_second {
+        parts.push(match status.phase {
+            Phase::Ingest | Phase::Scatter => {
+                format!("{}/s of input", ByteSize((rate * status.batch_size as f64) as u64).display().si())
+            }
+            Phase::Count => format!("{rate:.0} shards/s"),
+            _ => format!("{rate:.0} pieces/s"),
+        });
+        parts.push(format!("{:.0} s left", status.total.saturating_sub(status.done) as f64 / rate));
     }
     if !status.open_streams.is_empty() {
-        line += &format!(", with streams {:?} open", status.open_streams);
+        parts.push(format!("with streams {:?} open", status.open_streams));
     }
-    for node in status.waiting_for.iter().map(|&node| &status.nodes[node]) {
-        line += &format!(", waiting for node {} on {}", node.node, node.host.as_deref().unwrap_or("an unknown host"));
-    }
-    line
+    parts.join(", ")
 }

@@ -63,6 +63,7 @@ impl Coordinator {
             k,
             done: in_phase().map(|report| report.done).sum(),
             total: in_phase().map(|report| report.total).sum(),
+            batch_size: self.ledger.sources.first().map_or(0, |source| source.declared.batch_size),
             saved: view.epoch > 0 && view.members.keys().all(|&node| self.report_of(node).is_some_and(|it| it.saved)),
             published: self.is_published(),
             open_streams: self.open_streams(),

@@ -1,0 +1,29 @@
+//! Log messages, which go to standard error.
+
+use std::io::{self, IsTerminal, Write};
+
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Wipes the progress bar, which another process may have drawn. It is drawn again beneath the message.
+const CLEAR_LINE: &[u8] = b"\r\x1b[2K";
+
+pub fn start(level: Level) {
+    let prefix = if io::stderr().is_terminal() { CLEAR_LINE } else { b"" };
+    let lines = tracing_subscriber::fmt::layer().with_writer(move || Prefixed(prefix)).with_target(false);
+    tracing_subscriber::registry().with(lines).with(Targets::new().with_target("thresh", level)).init();
+}
+
+/// Takes a whole message at a time, and writes it in one piece so that those of different nodes do not mix.
+struct Prefixed(&'static [u8]);
+
+impl Write for Prefixed {
+    fn write(&mut self, message: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(&[self.0, message].concat()).map(|()| message.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

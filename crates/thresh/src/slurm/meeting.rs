@@ -1,0 +1,160 @@
+//! How tasks learn each other's addresses, through a folder that they share.
+//!
+//! Each task leaves a card. Once all cards are there, or most are and no more come, a task draws up the roster. A
+//! hard link gives the roster its name, so the first to be drawn up is the only one that anybody reads.
+//!
+//! The folder is named for the job, its requeueing and the step, so nothing of an earlier attempt is taken for current.
+//! A card is all in its file's name, and tasks only ever list the folder: one request to the file server, which NFS
+//! does not answer from its cache of missing names.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Step;
+use crate::args::NOWHERE;
+use crate::state::StateDir;
+
+const FOLDER_PREFIX: &str = "meeting-";
+const ROSTER: &str = "roster";
+/// The job starts without the rest once no task has come for this long, or for half the pause limit if that is less.
+const LULL: Duration = Duration::from_secs(20);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// What a task says of itself.
+pub struct Card {
+    pub address: String,
+    /// The council whose log it has, if its state has survived from an earlier attempt.
+    pub lineage: Option<u64>,
+}
+
+/// What all tasks go by.
+#[derive(Serialize, Deserialize)]
+pub struct Roster {
+    /// By task. One that has not come is [`NOWHERE`], so the others keep their numbers and their folders.
+    pub peers: Vec<String>,
+    /// Tells this council's log from those of earlier attempts.
+    pub lineage: u64,
+}
+
+pub struct Meeting {
+    shared: StateDir,
+    folder: StateDir,
+    task: usize,
+    tasks: usize,
+    limit: Duration,
+}
+
+impl Meeting {
+    pub fn new(shared: &StateDir, step: &Step, limit_seconds: u64) -> Result<Self> {
+        let name = format!("{FOLDER_PREFIX}{}.{}.{}", step.job, step.restarts, step.number);
+        let (folder, limit) = (StateDir::create(&shared.0.join(name))?, Duration::from_secs(limit_seconds));
+        Ok(Self { shared: shared.clone(), folder, task: step.task, tasks: step.tasks, limit })
+    }
+
+    /// Waits for the roster. Gives `None` if it was drawn up without this task.
+    pub fn attend(&self, card: &Card) -> Result<Option<Roster>> {
+        let place = self.folder.0.display();
+        let left = fs::write(self.folder.0.join(card.file_name(self.task)), "");
+        left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
+        let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
+        loop {
+            let names = self.list().with_context(|| format!("cannot list {place}"))?;
+            if names.iter().any(|name| name == ROSTER) {
+                let roster: Roster = self.folder.read_json(ROSTER).with_context(|| format!("cannot read {place}"))?;
+                return Ok((roster.peers.get(self.task) == Some(&card.address)).then_some(roster));
+            }
+            let cards: BTreeMap<_, _> = names.iter().filter_map(|name| Card::from_file_name(name)).collect();
+            if cards.len() > present {
+                (present, last_arrival) = (cards.len(), Instant::now());
+            }
+            let have_stopped_coming = last_arrival.elapsed() > LULL.min(self.limit / 2);
+            if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
+                self.propose(&Roster::of(&cards, self.tasks))?;
+                continue;
+            }
+            ensure!(
+                last_arrival.elapsed() <= self.limit,
+                "only {present} of {} tasks have come to {place}; OUT must be on a filesystem that all of them share. \
+                 For a separate job in each task, give --nodes",
+                self.tasks
+            );
+            std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+        }
+    }
+
+    fn list(&self) -> std::io::Result<Vec<String>> {
+        fs::read_dir(&self.folder.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn propose(&self, roster: &Roster) -> Result<()> {
+        let (draft, folder) = (format!("proposal-{}", self.task), &self.folder.0);
+        self.folder.write_json(&draft, roster)?;
+        match fs::hard_link(folder.join(draft), folder.join(ROSTER)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
+            linked => linked.with_context(|| format!("cannot make a hard link in {}", folder.display()))?,
+        }
+        let absent: Vec<_> = (0..self.tasks).filter(|&task| roster.peers[task] == NOWHERE).collect();
+        if !absent.is_empty() {
+            tracing::warn!("tasks {absent:?} have not started; going on without them");
+        }
+        Ok(())
+    }
+
+    /// Removes what is left of this meeting and of earlier ones. Other tasks do the same at the same time.
+    pub fn clear(self) {
+        let entries = fs::read_dir(&self.shared.0).into_iter().flatten().flatten();
+        let meetings = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
+        meetings.for_each(|meeting| drop(fs::remove_dir_all(meeting.path())));
+    }
+}
+
+impl Card {
+    fn file_name(&self, task: usize) -> String {
+        format!("{task}@{}@{}", self.address, self.lineage.map_or(String::new(), |lineage| lineage.to_string()))
+    }
+
+    fn from_file_name(name: &str) -> Option<(usize, Self)> {
+        let (task, rest) = name.split_once('@')?;
+        let (address, lineage) = rest.split_once('@')?;
+        Some((task.parse().ok()?, Self { address: address.to_owned(), lineage: lineage.parse().ok() }))
+    }
+}
+
+impl Roster {
+    /// The earlier council goes on if at most one task lacks its log. With more lost, it might never regain its
+    /// quorum, so a new one is founded. That still uses whatever batches of files the tasks have saved.
+    fn of(cards: &BTreeMap<usize, Card>, tasks: usize) -> Self {
+        let holders = |lineage: &u64| cards.values().filter(|card| card.lineage == Some(*lineage)).count();
+        let survivor = cards.values().filter_map(|card| card.lineage).take(2).find(|it| holders(it) + 1 >= tasks);
+        let address = |task| cards.get(&task).map_or(NOWHERE, |card| &card.address).to_owned();
+        Self { peers: (0..tasks).map(address).collect(), lineage: survivor.unwrap_or_else(|| fastrand::u64(..)) }
+    }
+
+    pub fn first_present(&self) -> usize {
+        self.peers.iter().position(|peer| peer != NOWHERE).expect("whoever drew it up is on it")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_council_outlives_the_loss_of_one_log_but_not_of_two() {
+        let goes_on = |lineages: &[Option<u64>]| {
+            let cards = lineages.iter().map(|&lineage| Card { address: "host:1".to_owned(), lineage });
+            Roster::of(&cards.enumerate().collect(), 4).lineage == 7
+        };
+        assert!(goes_on(&[Some(7); 4]));
+        assert!(goes_on(&[Some(7); 3]));
+        assert!(goes_on(&[Some(8), Some(7), Some(7), Some(7)]));
+        assert!(!goes_on(&[None, Some(7), Some(7)]));
+        assert!(!goes_on(&[Some(7), None, Some(7), Some(8)]));
+    }
+}

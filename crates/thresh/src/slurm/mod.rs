@@ -1,0 +1,88 @@
+//! Makes the tasks of one `srun` the nodes of one job.
+//!
+//! They meet in `OUT/state`, which also holds the secret. Their saved batches go to node-local scratch.
+
+mod flags;
+mod meeting;
+mod step;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use thresh_cluster::{Declared, Outcome};
+
+use self::meeting::{Card, Meeting};
+pub use self::step::{Step, allocated_cores, allocated_memory};
+use crate::args::Job;
+use crate::member::{self, DECLARED, Member};
+use crate::state::{PEERS, STATE, StateDir};
+use crate::{Refit, inputs, machine, output, setup};
+
+/// Names the council whose log is in a node's folder.
+const LINEAGE: &str = "lineage.json";
+
+pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
+    job.assembly.options()?;
+    output::check(&job.assembly)?;
+    let shared = StateDir::create(&job.assembly.out.join(STATE))?;
+    let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(&shared.0), StateDir::create)?;
+    let own = StateDir(state.node(step.task));
+    let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
+    let (inputs, pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), "")?;
+    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    ensure!(
+        pipes.is_empty(),
+        "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
+    );
+    if job.assembly.force && earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs)) {
+        state.remove_nodes(step.task..step.task + 1);
+    }
+    state.ensure_room(&inputs, step.tasks_here, step.tasks)?;
+
+    let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
+    let listener = member::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
+    let card = Card { address: format!("{host}:{}", listener.local_addr()?.port()), lineage: own.read_json(LINEAGE) };
+    let secret_file = setup::secret_file(job, &shared)?;
+    let secret = std::fs::read(&secret_file)?;
+    let meeting = Meeting::new(&shared, step, job.cluster.pause_limit)?;
+    let Some(roster) = meeting.attend(&card)? else {
+        tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
+        return Ok(());
+    };
+    output::prepare(&job.assembly)?;
+    StateDir::create(&own.0)?.write_json(DECLARED, &inputs)?;
+    own.write_json(LINEAGE, &roster.lineage)?;
+    let shows_progress = roster.first_present() == step.task;
+    if shows_progress {
+        flags::warn_if_missing(step);
+        shared.write(PEERS, &roster.peers.join("\n"))?;
+        tracing::info!("tasks keep their state in {}", state.0.display());
+    }
+
+    let identity = [&secret[..], &roster.lineage.to_le_bytes()].concat();
+    let mut config = setup::configure(job, roster.peers.clone(), inputs, &identity, step.tasks_here)?;
+    config.threads = job.cluster.threads.map_or(step.cores.min(machine::cores()), usize::from);
+    config.location.host = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
+    tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
+    let member = Member { config, rank: step.task, state, listener, secret_file, shows_progress };
+    let outcome = member.serve(job, Vec::new(), false, refit)?;
+    meeting.clear();
+    if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
+        shared.remove_if_unused();
+    }
+    member::conclude(outcome)
+}
+
+/// A folder on this machine's own disk, named so that a later attempt at the same output finds it again.
+fn scratch(shared: &Path) -> Result<StateDir> {
+    let user = rustix::process::getuid().as_raw();
+    let root = std::env::var_os("SLURM_TMPDIR").map_or_else(std::env::temp_dir, PathBuf::from);
+    let output = xxhash_rust::xxh3::xxh3_64(shared.as_os_str().as_encoded_bytes());
+    let state = StateDir::create(&root.join(format!("thresh-{user}-{output:016x}")))?;
+    // Anyone can foresee the name, and make the folder first.
+    let folder = state.0.symlink_metadata()?;
+    let is_private = folder.is_dir() && folder.uid() == user && folder.mode() & 0o077 == 0;
+    ensure!(is_private, "{} is not yours alone; choose another place with --state-dir", state.0.display());
+    Ok(state)
+}

@@ -1,0 +1,86 @@
+//! What Slurm tells a process through its environment.
+
+use std::str::FromStr;
+
+use crate::machine;
+
+/// Slurm numbers its batch, extern and interactive steps from here.
+const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
+
+/// This process's place among the tasks that one `srun` has started.
+pub struct Step {
+    pub job: u64,
+    pub number: u32,
+    /// How often the job has been requeued.
+    pub restarts: u32,
+    pub task: usize,
+    pub tasks: usize,
+    /// The tasks on this machine, which share its memory and its disk.
+    pub tasks_here: usize,
+    /// This task's own.
+    pub cores: usize,
+    pub node_name: String,
+}
+
+impl Step {
+    /// `None` in a batch script and in a step of one task, such as an interactive shell: those run a local job.
+    pub fn current() -> Option<Self> {
+        let number = variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP)?;
+        let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1)?;
+        let tasks_here = tasks_on(&variable::<String>("SLURM_STEP_TASKS_PER_NODE")?, variable("SLURM_NODEID")?)?;
+        let share_of_cores = allocated_cores().map_or(1, |cores| (cores / tasks_here).max(1));
+        Some(Self {
+            job: variable("SLURM_JOB_ID")?,
+            number,
+            restarts: variable("SLURM_RESTART_COUNT").unwrap_or(0),
+            task: variable("SLURM_PROCID")?,
+            tasks,
+            tasks_here,
+            cores: variable("SLURM_CPUS_PER_TASK").unwrap_or(share_of_cores),
+            node_name: variable("SLURMD_NODENAME").unwrap_or_else(machine::host_name),
+        })
+    }
+
+    /// Where the other tasks can reach this one. A step on one machine opens no port to the network.
+    pub fn address(&self) -> String {
+        if self.tasks_here == self.tasks { "127.0.0.1".to_owned() } else { machine::host_name() }
+    }
+}
+
+/// The cores of this machine that are ours, if Slurm says.
+pub fn allocated_cores() -> Option<usize> {
+    variable("SLURM_CPUS_ON_NODE").filter(|&cores| cores > 0)
+}
+
+/// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it.
+pub fn allocated_memory() -> Option<u64> {
+    let by_core = || Some(variable::<u64>("SLURM_MEM_PER_CPU")? * allocated_cores()? as u64);
+    variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0).map(|mebibytes| mebibytes << 20)
+}
+
+fn variable<T: FromStr>(name: &str) -> Option<T> {
+    std::env::var(name).ok()?.parse().ok()
+}
+
+/// Looks up a node in a list such as `2(x3),1`.
+fn tasks_on(list: &str, mut node: usize) -> Option<usize> {
+    for run in list.split(',') {
+        let (tasks, nodes) = run.trim_end_matches(')').split_once("(x").unwrap_or((run, "1"));
+        match node.checked_sub(nodes.parse().ok()?) {
+            Some(later) => node = later,
+            None => return tasks.parse().ok().filter(|&tasks| tasks > 0),
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_of_nodes_are_expanded() {
+        let tasks: Vec<_> = (0..7).map(|node| tasks_on("2(x3),1,16(x2)", node)).collect();
+        assert_eq!(tasks, [Some(2), Some(2), Some(2), Some(1), Some(16), Some(16), None]);
+    }
+}

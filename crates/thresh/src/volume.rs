@@ -1,0 +1,49 @@
+//! How much input there is, judged from the start of each file.
+
+use std::path::Path;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use thresh_reads::{Batch, Input, InputError};
+
+const SAMPLE_BYTES: u64 = 1 << 20;
+
+/// A file's first batch, and how many times its size the whole is.
+pub struct Volume {
+    pub sample: Batch,
+    pub scale: f64,
+}
+
+enum Stop {
+    Enough,
+    Unreadable(InputError),
+}
+
+impl From<InputError> for Stop {
+    fn from(error: InputError) -> Self {
+        Self::Unreadable(error)
+    }
+}
+
+impl Volume {
+    pub fn of(path: &Path) -> Result<Self> {
+        let text_bytes = Input::open(path)?.estimated_text_bytes();
+        let first = Mutex::new(None);
+        let keep = |_, batch| {
+            *first.lock() = Some(batch);
+            Err(Stop::Enough)
+        };
+        if let Err(Stop::Unreadable(error)) = thresh_reads::for_each_batch(path, SAMPLE_BYTES, 1, keep) {
+            return Err(error.into());
+        }
+        let sample = first.into_inner().expect("every file has a batch");
+        // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
+        let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
+        Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0) })
+    }
+
+    /// The bytes of one copy of all its batches.
+    pub fn packed_bytes(&self) -> u64 {
+        (self.sample.bytes().len() as f64 * self.scale) as u64
+    }
+}
