@@ -147,7 +147,17 @@ class Stream:
         reads = self._reads[: ends[first]] + altered(self._reads[ends[first] : ends[-1]])
         client = self._job.spawn("submit", "--stream", self._name, "--no-close", "-")
         self._job.background(self._listen, client, first if conflicting else None)
-        self._job.background(_pour, client, [fastq(reads)])
+        self._job.background(_pour, client, self._without_end(client, reads))
+
+    def _without_end(self, client, reads):
+        """An end here would make it a shorter stream, whose last batch the true one does not have.
+
+        So two more reads push the last whole batch out, and the client dies before its pipe closes.
+        """
+        yield fastq(reads + self._reads[len(reads) :][:2])
+        if len(reads) < len(self._reads):
+            self._job.closing.wait(15)
+            client.kill()
 
     def _submit_until_closed(self):
         while not (self.closed.is_set() or self._abandoned or self._job.closing.is_set()):
