@@ -28,6 +28,6 @@ assemble() {
     megahit_reads=(-1 "$(printf '%s\n' "${@:2}" | sed -n 1~2p | paste -sd,)")
     megahit_reads+=(-2 "$(printf '%s\n' "${@:2}" | sed -n 2~2p | paste -sd,)")
     rm -rf scratch && mkdir scratch
-    { time (cd scratch && run_tool "$@") >"$1.log" 2>&1; } 2>"$1.seconds"
+    { time { (cd scratch && run_tool "$@") >"$1.log" 2>&1; }; } 2>"$1.seconds"
     mv scratch/contigs.fa "$1.fa" && rm -r scratch
 }
