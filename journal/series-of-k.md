@@ -53,17 +53,20 @@ Fraction / auNG / cuts on `wheat` (`bench/quality/polyploid.sh`). The rules were
 | Assembler | 20 Mb, seed 1 | seed 2 | seed 3 | 100 Mb, seed 1 |
 |---|---|---|---|---|
 | thresh | 85.7 / 1,448 / 7.1 | 86.3 / 1,522 / 7.6 | 87.1 / 1,514 / 6.2 | 84.4 / 1,442 / 5.7 |
-| thresh `-k 95` | 68.5 / 572 / 0.1 | 69.8 / 610 / 0.0 | 71.8 / 610 / 0.2 | @T95 |
-| ABySS 2.3, k=95 | | 69.6 / 587 / 0.3 | | @A95 |
-| MEGAHIT 1.2.9, k=95 | | 67.4 / 620 / 9.9 | | @M95 |
+| thresh `-k 95` | 68.5 / 572 / 0.1 | 69.8 / 610 / 0.0 | 71.8 / 610 / 0.2 | 67.7 / 567 / 0.0 |
+| ABySS 2.3, k=95 | | 69.6 / 587 / 0.3 | | |
+| MEGAHIT 1.2.9, k=95 | | 67.4 / 620 / 9.9 | | 65.7 / 579 / 9.8 |
 | Minia 3.2, k=95 | | 42.2 / 519 / 96.7 | | |
+
+At 20 Mb, on 8 threads of a busy machine, the default took 10.2 and 6.7 s in two runs, against 2.9 and 1.8 s for
+`--unitigs -k 31`.
 
 NGA50 in kilobases (misassemblies), by QUAST 5.2, and seconds on 8 threads of a busy machine
 (`bench/quality/bacteria.sh`). Minia and ABySS are shown at the better of k=63 and k=95.
 
 | Assembler | *E. coli* | *H. pylori* | *S. aureus* | *V. cholerae* |
 |---|---|---|---|---|
-| thresh (the reference) | 133 (0), 10 s | 83 (0), 3 s | 131 (0), 5 s | **143** (0), 7 s |
+| thresh | 133 (0), 3.7 s | 83 (0), 2.9 s | 131 (0), 3.2 s | **143** (0), 2.5 s |
 | MEGAHIT | 133 (1), 58 s | 87 (0), 22 s | 137 (3), 41 s | 231 (3), 53 s |
 | Minia | 67 (0), 9 s | 55 (0), 5 s | 54 (0), 19 s | 79 (0), 9 s |
 | ABySS | 64 (0), 28 s | 55 (0), 9 s | 51 (0), 20 s | 79 (0), 28 s |
