@@ -1,0 +1,110 @@
+//! Promise 2 when clients repeat themselves, contradict themselves, or die.
+
+use std::io::Write;
+
+use thresh_cluster::{ClientError, Role};
+
+use crate::harness::{Job, SAMPLE, STREAM, Setup, Stream, eventually};
+use crate::rig::Spot;
+
+/// Pipes half of the stream into `thresh submit`, and kills that once it has had batches acknowledged.
+fn lose_a_client(job: &Job) {
+    let (mut client, text) = (job.submitter("-"), SAMPLE.text(STREAM));
+    let mut pipe = client.input();
+    pipe.write_all(&text[..text.len() / 4 * 3]).unwrap();
+    eventually("batches are saved", || (client.output().matches("saved").count() > 3).then_some(()));
+    client.kill();
+}
+
+#[track_caller]
+fn assert_refused(answer: Result<(), ClientError>, words: &str) {
+    assert!(matches!(&answer, Err(ClientError::Refused(reason)) if reason.contains(words)), "{answer:?}");
+}
+
+#[test]
+fn batches_that_are_sent_again_count_once() {
+    let mut job = Setup::nodes(4).run();
+    let (stream, [first, _]) = (job.half_saved(), Stream::halves());
+    stream.save(first.clone().rev());
+    // Each now has another registrar.
+    job.destroy(2);
+    stream.save(first);
+    stream.finish();
+    job.survives_losing(&[2]);
+}
+
+#[test]
+fn batches_that_are_sent_again_after_the_stream_is_closed_count_once() {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([1], Spot::SCATTER);
+    job.submitter(STREAM).succeeds();
+    job.release_all();
+    job.succeeds();
+}
+
+#[test]
+fn two_clients_that_submit_the_same_stream_at_once_count_once() {
+    let mut job = Setup::nodes(3).start();
+    let mut clients = [job.submitter(STREAM), job.submitter(STREAM)];
+    job.change(|script| script.holds = [(0, Spot::PUBLISH)].into());
+    clients.iter_mut().for_each(|client| client.succeeds());
+    job.release_all();
+    job.succeeds();
+}
+
+#[test]
+fn a_client_that_dies_and_submits_again_counts_once() {
+    let mut job = Setup::nodes(3).run();
+    lose_a_client(&job);
+    job.submitter(STREAM).succeeds();
+    job.succeeds();
+}
+
+#[test]
+fn the_job_does_not_finish_without_the_reads_of_a_client_that_dies_for_good() {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(3) }.run();
+    lose_a_client(&job);
+    job.fails_saying(&[STREAM, "still open"]);
+
+    job.start_all();
+    job.supply_stream();
+    job.succeeds();
+}
+
+#[test]
+fn other_reads_under_a_saved_name_are_refused_in_any_epoch_and_after_a_restart() {
+    let mut job = Setup::nodes(4).run();
+    let (stream, [first, second]) = (job.half_saved(), Stream::halves());
+    let forge_all = || {
+        let forgery = &SAMPLE.batches[second.start];
+        first.clone().for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery), "other reads"));
+    };
+    forge_all();
+
+    let leader = job.leader();
+    job.destroy(leader);
+    forge_all();
+
+    job.start_node(leader);
+    job.await_role(leader, Role::Member);
+    forge_all();
+
+    job.cut_power();
+    job.start_all();
+    forge_all();
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_stream_cannot_be_closed_short_nor_grow_once_closed() {
+    let mut job = Setup::nodes(3).start();
+    job.change(|script| script.holds = [(0, Spot::SCATTER)].into());
+    let stream = job.half_saved();
+    assert_refused(stream.close_after(3), "more has been saved");
+    stream.finish();
+    job.await_hold(0);
+    assert_refused(stream.submit(SAMPLE.batches.len(), &SAMPLE.batches[0]), "closed");
+    job.release_all();
+    job.succeeds();
+}

@@ -1,0 +1,119 @@
+//! Promise 1 when disks damage what they hold, fill up, or fail.
+
+use thresh_cluster::Phase;
+
+use crate::harness::{Job, Setup, Stream};
+use crate::rig::{DiskFault, Event, Spot};
+
+/// Node 1's copies are damaged while the job is down. Once they have been made good, node 2's are lost.
+fn repair_before_the_run(damage: fn(&Job, usize)) {
+    let mut job = Setup::nodes(3).start();
+    let epoch = job.run_until([0], Spot::SCATTER);
+    job.kill(job.all());
+    damage(&job, 1);
+    job.hold(2, Spot::SCATTER.after_epoch(epoch));
+    job.start_all();
+    job.await_hold(2);
+    job.await_status("all vote", |status| status.voters.len() == 3);
+    job.destroy(2);
+    job.survives_losing(&[2]);
+}
+
+#[test]
+fn corrupt_copies_are_repaired_before_a_run() {
+    repair_before_the_run(Job::corrupt);
+}
+
+#[test]
+fn torn_copies_are_repaired_before_a_run() {
+    repair_before_the_run(Job::tear);
+}
+
+/// Node 1's copies are damaged under it, before it has read them. Once they have been made good, node 2's are lost.
+fn repair_during_the_run(damage: fn(&Job, usize)) {
+    let mut job = Setup::nodes(3).start();
+    let epoch = job.run_until([1], Spot::new(Phase::Scatter, 0));
+    damage(&job, 1);
+    job.run_until([2], Spot::JOIN.after_epoch(epoch));
+    job.destroy(2);
+    let run = job.survives_losing(&[2]);
+    assert!(run.faults[0].what.contains("saved copy"), "{:?}", run.faults);
+}
+
+#[test]
+fn corrupt_copies_are_repaired_during_a_run() {
+    repair_during_the_run(Job::corrupt);
+}
+
+#[test]
+fn torn_copies_are_repaired_during_a_run() {
+    repair_during_the_run(Job::tear);
+}
+
+#[test]
+fn a_node_that_cannot_read_its_disk_is_done_without() {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([1], Spot::SCATTER);
+    job.change(|script| script.disks = [(1, DiskFault::ReadsFail)].into());
+    job.release_all();
+    job.succeeds();
+    assert!(job.has_seen(&Event::DiskFailed(DiskFault::ReadsFail)));
+}
+
+/// Of two nodes, both hold every batch.
+fn acknowledges_nothing(fault: DiskFault) {
+    for faulty in 0..2 {
+        let job = Setup::nodes(2).run();
+        let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+        job.change(|script| script.disks = [(faulty, fault)].into());
+        assert_eq!(stream.try_to_save(second), [0; 0]);
+        assert!(job.has_seen(&Event::DiskFailed(fault)));
+    }
+}
+
+#[test]
+fn a_full_disk_acknowledges_nothing() {
+    acknowledges_nothing(DiskFault::Full);
+}
+
+#[test]
+fn a_disk_that_fails_to_sync_acknowledges_nothing() {
+    acknowledges_nothing(DiskFault::SyncsFail);
+}
+
+/// What is acknowledged meanwhile must be on two sound disks, since one of those is lost afterwards.
+fn is_done_without(fault: DiskFault) {
+    let mut job = Setup::nodes(5).run();
+    let (stream, faulty) = (job.half_saved(), job.leader());
+    let victim = (faulty + 1) % 5;
+    job.change(|script| script.disks = [(faulty, fault)].into());
+    job.hold(victim, Spot::COUNT);
+    stream.finish();
+    job.await_hold(victim);
+    assert!(job.has_seen(&Event::DiskFailed(fault)));
+    job.destroy(faulty);
+    job.destroy(victim);
+    job.survives_losing(&[faulty, victim]);
+}
+
+#[test]
+fn the_job_goes_on_without_a_leader_whose_disk_is_full() {
+    is_done_without(DiskFault::Full);
+}
+
+#[test]
+fn the_job_goes_on_without_a_leader_whose_disk_fails_to_sync() {
+    is_done_without(DiskFault::SyncsFail);
+}
+
+#[test]
+fn a_job_whose_disks_are_all_full_says_so_and_resumes_once_there_is_room() {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(3).without_stream() }.start();
+    job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::Full)).collect());
+    job.release_all();
+    job.fails_saying(&["space"]);
+
+    job.change(|script| script.disks.clear());
+    job.start_all();
+    job.succeeds();
+}

@@ -1,0 +1,110 @@
+//! Clients in the test's own process, which know exactly what was and was not acknowledged.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use thresh_cluster::{Client, ClientError, Extent};
+use thresh_dna::Kmer;
+use thresh_reads::Batch;
+use tokio::runtime::Handle;
+
+use super::{Job, PATIENCE, SAMPLE, STREAM};
+
+/// For what must not be answered. Many attempts are made in this time.
+const BRIEFLY: Duration = Duration::from_secs(2);
+
+/// A client of the job's stream.
+pub struct Stream {
+    patient: Client,
+    hasty: Client,
+    runtime: Handle,
+}
+
+impl Job {
+    pub fn stream(&self) -> Stream {
+        Stream { patient: self.client(PATIENCE), hasty: self.client(BRIEFLY), runtime: self.runtime.handle().clone() }
+    }
+
+    /// Asks until it has an answer, as any client does.
+    pub fn counts(&self, kmers: &[Kmer<1>]) -> impl FnOnce() -> Vec<u64> + Send + use<> {
+        let (client, runtime, kmers) = (self.client(PATIENCE), self.runtime.handle().clone(), kmers.to_vec());
+        move || runtime.block_on(client.counts(&kmers)).unwrap()
+    }
+
+    pub fn answers_lookups(&self) -> bool {
+        self.runtime.block_on(self.client(BRIEFLY).k()).is_ok()
+    }
+
+    pub fn stop(&self) {
+        self.runtime.block_on(self.client(PATIENCE).stop()).unwrap();
+    }
+
+    fn client(&self, patience: Duration) -> Client {
+        Client::new(self.gate.clone(), self.peers(), patience)
+    }
+}
+
+impl Stream {
+    /// The ordinals of its first and second half.
+    pub fn halves() -> [Range<usize>; 2] {
+        let all = SAMPLE.batches.len();
+        [0..all / 2, all / 2..all]
+    }
+
+    /// Returns once each has been acknowledged.
+    #[track_caller]
+    pub fn save(&self, ordinals: impl IntoIterator<Item = usize>) {
+        for ordinal in ordinals {
+            self.submit(ordinal, &SAMPLE.batches[ordinal]).unwrap();
+        }
+    }
+
+    pub fn submit(&self, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {
+        self.runtime.block_on(submit(&self.patient, ordinal, batch))
+    }
+
+    /// Tries them all at once, for a short time. Gives those that were acknowledged.
+    pub fn try_to_save(&self, ordinals: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let attempt = async |ordinal: usize| match submit(&self.hasty, ordinal, &SAMPLE.batches[ordinal]).await {
+            Ok(()) => Some(ordinal),
+            Err(ClientError::Unanswered(..)) => None,
+            Err(refusal) => panic!("{refusal}"),
+        };
+        let attempts = futures_util::future::join_all(ordinals.into_iter().map(attempt));
+        self.runtime.block_on(attempts).into_iter().flatten().collect()
+    }
+
+    /// Says that the stream consists of its first `batches`.
+    pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
+        let mut extent = Extent::default();
+        SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| extent.add(ordinal, batch.digest()));
+        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(extent).await })
+    }
+
+    #[track_caller]
+    pub fn close(&self) {
+        self.close_after(SAMPLE.batches.len()).unwrap();
+    }
+
+    /// Saves the second half, and closes the stream. The first half is not sent again.
+    #[track_caller]
+    pub fn finish(&self) {
+        let [_, second] = Self::halves();
+        self.save(second);
+        self.close();
+    }
+}
+
+async fn submit(client: &Client, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {
+    client.stream(STREAM).await?.submit(ordinal as u64, batch).await
+}
+
+impl Job {
+    /// Gives a client that has had the first half of the stream acknowledged.
+    #[track_caller]
+    pub fn half_saved(&self) -> Stream {
+        let (stream, [first, _]) = (self.stream(), Stream::halves());
+        stream.save(first);
+        stream
+    }
+}

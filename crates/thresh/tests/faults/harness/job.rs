@@ -1,0 +1,320 @@
+//! A job of rigged nodes.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use thresh_cluster::{CONTIGS, Client, MANIFEST, Role, Status};
+use thresh_report::Run;
+use thresh_transport::{Gate, Secret};
+use tokio::runtime::Runtime;
+
+use super::sample::BATCH_BYTES;
+use super::{Assembly, FILE, PATIENCE, Process, SAMPLE, STREAM, eventually, thresh};
+use crate::rig::{Board, Event, Rig, Script, Spot};
+
+/// Below the ports that the kernel hands out.
+const FIRST_PORT: usize = 17_400;
+
+/// How a job's nodes are started.
+#[derive(Clone)]
+pub struct Setup {
+    /// The host of each node.
+    pub hosts: Vec<usize>,
+    pub assembly: Assembly,
+    pub threads: usize,
+    pub pause_limit: u64,
+    /// The inputs, and any further options.
+    pub args: Vec<&'static str>,
+}
+
+impl Setup {
+    /// Each on a host of its own. Half of the reads are in a file, and half are streamed.
+    pub fn nodes(nodes: usize) -> Self {
+        let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM]);
+        Self { hosts, assembly: Assembly::Contigs, threads: 1, pause_limit: PATIENCE.as_secs(), args }
+    }
+
+    /// All reads are in files.
+    pub fn without_stream(self) -> Self {
+        Self { args: vec![FILE, STREAM], ..self }
+    }
+
+    pub fn with(mut self, arg: &'static str) -> Self {
+        self.args.push(arg);
+        self
+    }
+
+    /// Returns with the first team formed and held at [`Spot::START`].
+    pub fn start(self) -> Job {
+        let mut job = Job::new(self);
+        job.change(|script| script.holds = job.all().map(|node| (node, Spot::START)).collect());
+        job.start_all();
+        job.all().for_each(|node| _ = job.await_hold(node));
+        job.await_status("all founders vote", |status| status.voters.len() >= job.all().len().min(3));
+        job
+    }
+
+    /// Returns with the job running, and no reads submitted.
+    pub fn run(self) -> Job {
+        let job = self.start();
+        job.release_all();
+        job
+    }
+}
+
+/// Everything of it is in one folder, which is the working directory of its processes.
+pub struct Job {
+    /// Applies to nodes that are started from now on.
+    pub setup: Setup,
+    nodes: BTreeMap<usize, Process>,
+    submitter: Option<Process>,
+    /// Kept for their logs.
+    killed: Vec<Process>,
+    peers: Vec<String>,
+    pub(super) runtime: Runtime,
+    pub(super) gate: Arc<Gate>,
+    _claim: TcpListener,
+    folder: TempDir,
+}
+
+impl Job {
+    fn new(setup: Setup) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        SAMPLE.write_into(folder.path());
+        let (subnet, _claim) = claim_subnet();
+        let address = |(node, host): (usize, &usize)| format!("{subnet}.{}:{}", host + 1, FIRST_PORT + node);
+        Self {
+            peers: setup.hosts.iter().enumerate().map(address).collect(),
+            setup,
+            nodes: BTreeMap::new(),
+            submitter: None,
+            killed: Vec::new(),
+            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
+            gate: Arc::new(Gate::new(&Secret::load_or_create(&folder.path().join("secret")).unwrap())),
+            _claim,
+            folder,
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.peers.len()
+    }
+
+    pub(super) fn peers(&self) -> &[String] {
+        &self.peers
+    }
+
+    /// Hosts share an output folder, unless the output is left in parts.
+    pub fn out(&self, host: usize) -> PathBuf {
+        self.path(&if self.setup.args.contains(&"--parts") { format!("out-{host}") } else { "out".to_owned() })
+    }
+
+    // Processes
+
+    pub fn start_node(&mut self, node: usize) {
+        let Setup { hosts, assembly, threads, pause_limit, args } = &self.setup;
+        // The send buffer is small so that parcels are under way in the middle of a phase.
+        let common = format!(
+            "thresh node --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
+             --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir state --log debug -o",
+            self.peers.join(","),
+            hosts[node],
+        );
+        let out = self.out(hosts[node]);
+        let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());
+        let args = common.split_whitespace().chain(rest).map(str::to_owned).collect();
+        let rig = Rig { board: self.path(""), node, peers: self.peers.clone(), args };
+        let log = self.path(&format!("node-{node}.{}.log", self.killed.len()));
+        let earlier = self.nodes.insert(node, Process::start(rig.command().current_dir(&self.folder), &log));
+        assert!(earlier.is_none(), "node {node} was not killed");
+    }
+
+    pub fn start_all(&mut self) {
+        self.all().for_each(|node| self.start_node(node));
+    }
+
+    pub fn node(&mut self, node: usize) -> &mut Process {
+        self.nodes.get_mut(&node).unwrap()
+    }
+
+    /// SIGKILL for them all at once.
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let mut victims: Vec<_> = nodes.into_iter().map(|node| (node, self.nodes.remove(&node).unwrap())).collect();
+        victims
+            .iter_mut()
+            .filter_map(|(_, it)| it.exit().is_none().then_some(it))
+            .for_each(|it| it.signal(Signal::STOP));
+        for (node, mut process) in victims {
+            process.kill();
+            self.release(node);
+            self.killed.push(process);
+        }
+    }
+
+    /// Kills a node, and loses its disk.
+    pub fn destroy(&mut self, node: usize) {
+        self.kill([node]);
+        self.wipe(node);
+    }
+
+    /// Starts `thresh submit` on a file, or on a pipe if that is `-`.
+    pub fn submitter(&self, reads: &str) -> Process {
+        let mut submit = thresh("submit");
+        submit.args([reads, "--stream", STREAM, "--secret-file", "secret", "--peers", &self.peers.join(",")]);
+        let log = (0..).map(|number| self.path(&format!("submit-{number}.log"))).find(|log| !log.exists());
+        Process::start(submit.current_dir(&self.folder), &log.unwrap())
+    }
+
+    /// Lets the job run, with all of its reads, until these nodes are held at the spot. Gives the epoch.
+    pub fn run_until(&mut self, nodes: impl IntoIterator<Item = usize>, spot: Spot) -> u64 {
+        let holds: BTreeMap<_, _> = nodes.into_iter().map(|node| (node, spot)).collect();
+        self.change(|script| script.holds = holds.clone());
+        self.supply_stream();
+        holds.into_keys().map(|node| self.await_hold(node)).max().unwrap()
+    }
+
+    /// Starts the job's one client, unless it needs none or has it.
+    pub fn supply_stream(&mut self) {
+        if self.submitter.is_none() && self.setup.args.contains(&"--stream") {
+            self.submitter = Some(self.submitter(STREAM));
+        }
+    }
+
+    // The rig
+
+    pub fn change(&self, change: impl FnOnce(&mut Script)) {
+        Board(self.folder.path()).change(change);
+    }
+
+    pub fn hold(&self, node: usize, spot: Spot) {
+        self.change(|script| _ = script.holds.insert(node, spot));
+    }
+
+    pub fn release(&self, node: usize) {
+        self.change(|script| _ = script.holds.remove(&node));
+    }
+
+    pub fn release_all(&self) {
+        self.change(|script| script.holds.clear());
+    }
+
+    /// Gives the epoch in which the node has come to the spot that it is to be held at.
+    #[track_caller]
+    pub fn await_hold(&self, node: usize) -> u64 {
+        let spot = Board(self.folder.path()).script().holds[&node];
+        eventually(&format!("node {node} is held at {spot:?}"), || {
+            let mut moves = self.events().into_iter().rev().filter(|(who, _)| *who == node);
+            match moves.find(|(_, event)| matches!(event, Event::Held(_) | Event::Entered(_)))? {
+                (_, Event::Held(at)) if spot.covers(&at) => Some(at.epoch),
+                _ => None,
+            }
+        })
+    }
+
+    pub fn events(&self) -> Vec<(usize, Event)> {
+        Board(self.folder.path()).events()
+    }
+
+    pub fn has_seen(&self, event: &Event) -> bool {
+        self.events().iter().any(|(_, seen)| seen == event)
+    }
+
+    // What the job says
+
+    #[track_caller]
+    pub fn await_status(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let mut last = String::new();
+        eventually(what, || {
+            // A client that has found a leader stays with it, even if that has been cut off.
+            let client = Client::new(self.gate.clone(), &self.peers, PATIENCE / 20);
+            let status = self.runtime.block_on(client.status()).ok()?;
+            let brief = format!("{:?}", (status.epoch, status.phase, status.leader, &status.voters, &status.pause));
+            if std::mem::replace(&mut last, brief) != last {
+                eprintln!("waiting until {what}: {last}");
+            }
+            holds(&status).then_some(status)
+        })
+    }
+
+    pub fn leader(&self) -> usize {
+        self.await_status("there is a leader", |_| true).leader
+    }
+
+    /// The nodes that do not lead, ascending.
+    pub fn followers(&self) -> Vec<usize> {
+        let leader = self.leader();
+        self.all().filter(|&node| node != leader).collect()
+    }
+
+    #[track_caller]
+    pub fn await_role(&self, node: usize, role: Role) -> Status {
+        self.await_status(&format!("node {node} is {role:?}"), |status| status.nodes[node].role == role)
+    }
+
+    /// Gives the reason.
+    #[track_caller]
+    pub fn await_pause(&self, saying: &str) -> String {
+        let says = |status: &Status| status.pause.as_ref().is_some_and(|pause| pause.reason.contains(saying));
+        self.await_status(&format!("the job pauses, saying {saying:?}"), says).pause.unwrap().reason
+    }
+
+    // How it ends
+
+    /// Every node that has not been killed exits with 0.
+    #[track_caller]
+    pub fn ends_well(&mut self) {
+        self.nodes.values_mut().for_each(Process::succeeds);
+    }
+
+    /// The job ends well, with the reference's results.
+    #[track_caller]
+    pub fn succeeds(&mut self) -> Run {
+        self.ends_well();
+        self.check_results()
+    }
+
+    #[track_caller]
+    pub fn check_results(&self) -> Run {
+        let read = |name: &str| fs::read(self.out(0).join(name)).unwrap();
+        SAMPLE.check(self.setup.assembly, read);
+        serde_json::from_slice(&read("run.json")).unwrap()
+    }
+
+    /// The job succeeds, and its record shows that it lost these nodes.
+    #[track_caller]
+    pub fn survives_losing(&mut self, nodes: &[usize]) -> Run {
+        let run = self.succeeds();
+        let is_recorded = |&node| run.faults.iter().any(|fault| fault.node == Some(node));
+        assert!(nodes.iter().all(is_recorded), "not all of {nodes:?} are in {:?}", run.faults);
+        run
+    }
+
+    /// Every node that has not been killed ends with an error that says all of `words`, and nothing is published.
+    #[track_caller]
+    pub fn fails_saying(&mut self, words: &[&str]) {
+        self.nodes.values_mut().for_each(|node| node.fails_saying(words));
+        assert!(!self.has_published());
+        self.killed.extend(std::mem::take(&mut self.nodes).into_values());
+    }
+
+    pub fn has_published(&self) -> bool {
+        self.setup.hosts.iter().any(|&host| [CONTIGS, MANIFEST].iter().any(|name| self.out(host).join(name).exists()))
+    }
+}
+
+/// Finds 256 loopback addresses that no other test uses for as long as the listener lives.
+fn claim_subnet() -> (String, TcpListener) {
+    let subnets = (100..200).flat_map(|second| (0..256).map(move |third| format!("127.{second}.{third}")));
+    let mut claims =
+        subnets.filter_map(|it| Some((it.clone(), TcpListener::bind(format!("{it}.254:{FIRST_PORT}")).ok()?)));
+    claims.next().unwrap()
+}

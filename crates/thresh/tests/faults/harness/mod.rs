@@ -1,0 +1,47 @@
+//! What runs in the test's own process: it starts a [`Job`], strikes it, and checks what comes of it.
+
+mod client;
+mod job;
+mod process;
+mod sample;
+mod storage;
+
+use std::time::{Duration, Instant};
+
+pub use client::Stream;
+pub use job::{Job, Setup};
+pub use process::{Process, thresh};
+pub use sample::{Assembly, FILE, SAMPLE, STREAM};
+pub use storage::Snapshot;
+
+/// Only a hang takes this long, however busy the machine is.
+const PATIENCE: Duration = Duration::from_secs(100);
+
+/// Waits until `look` finds something.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Makes a module of tests, one for each phase, of a function that takes a spot.
+macro_rules! in_every_phase {
+    ($scenario:ident) => {
+        in_every_phase!($scenario: in_ingest INGEST, in_scatter SCATTER, in_count COUNT, in_link LINK, in_join JOIN,
+            in_clean CLEAN, in_a_later_scatter LATER_SCATTER, in_a_later_clean LATER_CLEAN, in_publish PUBLISH);
+    };
+    ($scenario:ident: $($test:ident $spot:ident),*) => {
+        mod $scenario {
+            $(#[test]
+            fn $test() {
+                super::$scenario($crate::rig::Spot::$spot);
+            })*
+        }
+    };
+}

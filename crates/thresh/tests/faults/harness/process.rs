@@ -1,0 +1,86 @@
+//! Child processes that do not outlive their test.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+
+use super::eventually;
+
+/// The executable that users run.
+pub fn thresh(command: &str) -> Command {
+    let mut thresh = Command::new(env!("CARGO_BIN_EXE_thresh"));
+    thresh.arg(command);
+    thresh
+}
+
+/// It is killed when dropped, and what it said is shown if the test is failing.
+pub struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    /// Appends its output to `log`. Its input is a pipe that stays open until [`Process::input`] is dropped.
+    pub fn start(command: &mut Command, log: &Path) -> Self {
+        let output = File::options().append(true).create(true).open(log).unwrap();
+        command.stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).stderr(output);
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        Self { child: command.spawn().unwrap(), log: log.to_owned() }
+    }
+
+    pub fn input(&mut self) -> ChildStdin {
+        self.child.stdin.take().unwrap()
+    }
+
+    pub fn output(&self) -> String {
+        fs::read_to_string(&self.log).unwrap_or_default()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Returns once it is dead.
+    pub fn kill(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+    }
+
+    pub fn exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
+    }
+
+    #[track_caller]
+    pub fn succeeds(&mut self) {
+        assert_eq!(self.await_exit(), Some(0), "see {}", self.log.display());
+    }
+
+    /// It ends with an error, not a panic, that says all of `words`.
+    #[track_caller]
+    pub fn fails_saying(&mut self, words: &[&str]) {
+        assert_eq!(self.await_exit(), Some(1), "see {}", self.log.display());
+        let output = self.output();
+        let error = output.lines().rfind(|line| line.starts_with("error: ")).unwrap();
+        assert!(words.iter().all(|word| error.contains(word)), "expected {words:?} in {error:?}");
+    }
+
+    #[track_caller]
+    fn await_exit(&mut self) -> Option<i32> {
+        eventually(&format!("the writer of {} ends", self.log.display()), || self.exit()).code()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let exit = self.exit();
+        self.kill();
+        if std::thread::panicking() {
+            let output = self.output();
+            let lines: Vec<_> = output.lines().filter(|line| !line.starts_with("saved ")).collect();
+            eprintln!("--- {} ({exit:?})\n{}", self.log.display(), lines.join("\n"));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The reads that all tests assemble, and the right answers.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use parking_lot::Mutex;
+use thresh_reads::{Batch, InputError};
+
+use super::{Process, thresh};
+
+/// The half of the reads that nodes read for themselves.
+pub const FILE: &str = "L1_R1.fq";
+/// The half that a client submits, and that no node can get again.
+pub const STREAM: &str = "L1_R2.fq";
+pub const BATCH_BYTES: u64 = 16 << 10;
+
+const RESULTS: [&str; 3] = ["contigs.fa", "graph.gfa", "spectrum.tsv"];
+
+/// What to make of the reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Assembly {
+    /// Several rounds, with cleaning.
+    #[default]
+    Contigs,
+    Unitigs,
+}
+
+impl Assembly {
+    pub fn args(self) -> &'static [&'static str] {
+        match self {
+            Self::Contigs => &["--gfa"],
+            Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
+        }
+    }
+}
+
+pub struct Sample {
+    texts: BTreeMap<&'static str, Vec<u8>>,
+    answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
+    /// Those of [`STREAM`].
+    pub batches: Vec<Batch>,
+}
+
+pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let run = |command, args: &[&str]| {
+        Process::start(thresh(command).args(args).current_dir(&folder), &at("log")).succeeds();
+    };
+    run("simulate", &["-o", ".", "--genome-size", "30k", "--seed", "3"]);
+    let mut answers = BTreeMap::new();
+    for assembly in [Assembly::Contigs, Assembly::Unitigs] {
+        run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
+        answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
+    }
+    let batches = Mutex::new(BTreeMap::new());
+    let keep = |ordinal, batch| Ok::<_, InputError>(drop(batches.lock().insert(ordinal, batch)));
+    thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
+    let texts = [FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())).into();
+    Sample { texts, answers, batches: batches.into_inner().into_values().collect() }
+});
+
+impl Sample {
+    pub fn text(&self, name: &str) -> &[u8] {
+        &self.texts[name]
+    }
+
+    pub fn write_into(&self, folder: &Path) {
+        self.texts.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
+    }
+
+    /// The letters of every read.
+    pub fn reads(&self) -> impl Iterator<Item = &[u8]> {
+        self.texts.values().flat_map(|text| text.split(|&byte| byte == b'\n').skip(1).step_by(4))
+    }
+
+    /// Compares each result, as `read` gives it, with the reference's.
+    #[track_caller]
+    pub fn check(&self, assembly: Assembly, read: impl Fn(&str) -> Vec<u8>) {
+        for name in RESULTS {
+            let expected = &self.answers[&(assembly, name)];
+            assert!(!expected.is_empty() && read(name) == *expected, "{name} differs from the reference's");
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What can befall a node's folder.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use super::Job;
+use crate::rig::Event;
+
+/// The files of a node's folder at one time.
+#[derive(Default)]
+pub struct Snapshot(BTreeMap<std::ffi::OsString, Vec<u8>>);
+
+impl Job {
+    fn disk(&self, node: usize) -> PathBuf {
+        self.path(&format!("state/node-{node}"))
+    }
+
+    pub fn wipe(&self, node: usize) {
+        fs::remove_dir_all(self.disk(node)).unwrap();
+    }
+
+    pub fn snapshot(&self, node: usize) -> Snapshot {
+        let entries = fs::read_dir(self.disk(node)).unwrap().flatten();
+        Snapshot(entries.filter_map(|entry| Some((entry.file_name(), fs::read(entry.path()).ok()?))).collect())
+    }
+
+    pub fn replace_disk(&self, node: usize, snapshot: &Snapshot) {
+        self.wipe(node);
+        fs::create_dir(self.disk(node)).unwrap();
+        snapshot.0.iter().for_each(|(name, bytes)| fs::write(self.disk(node).join(name), bytes).unwrap());
+    }
+
+    /// Kills every node at once, and takes back all that they had written of batches but not synced.
+    pub fn cut_power(&mut self) {
+        self.kill(self.all());
+        let mut synced = BTreeMap::new();
+        for (node, event) in self.events() {
+            if let Event::Synced { file, bytes } = event {
+                synced.insert(self.disk(node).join(file), bytes);
+            }
+        }
+        for (path, file) in self.all().flat_map(|node| self.segments(node)) {
+            file.set_len(synced.get(&path).copied().unwrap_or(0)).unwrap();
+        }
+    }
+
+    /// Flips a bit every few batches, in place, so that a running node meets the damage too.
+    pub fn corrupt(&self, node: usize) {
+        for (path, file) in self.segments(node) {
+            for (offset, byte) in fs::read(path).unwrap().into_iter().enumerate().step_by(5000) {
+                file.write_all_at(&[byte ^ 4], offset as u64).unwrap();
+            }
+        }
+    }
+
+    /// Cuts each file of batches off in the middle.
+    pub fn tear(&self, node: usize) {
+        for (_, file) in self.segments(node) {
+            file.set_len(file.metadata().unwrap().len() / 2 + 1).unwrap();
+        }
+    }
+
+    fn segments(&self, node: usize) -> Vec<(PathBuf, File)> {
+        let entries = fs::read_dir(self.disk(node)).unwrap().flatten();
+        let segments = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("batches-"));
+        segments.map(|entry| (entry.path(), File::options().write(true).open(entry.path()).unwrap())).collect()
+    }
+}

@@ -1,0 +1,91 @@
+//! Promise 3: a lookup after the barrier sees every insert, singletons included, and none is answered before it.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::thread;
+
+use rustix::process::Signal;
+use thresh_cluster::{Phase, Status};
+use thresh_dna::Kmer;
+
+use crate::harness::{Assembly, Job, SAMPLE, Setup};
+use crate::rig::Spot;
+
+const K: usize = 31;
+
+/// K-mers, seen and unseen, and their counts as found by going through the letters of the reads.
+static PROBES: LazyLock<(Vec<Kmer<1>>, Vec<u64>)> = LazyLock::new(|| {
+    let canonical = |letters: &[u8]| {
+        let complement = |letter| b"TGCA"[b"ACGT".iter().position(|it| it == letter).unwrap()];
+        letters.to_vec().min(letters.iter().rev().map(complement).collect())
+    };
+    let kmers = || SAMPLE.reads().flat_map(|read| read.windows(K)).filter(|kmer| !kmer.contains(&b'N'));
+    let backwards = kmers().step_by(1009).map(|kmer| kmer.iter().rev().copied().collect());
+    let probes: Vec<Vec<u8>> = kmers().step_by(101).map(<[u8]>::to_vec).chain(backwards).collect();
+    let mut counts: BTreeMap<_, u64> = probes.iter().map(|probe| (canonical(probe), 0)).collect();
+    kmers().for_each(|kmer| _ = counts.entry(canonical(kmer)).and_modify(|count| *count += 1));
+    let counts: Vec<u64> = probes.iter().map(|probe| counts[&canonical(probe)]).collect();
+    assert!([0, 1, 2, 30].iter().all(|count| counts.contains(count)));
+    (probes.iter().map(|probe| Kmer::from_letters(probe).unwrap()).collect(), counts)
+});
+
+fn serving(nodes: usize) -> Job {
+    LazyLock::force(&PROBES);
+    Setup { assembly: Assembly::Unitigs, ..Setup::nodes(nodes) }.with("--serve").start()
+}
+
+/// Starts a lookup of all probes, and gives what waits for the answer and checks it.
+fn look_up(job: &Job) -> impl FnOnce() + use<> {
+    let lookup = thread::spawn(job.counts(&PROBES.0));
+    || assert!(lookup.join().unwrap() == PROBES.1, "some counts are wrong")
+}
+
+fn finish(mut job: Job) {
+    job.await_status("it has published", |status| status.published);
+    job.stop();
+    job.succeeds();
+}
+
+#[test]
+fn nothing_is_answered_before_the_barrier_and_everything_right_after_it() {
+    let mut job = serving(4);
+    let early = look_up(&job);
+    job.run_until([2], Spot::COUNT);
+    assert!(!job.answers_lookups());
+    job.run_until(job.all(), Spot::new(Phase::Link, 0));
+    early();
+    look_up(&job)();
+    job.release_all();
+    finish(job);
+}
+
+in_every_phase!(lookups_are_exact_though_an_owner_dies: in_scatter SCATTER, in_count COUNT, in_join JOIN);
+fn lookups_are_exact_though_an_owner_dies(spot: Spot) {
+    let mut job = serving(4);
+    job.run_until([1], spot);
+    job.node(1).signal(Signal::STOP);
+    let pending = look_up(&job);
+    job.destroy(1);
+    pending();
+    finish(job);
+}
+
+#[test]
+fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
+    let mut job = serving(4);
+    job.release_all();
+    job.supply_stream();
+    for _ in 0..3 {
+        let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::Publish));
+        let leader = job.await_status("all serve", |it| it.published && is_whole(it) && it.voters.len() == 3).leader;
+        let during = look_up(&job);
+        job.destroy(leader);
+        let after = look_up(&job);
+        during();
+        after();
+        job.start_node(leader);
+        look_up(&job)();
+    }
+    job.await_status("all are back", |status| status.nodes.iter().all(|it| it.phase.is_some()));
+    finish(job);
+}

@@ -1,0 +1,31 @@
+//! The promises, tested on real processes that talk TLS over loopback.
+//!
+//! Each node is the `thresh` command on a [`rig`], which can hold it at a chosen [`rig::Spot`] and make its network and
+//! disk fail. A test holds a node there, strikes, and compares the result with the reference byte for byte. Since it
+//! waits for the node to be held, it cannot pass unless the fault landed where it says. No test waits for a fixed time
+//! in the hope that something has happened by then.
+//!
+//! | Promise | Tests |
+//! |---|---|
+//! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`] |
+//! | 2. Each read counts once | [`clients`], [`messages`] |
+//! | 3. Lookups see every insert | [`lookups`] |
+//! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`] |
+//! | 5. Too great a loss is loud | [`losses`] |
+
+#[macro_use]
+mod harness;
+mod rig;
+
+mod clients;
+mod crashes;
+mod disks;
+mod launcher;
+mod lookups;
+mod losses;
+mod messages;
+mod partitions;
+mod rejoining;
+mod resuming;
+mod saving;
+mod stalls;

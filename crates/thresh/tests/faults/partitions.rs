@@ -1,0 +1,101 @@
+//! Promise 4 when the network is cut.
+
+use thresh_cluster::Role;
+
+use crate::harness::{Job, Setup, eventually};
+use crate::rig::{Event, Spot};
+
+type Cuts = Vec<(usize, usize)>;
+
+fn one_way(from: &[usize], to: &[usize]) -> Cuts {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}
+
+fn both_ways(these: &[usize], those: &[usize]) -> Cuts {
+    [one_way(these, those), one_way(those, these)].concat()
+}
+
+/// Cuts the network with `victim` at the spot. It heals only when `witness`, in a later team, has come to publishing.
+fn cut_and_heal(mut job: Job, spot: Spot, victim: usize, witness: usize, cuts: Cuts) {
+    let epoch = job.run_until([victim], spot);
+    job.change(|script| {
+        script.cuts.extend(&cuts);
+        script.holds = [(witness, Spot::PUBLISH.after_epoch(epoch))].into();
+    });
+    job.await_hold(witness);
+    assert!(cuts.iter().any(|&(from, to)| job.has_seen(&Event::Blocked { from, to })));
+    job.change(|script| script.cuts.clear());
+    job.await_status("all are heard", |status| status.nodes.iter().all(|node| node.role != Role::Absent));
+    job.release_all();
+    assert!(!job.succeeds().faults.is_empty());
+}
+
+/// A job, its leader, and the others.
+fn four_nodes() -> (Job, usize, [usize; 3]) {
+    let job = Setup::nodes(4).start();
+    let followers: [usize; 3] = job.followers().try_into().unwrap();
+    let leader = job.all().find(|node| !followers.contains(node)).unwrap();
+    (job, leader, followers)
+}
+
+in_every_phase!(a_node_is_cut_off);
+fn a_node_is_cut_off(spot: Spot) {
+    let (job, leader, [a, b, c]) = four_nodes();
+    cut_and_heal(job, spot, a, leader, both_ways(&[a], &[leader, b, c]));
+}
+
+in_every_phase!(a_node_is_not_heard: in_ingest INGEST, in_scatter SCATTER, in_link LINK, in_publish PUBLISH);
+fn a_node_is_not_heard(spot: Spot) {
+    let (job, leader, [a, b, c]) = four_nodes();
+    cut_and_heal(job, spot, b, leader, one_way(&[b], &[leader, a, c]));
+}
+
+in_every_phase!(a_node_hears_nothing: in_ingest INGEST, in_count COUNT, in_join JOIN, in_clean CLEAN);
+fn a_node_hears_nothing(spot: Spot) {
+    let (job, leader, [a, b, c]) = four_nodes();
+    cut_and_heal(job, spot, c, leader, one_way(&[leader, a, b], &[c]));
+}
+
+in_every_phase!(the_leader_is_cut_off_with_a_minority: in_ingest INGEST, in_count COUNT, in_publish PUBLISH);
+fn the_leader_is_cut_off_with_a_minority(spot: Spot) {
+    // With files only, since two nodes share some batches.
+    let job = Setup::nodes(5).without_stream().start();
+    let (leader, followers) = (job.leader(), job.followers());
+    cut_and_heal(job, spot, leader, followers[1], both_ways(&[leader, followers[0]], &followers[1..]));
+}
+
+in_every_phase!(the_leader_hears_nothing: in_ingest INGEST, in_join JOIN);
+fn the_leader_hears_nothing(spot: Spot) {
+    let (job, leader, followers) = four_nodes();
+    cut_and_heal(job, spot, leader, followers[0], one_way(&followers, &[leader]));
+}
+
+in_every_phase!(the_leader_is_not_heard: in_scatter SCATTER, in_publish PUBLISH);
+fn the_leader_is_not_heard(spot: Spot) {
+    let (job, leader, followers) = four_nodes();
+    cut_and_heal(job, spot, leader, followers[0], one_way(&[leader], &followers));
+}
+
+in_every_phase!(two_nodes_that_the_leader_hears_are_cut_apart: in_ingest INGEST, in_scatter SCATTER, in_join JOIN);
+fn two_nodes_that_the_leader_hears_are_cut_apart(spot: Spot) {
+    let (job, leader, [a, b, _]) = four_nodes();
+    cut_and_heal(job, spot, a, leader, both_ways(&[a], &[b]));
+}
+
+in_every_phase!(one_way_between_two_nodes_that_the_leader_hears_is_cut: in_count COUNT, in_clean CLEAN);
+fn one_way_between_two_nodes_that_the_leader_hears_is_cut(spot: Spot) {
+    let (job, leader, [_, b, c]) = four_nodes();
+    cut_and_heal(job, spot, c, leader, one_way(&[c], &[b]));
+}
+
+#[test]
+fn a_job_in_which_nobody_hears_anybody_waits_and_goes_on_when_that_heals() {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([1], Spot::SCATTER);
+    job.change(|script| script.cuts.extend([both_ways(&[0], &[1, 2]), both_ways(&[1], &[2])].concat()));
+    job.release_all();
+    eventually("a node says what it lacks", || job.node(1).output().contains("no leader").then_some(()));
+    assert!(!job.has_published());
+    job.change(|script| script.cuts.clear());
+    job.succeeds();
+}

@@ -1,0 +1,60 @@
+//! A node comes back with its own disk, an old copy of it, an empty one, or that of another job.
+
+use thresh_cluster::Role;
+
+use crate::harness::{SAMPLE, Setup, Snapshot, Stream};
+use crate::rig::Spot;
+
+/// The leader goes away, and comes back with the disk that `choose` makes of an old copy and its own. Then its
+/// successor is lost, so that the job needs both its vote and its copies.
+fn rejoin(choose: impl FnOnce(Snapshot, Snapshot) -> Snapshot) {
+    let mut job = Setup::nodes(3).run();
+    let (stream, [first, second], returner) = (job.stream(), Stream::halves(), job.leader());
+    stream.save(first.clone().take(4));
+    let old = job.snapshot(returner);
+    stream.save(first.skip(4));
+    job.kill([returner]);
+    stream.save(second);
+
+    job.replace_disk(returner, &choose(old, job.snapshot(returner)));
+    job.start_node(returner);
+    job.await_role(returner, Role::Member);
+    job.hold(returner, Spot::COUNT);
+    stream.close();
+    job.await_hold(returner);
+    let status = job.await_status("it votes again", |status| status.voters.len() == 3);
+    let victim = if status.leader == returner { (returner + 1) % 3 } else { status.leader };
+    job.destroy(victim);
+    job.release_all();
+    job.survives_losing(&[returner, victim]);
+}
+
+#[test]
+fn with_its_own_disk() {
+    rejoin(|_, own| own);
+}
+
+#[test]
+fn with_an_old_copy_of_its_disk() {
+    rejoin(|old, _| old);
+}
+
+#[test]
+fn with_an_empty_disk() {
+    rejoin(|_, _| Snapshot::default());
+}
+
+/// The other job has a stream of the same name, with other reads under each ordinal, and has been through more epochs.
+#[test]
+fn with_the_disk_of_another_job() {
+    let mut other = Setup::nodes(3).run();
+    for _ in 0..2 {
+        other.kill(other.all());
+        other.start_all();
+        other.await_role(0, Role::Member);
+    }
+    let stream = other.stream();
+    SAMPLE.batches.iter().rev().enumerate().for_each(|(ordinal, batch)| stream.submit(ordinal, batch).unwrap());
+    other.kill(other.all());
+    rejoin(|_, _| other.snapshot(0));
+}

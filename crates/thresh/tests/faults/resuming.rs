@@ -1,0 +1,87 @@
+//! Every process is killed, and the same command is run again.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::SystemTime;
+
+use thresh_cluster::Phase;
+
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup};
+use crate::rig::Spot;
+
+in_every_phase!(after_a_power_cut_with_other_threads_and_the_inputs_gone);
+fn after_a_power_cut_with_other_threads_and_the_inputs_gone(spot: Spot) {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([1], spot);
+    // In ingest, the job still needs the file, and the client carries on by itself.
+    if spot.phase > Phase::Ingest {
+        job.await_status("all is saved", |status| status.saved);
+        [FILE, STREAM].iter().for_each(|name| fs::remove_file(job.path(name)).unwrap());
+    }
+    job.cut_power();
+    job.setup.threads = 3;
+    job.start_all();
+    job.succeeds();
+}
+
+#[test]
+fn with_a_node_that_never_comes_back() {
+    let mut job = Setup::nodes(4).start();
+    job.run_until([1], Spot::JOIN);
+    job.cut_power();
+    (1..4).for_each(|node| job.start_node(node));
+    job.succeeds();
+}
+
+/// A job that was killed at the spot.
+fn interrupted(spot: Spot) -> Job {
+    let mut job = Setup::nodes(3).without_stream().start();
+    job.run_until(job.all(), spot);
+    job.kill(job.all());
+    job
+}
+
+/// Changes one base of each of some reads in the middle of the file, and nothing else.
+fn change_the_middle(job: &Job) {
+    let (text, file) = (SAMPLE.text(FILE), File::options().write(true).open(job.path(FILE)).unwrap());
+    for offset in (text.len() / 4..text.len() / 4 * 3).filter(|&offset| text[offset..].starts_with(b"A\n+")) {
+        file.write_all_at(b"C", offset as u64).unwrap();
+    }
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+}
+
+#[test]
+fn a_file_that_has_grown_is_refused() {
+    let mut job = interrupted(Spot::COUNT);
+    fs::write(job.path(FILE), [SAMPLE.text(FILE), SAMPLE.text(STREAM)].concat()).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed"]);
+}
+
+in_every_phase!(a_file_that_has_changed_in_the_middle_is_refused: in_ingest LATE_INGEST, in_count COUNT);
+fn a_file_that_has_changed_in_the_middle_is_refused(spot: Spot) {
+    let mut job = interrupted(spot);
+    change_the_middle(&job);
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed"]);
+
+    fs::write(job.path(FILE), SAMPLE.text(FILE)).unwrap();
+    job.start_all();
+    job.succeeds();
+}
+
+in_every_phase!(a_file_that_was_merely_touched_is_accepted: in_ingest LATE_INGEST, in_count COUNT);
+fn a_file_that_was_merely_touched_is_accepted(spot: Spot) {
+    let mut job = interrupted(spot);
+    File::open(job.path(FILE)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    job.start_all();
+    job.succeeds();
+}
+
+#[test]
+fn a_command_that_names_fewer_files_is_refused() {
+    let mut job = interrupted(Spot::COUNT);
+    job.setup.args = vec![FILE];
+    job.start_all();
+    job.fails_saying(&[STREAM, "no longer named"]);
+}

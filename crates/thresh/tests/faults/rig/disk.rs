@@ -1,0 +1,67 @@
+//! A disk that fills up or fails, and that says what has been synced.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use thresh_cluster::{Disk, File};
+
+use super::{DiskFault, Event, RIG};
+
+pub struct Unreliable(pub Arc<dyn Disk>);
+
+struct UnreliableFile {
+    sound: Arc<dyn File>,
+    name: String,
+}
+
+fn unless(fault: DiskFault) -> io::Result<()> {
+    if RIG.script().disks.get(&RIG.node) != Some(&fault) {
+        return Ok(());
+    }
+    RIG.record(Event::DiskFailed(fault));
+    Err(if fault == DiskFault::Full { ErrorKind::StorageFull.into() } else { io::Error::from_raw_os_error(libc::EIO) })
+}
+
+impl Disk for Unreliable {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(UnreliableFile { sound: self.0.open(name)?, name: name.to_owned() }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        unless(DiskFault::SyncsFail).and_then(|()| self.0.sync())
+    }
+}
+
+impl File for UnreliableFile {
+    fn size(&self) -> io::Result<u64> {
+        self.sound.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.sound.truncate(size)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let room = unless(DiskFault::Full);
+        self.sound.write_at(offset, if room.is_ok() { bytes } else { &bytes[..bytes.len() / 2] }).and(room)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let bytes = self.sound.size()?;
+        unless(DiskFault::SyncsFail).and_then(|()| self.sound.sync())?;
+        RIG.record(Event::Synced { file: self.name.clone(), bytes });
+        Ok(())
+    }
+}

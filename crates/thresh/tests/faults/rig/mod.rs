@@ -1,0 +1,69 @@
+//! What runs inside each node's process: the `thresh` command, on a platform that follows the test's [`Script`].
+//!
+//! The script is a file that is read anew before every frame, disk call and step, so a change holds for all nodes from
+//! the moment that it is made. What the rig then does to a node, it appends to a log of [`Event`]s.
+
+mod disk;
+mod network;
+mod script;
+mod stepper;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+pub use script::{Board, DiskFault, Event, Script, Spot};
+use serde::{Deserialize, Serialize};
+use thresh_cluster::Platform;
+
+const VARIABLE: &str = "THRESH_RIG";
+/// How often something that is held up looks at the script.
+const POLL: Duration = Duration::from_millis(10);
+
+/// What a test tells the process of a node.
+#[derive(Serialize, Deserialize)]
+pub struct Rig {
+    pub board: PathBuf,
+    pub node: usize,
+    pub peers: Vec<String>,
+    pub args: Vec<String>,
+}
+
+static RIG: LazyLock<Rig> = LazyLock::new(|| serde_json::from_str(&std::env::var(VARIABLE).unwrap()).unwrap());
+
+impl Rig {
+    /// Starts this very executable as a node, so that the one that users run needs no way to be made to fail.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", "rig::node", "--ignored", "--nocapture"]);
+        command.env(VARIABLE, serde_json::to_string(self).unwrap());
+        command
+    }
+
+    fn script(&self) -> Script {
+        Board(&self.board).script()
+    }
+
+    fn record(&self, event: Event) {
+        Board(&self.board).record(self.node, event);
+    }
+}
+
+#[test]
+#[ignore = "not a test, but the entry point of the nodes that the tests start"]
+fn node() {
+    if std::env::var_os(VARIABLE).is_some() {
+        thresh::main(RIG.args.iter().map(Into::into), refit);
+    }
+}
+
+fn refit(sound: Platform) -> Platform {
+    let stepper = Arc::new(stepper::Stepper::new(sound.scheduler));
+    Platform {
+        network: Arc::new(network::Unreliable::new(sound.network)),
+        disk: Arc::new(disk::Unreliable(sound.disk)),
+        scheduler: stepper.clone(),
+        observer: stepper,
+    }
+}

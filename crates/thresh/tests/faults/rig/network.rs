@@ -1,0 +1,137 @@
+//! A network that is cut, and that doubles, delays and reorders frames.
+//!
+//! Every protocol is length-prefixed frames inside TLS, so a relay at the dialling end can meddle with both directions.
+//! A cut closes nothing: like a real one, it only keeps frames from arriving until it heals.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thresh_cluster::Network;
+use thresh_transport::{Stream, read_frame, write_frame};
+use tokio::io::{AsyncRead, AsyncWrite, duplex, split};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::{Event, POLL, RIG, stepper};
+
+const BUFFER_BYTES: usize = 64 << 10;
+const FRAMES_IN_FLIGHT: usize = 16;
+/// One frame in this many is doubled, and one in this many is delayed.
+const ODDS: u32 = 4;
+const LONGEST_DELAY_MILLIS: u64 = 8;
+
+pub struct Unreliable {
+    sound: Arc<dyn Network>,
+    dials: AtomicU64,
+}
+
+impl Unreliable {
+    pub fn new(sound: Arc<dyn Network>) -> Self {
+        Self { sound, dials: AtomicU64::new(0) }
+    }
+}
+
+impl Network for Unreliable {
+    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let peer = RIG.peers.iter().position(|peer| peer == address).unwrap();
+            let (out, back) = (Route { from: RIG.node, to: peer }, Route { from: peer, to: RIG.node });
+            out.await_open().await;
+            back.await_open().await;
+            let (far_reader, far_writer) = split(self.sound.dial(address).await?);
+            let (given, near) = duplex(BUFFER_BYTES);
+            let (near_reader, near_writer) = split(near);
+            let mut chance = fastrand::Rng::with_seed(self.dials.fetch_add(1, Relaxed) << 8 | RIG.node as u64);
+            let relays =
+                (out.relay(near_reader, far_writer, chance.fork()), back.relay(far_reader, near_writer, chance));
+            tokio::spawn(async move {
+                tokio::select! { () = relays.0 => {}, () = relays.1 => {} }
+            });
+            Ok(Box::new(given) as Stream)
+        })
+    }
+}
+
+/// One direction of a connection.
+#[derive(Clone, Copy)]
+struct Route {
+    from: usize,
+    to: usize,
+}
+
+impl Route {
+    async fn await_open(self) {
+        let is_cut = || RIG.script().cuts.contains(&(self.from, self.to));
+        if is_cut() {
+            RIG.record(Event::Blocked { from: self.from, to: self.to });
+            while is_cut() {
+                sleep(5 * POLL).await;
+            }
+        }
+    }
+
+    /// Ends once the sender has closed, and all that it sent and that news have got through.
+    async fn relay(self, mut reader: impl AsyncRead + Unpin, writer: impl AsyncWrite + Unpin, chance: fastrand::Rng) {
+        let (sender, frames) = mpsc::channel(1);
+        let read = async move {
+            let mut frame = Vec::new();
+            while read_frame(&mut reader, usize::MAX, &mut frame).await.is_ok() {
+                drop(sender.send(std::mem::take(&mut frame)).await);
+            }
+        };
+        tokio::join!(read, self.deliver(frames, writer, chance));
+        self.await_open().await;
+    }
+
+    async fn deliver(
+        self,
+        mut frames: mpsc::Receiver<Vec<u8>>,
+        mut writer: impl AsyncWrite + Unpin,
+        mut chance: fastrand::Rng,
+    ) {
+        let mut in_flight = FuturesUnordered::new();
+        let (mut sent, mut latest) = (0, 0);
+        loop {
+            tokio::select! {
+                biased;
+                Some((number, frame)) = in_flight.next() => {
+                    if number < latest {
+                        RIG.record(Event::Overtaken(stepper::phase()));
+                    }
+                    latest = latest.max(number);
+                    self.await_open().await;
+                    // The other direction passes on the news that the receiver has closed.
+                    drop(write_frame(&mut writer, &[Vec::as_slice(&frame)]).await);
+                }
+                Some(frame) = frames.recv(), if in_flight.len() < FRAMES_IN_FLIGHT => {
+                    // The greeting is part of the handshake.
+                    let delays = if sent > 0 && RIG.script().is_garbling { garble(&mut chance) } else { vec![None] };
+                    in_flight.extend(delays.into_iter().map(|delay| fly(delay, (sent, frame.clone()))));
+                    sent += 1;
+                }
+                else => return,
+            }
+        }
+    }
+}
+
+/// The delay of each copy of a frame.
+fn garble(chance: &mut fastrand::Rng) -> Vec<Option<Duration>> {
+    let copies = 1 + usize::from(chance.u32(..ODDS) == 0);
+    if copies > 1 {
+        RIG.record(Event::Doubled(stepper::phase()));
+    }
+    let mut delay = || (chance.u32(..ODDS) == 0).then(|| Duration::from_millis(chance.u64(1..=LONGEST_DELAY_MILLIS)));
+    (0..copies).map(|_| delay()).collect()
+}
+
+async fn fly<T>(delay: Option<Duration>, frame: T) -> T {
+    if let Some(delay) = delay {
+        sleep(delay).await;
+    }
+    frame
+}

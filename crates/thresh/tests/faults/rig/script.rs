@@ -1,0 +1,123 @@
+//! What a test and its nodes tell each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use thresh_cluster::Phase;
+
+/// A point in a node's program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spot {
+    pub phase: Phase,
+    /// Units of work done in that phase or, where it has none, waits for other nodes.
+    pub steps: u64,
+    /// In this round or a later one, from 0, among those that the process has seen.
+    pub round: usize,
+    /// In this epoch or a later one.
+    pub epoch: u64,
+}
+
+impl Spot {
+    /// The team has formed, and has done nothing yet.
+    pub const START: Self = Self::new(Phase::Ingest, 0);
+    pub const INGEST: Self = Self::new(Phase::Ingest, 2);
+    pub const SCATTER: Self = Self::new(Phase::Scatter, 4);
+    pub const COUNT: Self = Self::new(Phase::Count, 1);
+    pub const LINK: Self = Self::new(Phase::Link, 1);
+    pub const JOIN: Self = Self::new(Phase::Join, 3);
+    pub const CLEAN: Self = Self::new(Phase::Clean, 3);
+    pub const LATER_SCATTER: Self = Self { round: 1, ..Self::SCATTER };
+    pub const LATER_CLEAN: Self = Self { round: 1, ..Self::CLEAN };
+    /// Part of the node's text has been rendered.
+    pub const PUBLISH: Self = Self::new(Phase::Publish, 1);
+    /// Unlike [`Spot::JOIN`], it is not within a wait, so a node that is held there does not seem to be waiting.
+    pub const BEFORE_JOIN: Self = Self::new(Phase::Join, 0);
+    /// With three nodes, most of the first file has been saved, and none of the second.
+    pub const LATE_INGEST: Self = Self::new(Phase::Ingest, 20);
+
+    pub const fn new(phase: Phase, steps: u64) -> Self {
+        Self { phase, steps, round: 0, epoch: 0 }
+    }
+
+    pub fn after_epoch(self, epoch: u64) -> Self {
+        Self { epoch: epoch + 1, ..self }
+    }
+
+    pub fn covers(&self, at: &Spot) -> bool {
+        self.phase == at.phase && self.steps <= at.steps && self.round <= at.round && self.epoch <= at.epoch
+    }
+}
+
+/// What is wrong with a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// Writes stop halfway.
+    Full,
+    SyncsFail,
+    ReadsFail,
+}
+
+/// All that is wrong at one time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Script {
+    /// Nodes whose program stands still at a spot. All else in them runs on.
+    pub holds: BTreeMap<usize, Spot>,
+    /// Nodes that take a second over each step.
+    pub slow: BTreeSet<usize>,
+    /// Nothing gets from the first node to the second.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// Frames are doubled, delayed and reordered.
+    pub is_garbling: bool,
+    pub disks: BTreeMap<usize, DiskFault>,
+}
+
+/// Something that the rig saw or did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Entered(Spot),
+    /// With the epoch and round that the node is in.
+    Held(Spot),
+    /// A frame or a dial has met a cut.
+    Blocked {
+        from: usize,
+        to: usize,
+    },
+    Doubled(Phase),
+    Overtaken(Phase),
+    DiskFailed(DiskFault),
+    /// This much of a file would outlast a power cut.
+    Synced {
+        file: String,
+        bytes: u64,
+    },
+}
+
+/// The folder through which the script and the events pass.
+pub struct Board<'a>(pub &'a Path);
+
+impl Board<'_> {
+    pub fn script(&self) -> Script {
+        fs::read(self.0.join("script")).map_or_else(|_| Script::default(), |it| serde_json::from_slice(&it).unwrap())
+    }
+
+    pub fn change(&self, change: impl FnOnce(&mut Script)) {
+        let mut script = self.script();
+        change(&mut script);
+        fs::write(self.0.join("script.next"), serde_json::to_vec(&script).unwrap()).unwrap();
+        fs::rename(self.0.join("script.next"), self.0.join("script")).unwrap();
+    }
+
+    pub fn record(&self, node: usize, event: Event) {
+        let mut log = File::options().append(true).create(true).open(self.0.join("events")).unwrap();
+        log.write_all(format!("\n{}", serde_json::json!((node, event))).as_bytes()).unwrap();
+    }
+
+    /// In order, each with its node. One that is still being written, or whose writer was killed, is left out.
+    pub fn events(&self) -> Vec<(usize, Event)> {
+        let log = fs::read_to_string(self.0.join("events")).unwrap_or_default();
+        log.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! Counts a program's steps, and holds it where the script says.
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_cluster::{Observer, Phase};
+use thresh_exchange::Scheduler;
+
+use super::{Event, POLL, RIG, Spot};
+
+const SLOW_STEP: Duration = Duration::from_secs(1);
+
+static AT: Mutex<Spot> = Mutex::new(Spot::new(Phase::Start, 0));
+
+/// The phase that this node is in.
+pub fn phase() -> Phase {
+    AT.lock().phase
+}
+
+pub struct Stepper {
+    scheduler: Arc<dyn Scheduler>,
+    ks: Mutex<BTreeSet<usize>>,
+}
+
+impl Stepper {
+    pub fn new(scheduler: Arc<dyn Scheduler>) -> Self {
+        Self { scheduler, ks: Mutex::default() }
+    }
+}
+
+impl Observer for Stepper {
+    fn enter(&self, epoch: u64, k: usize, phase: Phase) {
+        let mut ks = self.ks.lock();
+        ks.extend((k > 0).then_some(k));
+        let at = Spot { phase, steps: 0, round: ks.range(..k).count(), epoch };
+        *AT.lock() = at;
+        RIG.record(Event::Entered(at));
+        obey(at);
+    }
+
+    fn advance(&self) {
+        if !is_all_waits(phase()) {
+            step();
+        }
+    }
+}
+
+impl Scheduler for Stepper {
+    fn spawn(&self, program: Box<dyn FnOnce() + Send>) {
+        self.scheduler.spawn(program);
+    }
+
+    fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
+        self.scheduler.park_until(future);
+        if is_all_waits(phase()) {
+            step();
+        }
+    }
+}
+
+/// The graph's phases are series of exchanges, with no units of work.
+fn is_all_waits(phase: Phase) -> bool {
+    matches!(phase, Phase::Link | Phase::Join | Phase::Clean)
+}
+
+fn step() {
+    AT.lock().steps += 1;
+    let at = *AT.lock();
+    obey(at);
+}
+
+fn obey(at: Spot) {
+    let is_held = || RIG.script().holds.get(&RIG.node).is_some_and(|spot| spot.covers(&at));
+    if is_held() {
+        RIG.record(Event::Held(at));
+        while is_held() {
+            sleep(POLL);
+        }
+    }
+    if RIG.script().slow.contains(&RIG.node) {
+        sleep(SLOW_STEP);
+    }
+}

@@ -1,0 +1,66 @@
+//! Promise 1: a batch is acknowledged only when it is synced on two nodes, so it outlives any one.
+//!
+//! These clients never send an acknowledged batch again, so the contigs are right only if none was lost.
+
+use crate::harness::{Job, Setup, Stream};
+
+#[test]
+fn acknowledged_batches_outlive_a_power_cut_that_also_takes_a_disk() {
+    let mut job = Setup::nodes(3).run();
+    let stream = job.half_saved();
+    job.cut_power();
+    job.wipe(1);
+    job.start_all();
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn acknowledged_batches_outlive_a_whole_host() {
+    let mut job = Setup { hosts: vec![0, 0, 0, 1, 1, 1, 2], ..Setup::nodes(7) }.run();
+    let stream = job.half_saved();
+    job.kill(3..6);
+    stream.finish();
+    job.survives_losing(&[3, 4, 5]);
+}
+
+/// Nothing is acknowledged while `node` is away, and the job goes on once it is back, with an empty disk.
+fn nothing_is_acknowledged_without(mut job: Job, node: usize) {
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.destroy(node);
+    assert_eq!(stream.try_to_save(second), [0; 0]);
+    job.start_node(node);
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_lone_leader_acknowledges_nothing() {
+    let job = Setup::nodes(2).run();
+    let follower = job.followers()[0];
+    nothing_is_acknowledged_without(job, follower);
+}
+
+#[test]
+fn a_lone_follower_acknowledges_nothing() {
+    let job = Setup::nodes(2).run();
+    let leader = job.leader();
+    nothing_is_acknowledged_without(job, leader);
+}
+
+#[test]
+fn nodes_on_one_host_acknowledge_nothing_if_the_job_has_had_two() {
+    nothing_is_acknowledged_without(Setup { hosts: vec![0, 0, 1], ..Setup::nodes(3) }.run(), 2);
+}
+
+#[test]
+fn a_node_that_is_cut_off_acknowledges_nothing() {
+    let mut job = Setup::nodes(3).run();
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    // Clients still reach it, and it does not learn that it has been left out.
+    job.change(|script| script.cuts = [(0, 1), (1, 0), (0, 2), (2, 0)].into());
+    stream.save(second);
+    job.destroy(0);
+    stream.close();
+    job.survives_losing(&[0]);
+}
