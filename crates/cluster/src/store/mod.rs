@@ -3,7 +3,8 @@
 //! # Invariants
 //!
 //! - What a store lists was written whole, and checked out when last read. What fails to is forgotten, so the next
-//!   roll call finds one copy and makes another.
+//!   roll call finds one copy and makes another. Damage seldom comes alone, and each find costs an epoch, so the first
+//!   has the whole store checked.
 //! - Once it is fenced at an epoch, a store takes nothing from an earlier one. So whatever is acknowledged in one
 //!   epoch is in the holdings with which both of its holders begin the next.
 //! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
@@ -13,7 +14,7 @@ pub mod desk;
 mod segment;
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -40,6 +41,12 @@ impl Held {
     fn new(stamp: Stamp, batch: &Batch, file: Arc<dyn File>, offset: u64) -> Self {
         Self { stamp, digest: batch.digest(), is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
     }
+
+    fn read(&self) -> io::Result<Batch> {
+        let (stamp, batch) = segment::read(&*self.file, self.offset)?;
+        let is_right = stamp.id == self.stamp.id && batch.digest() == self.digest;
+        is_right.then_some(batch).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "another is in its place"))
+    }
 }
 
 pub(crate) struct Store {
@@ -48,6 +55,7 @@ pub(crate) struct Store {
     state: Mutex<State>,
     /// The kernel reports a failed write-back to one sync only, so syncs take turns.
     syncing: Arc<tokio::sync::Mutex<()>>,
+    scrubbing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -82,7 +90,13 @@ impl Store {
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing: Arc::default() })
+        Ok(Self {
+            platform,
+            incarnation,
+            state: Mutex::new(state),
+            syncing: Arc::default(),
+            scrubbing: Mutex::default(),
+        })
     }
 
     pub fn fence(&self, epoch: u64) {
@@ -139,14 +153,19 @@ impl Store {
     pub fn get(&self, id: BatchId) -> io::Result<Batch> {
         let held =
             self.state.lock().held.get(&id).cloned().ok_or_else(|| io::Error::other("a saved batch has gone"))?;
-        let read = segment::read(&*held.file, held.offset).and_then(|(stamp, batch)| {
-            let is_right = stamp.id == id && batch.digest() == held.digest;
-            is_right.then_some(batch).ok_or_else(|| io::Error::other("another is in its place"))
-        });
-        read.map_err(|error| {
+        held.read().map_err(|error| {
             self.forget(id);
+            self.scrub();
             io::Error::new(error.kind(), format!("a saved copy of batch {} is lost: {error}", id.ordinal))
         })
+    }
+
+    /// Forgets every copy that is damaged for certain. One that merely cannot be read just now is kept.
+    fn scrub(&self) {
+        let Some(_alone) = self.scrubbing.try_lock() else { return };
+        let all: Vec<Held> = self.state.lock().held.values().cloned().collect();
+        let is_damage = |error: io::Error| matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
+        all.iter().filter(|held| held.read().is_err_and(is_damage)).for_each(|held| self.forget(held.stamp.id));
     }
 
     pub fn forget(&self, id: BatchId) {
