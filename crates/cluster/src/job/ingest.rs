@@ -44,8 +44,8 @@ pub(super) struct Reads {
     pub carried: Option<SourceId>,
 }
 
-/// Files whose time of modification is new, and whose content has turned out not to be.
-pub(super) type Unchanged = BTreeSet<(SourceId, Duration)>;
+/// Files whose time of modification is new, each with the digest of the saved batches that it has turned out to match.
+pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
 pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
     crew.enter(0, Phase::Ingest);
@@ -60,10 +60,10 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
             if !std::mem::replace(&mut is_desk_open, true) {
                 open_desk(crew, std::mem::take(&mut roll.register));
             }
+            crew.reporter.set_state(State::Working);
             Copies::restore(crew, &roll.to_copy)?;
+            check_contents(crew, &sources, &censuses, &roll, unchanged)?;
             if is_complete {
-                crew.reporter.set_state(State::Working);
-                check_contents(crew, &sources, &censuses, &roll, unchanged)?;
                 return seal(crew, &holdings, roll);
             }
         }
@@ -194,7 +194,8 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()
     crew.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
 }
 
-/// Checks what is held against what each stream was closed with, and against each file that may have changed.
+/// Checks what is held against what each stream was closed with, and against each file that may have changed. The
+/// latter comes before any more of the file is read, or batches of two versions would be saved, and neither would do.
 fn check_contents(
     crew: &Crew,
     sources: &[Source],
@@ -204,27 +205,32 @@ fn check_contents(
 ) -> Result<()> {
     for (source, census) in sources.iter().zip(censuses) {
         let held = roll.extents.get(&source.id).copied().unwrap_or_default();
-        if census.closed.is_some_and(|closed| closed != held) {
+        if census.is_complete() && census.closed.is_some_and(|closed| closed != held) {
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
             return Err(crew.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
         }
-        for (&modified, _) in census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank()) {
-            if !unchanged.contains(&(source.id, modified)) && extent_of(crew, source)? != held {
+        for (&modified, _) in census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank() && !census.is_blank())
+        {
+            let finding = (source.id, modified, held.digest);
+            if !unchanged.contains(&finding) && extent_of(crew, source, census)? != held {
                 let complaint = format!("{source} has changed since this job began");
                 return Err(
                     crew.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
                 );
             }
-            unchanged.insert((source.id, modified));
+            unchanged.insert(finding);
         }
     }
-    Ok(())
+    if censuses.iter().any(|census| !census.doubts.is_empty()) { crew.barrier() } else { Ok(()) }
 }
 
-fn extent_of(crew: &Crew, source: &Source) -> Result<Extent> {
+/// Of those batches of the file, as it is now, that the team holds.
+fn extent_of(crew: &Crew, source: &Source, census: &Census) -> Result<Extent> {
     let extent = Mutex::new(Extent::default());
     read_whole(crew, source, crew.team.threads(), |ordinal, batch| {
-        extent.lock().add(ordinal, batch.digest());
+        if census.holds(ordinal) || census.is_complete() {
+            extent.lock().add(ordinal, batch.digest());
+        }
         crew.reporter.advance();
         Ok(())
     })?;
