@@ -20,7 +20,7 @@ use crate::control::follower::Follower;
 use crate::control::leader::Leader;
 use crate::control::ledger::{Ledger, Outcome};
 use crate::control::progress::Progress;
-use crate::control::seat::{CouncilCalls, seeds};
+use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
 use crate::job::crew::Station;
 use crate::job::record::Logbook;
@@ -72,7 +72,8 @@ impl Node {
             seeds: seeds(&config.terms.peers).into_iter().map(|seed| seed as u32).collect(),
             job: config.job_id,
         };
-        let council = council(seat, Arc::new(CouncilCalls(caller.clone())), Arc::new(platform.clone()));
+        let council_file = Arc::new(CouncilFile::new(platform.clone()));
+        let council = council(seat, Arc::new(CouncilCalls(caller.clone())), council_file.clone());
 
         let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());
         let station = Arc::new(Station {
@@ -91,7 +92,7 @@ impl Node {
         let leader =
             Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
-        let follower = Follower { config, council: council.clone(), caller, progress, bulletin };
+        let follower = Follower { config, council: council.clone(), council_file, caller, progress, bulletin };
         Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
     }
 

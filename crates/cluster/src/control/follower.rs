@@ -18,6 +18,7 @@ use super::leader::is_gone;
 use super::ledger::{Ledger, Outcome};
 use super::messages::{Beat, Bulletin, Hello, beat_interval};
 use super::progress::Progress;
+use super::seat::CouncilFile;
 use crate::config::Config;
 use crate::rpc::Caller;
 use crate::wire::{Request, Response};
@@ -36,6 +37,7 @@ const SECOND: Duration = Duration::from_secs(1);
 pub(crate) struct Follower {
     pub config: Arc<Config>,
     pub council: Arc<dyn Council<Ledger>>,
+    pub council_file: Arc<CouncilFile>,
     pub caller: Arc<Caller>,
     pub progress: Arc<Progress>,
     pub bulletin: watch::Sender<Bulletin>,
@@ -181,6 +183,13 @@ impl Follower {
     }
 
     fn want_of_leader(&self, search: &Search, seconds: u64) -> String {
+        if let Some(failure) = self.council_file.failure() {
+            return format!(
+                "node {} has found no leader for {seconds} s, and cannot write in its state folder: {failure}; make room \
+                 or mend the disk, and run the same command again",
+                self.config.node
+            );
+        }
         format!(
             "node {} has found no leader for {} s, and gives up after {} s: most of nodes {:?} must be up and within reach, \
              with their state folders; start them, or run the same command again on all",

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use thresh_council::{BoxFuture, Peers, Rank, Slate};
 
-use crate::platform::Platform;
+use crate::platform::{Disk, Platform};
 use crate::rpc::Caller;
 use crate::wire::{Request, Response};
 
@@ -40,25 +41,48 @@ impl Peers for CouncilCalls {
     }
 }
 
-impl Slate for Platform {
+/// The council's file in the node's folder.
+pub(crate) struct CouncilFile {
+    platform: Platform,
+    failure: Arc<Mutex<Option<String>>>,
+}
+
+impl CouncilFile {
+    pub fn new(platform: Platform) -> Self {
+        Self { platform, failure: Arc::default() }
+    }
+
+    /// Why the last write failed, if it did. The node cannot vote meanwhile.
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+}
+
+impl Slate for CouncilFile {
     fn load(&self) -> io::Result<Option<Vec<u8>>> {
-        if !self.disk.list()?.iter().any(|name| name == LOG) {
+        if !self.platform.disk.list()?.iter().any(|name| name == LOG) {
             return Ok(None);
         }
-        let file = self.disk.open(LOG)?;
+        let file = self.platform.disk.open(LOG)?;
         let mut blob = vec![0; file.size()? as usize];
         file.read_at(0, &mut blob).map(|()| Some(blob))
     }
 
     fn store(&self, blob: Vec<u8>) -> BoxFuture<io::Result<()>> {
-        let disk = self.disk.clone();
-        Box::pin(self.scheduler.offload(move || {
-            let file = disk.open(NEXT_LOG)?;
-            file.truncate(0)?;
-            file.write_at(0, &blob)?;
-            file.sync()?;
-            disk.rename(NEXT_LOG, LOG)?;
-            disk.sync()
+        let (disk, failure) = (self.platform.disk.clone(), self.failure.clone());
+        Box::pin(self.platform.scheduler.offload(move || {
+            let replaced = replace_log(&*disk, &blob);
+            *failure.lock() = replaced.as_ref().err().map(ToString::to_string);
+            replaced
         }))
     }
+}
+
+fn replace_log(disk: &dyn Disk, blob: &[u8]) -> io::Result<()> {
+    let file = disk.open(NEXT_LOG)?;
+    file.truncate(0)?;
+    file.write_at(0, blob)?;
+    file.sync()?;
+    disk.rename(NEXT_LOG, LOG)?;
+    disk.sync()
 }
