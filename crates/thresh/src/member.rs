@@ -3,6 +3,7 @@
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use thresh_cluster::{Client, Config, Declared, Folder, Node, Outcome, Platform};
@@ -18,6 +19,8 @@ use crate::{Refit, inputs, machine, output, setup};
 
 /// What a node named when its folder was last used.
 pub const DECLARED: &str = "inputs.json";
+/// Long enough for a running job to replace its leader.
+const ELECTION: Duration = Duration::from_secs(5);
 
 /// A node that no launcher looks after.
 pub struct Member {
@@ -34,7 +37,10 @@ pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
     let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    output::check(&job.assembly)?;
+    let is_rejoining = job.cluster.serve && output::is_finished(&job.assembly.out) && is_still_served(job, &peers);
+    if !is_rejoining {
+        output::check(&job.assembly)?;
+    }
     let state = setup::state_dir(job)?;
     let own = StateDir(state.node(rank));
     let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
@@ -49,11 +55,23 @@ pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     let secret_file = setup::secret_file(job, &state)?;
     let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, neighbours)?;
 
-    output::prepare(&job.assembly)?;
+    if !is_rejoining {
+        output::prepare(&job.assembly)?;
+    }
     StateDir::create(&own.0)?.write_json(DECLARED, &config.inputs)?;
     state.write(PEERS, &config.terms.peers.join("\n"))?;
     let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
     conclude(member.serve(job, own_pipes, earlier.is_some(), refit)?)
+}
+
+/// Whether the job that has published is still running, so that its results are not those of an earlier one.
+fn is_still_served(job: &Job, peers: &[String]) -> bool {
+    let ask = || {
+        let gate = Gate::new(&Secret::load(&setup::secret_path(job))?);
+        let client = Client::new(Arc::new(gate), peers, ELECTION);
+        anyhow::Ok(machine::runtime(1)?.block_on(client.status())?)
+    };
+    ask().is_ok_and(|status| status.published)
 }
 
 impl Member {

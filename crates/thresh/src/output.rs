@@ -17,7 +17,7 @@ pub fn prepare(assembly: &Assembly) -> Result<()> {
     Ok(())
 }
 
-fn is_finished(out: &Path) -> bool {
+pub fn is_finished(out: &Path) -> bool {
     [CONTIGS, MANIFEST].iter().any(|name| out.join(name).exists())
 }
 

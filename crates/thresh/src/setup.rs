@@ -16,7 +16,16 @@ use crate::state::{SECRET, STATE, StateDir};
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 pub fn state_dir(job: &Job) -> Result<StateDir> {
-    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
+    StateDir::create(&state_path(job))
+}
+
+fn state_path(job: &Job) -> PathBuf {
+    job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE))
+}
+
+/// Where the job's secret is, if it has one yet.
+pub fn secret_path(job: &Job) -> PathBuf {
+    job.cluster.secret_file.clone().unwrap_or_else(|| state_path(job).join(SECRET))
 }
 
 /// Makes the job's secret unless one is given or already there, and gives its path.

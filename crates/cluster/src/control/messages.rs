@@ -84,6 +84,8 @@ pub(crate) struct Report {
     pub waiting: bool,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
+    /// Whether it has seen the contigs published, in this epoch or an earlier one.
+    pub published: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

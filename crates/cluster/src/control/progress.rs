@@ -29,7 +29,7 @@ impl Progress {
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
-        self.report.send_replace(Report { epoch, ..Report::default() });
+        self.report.send_modify(|report| *report = Report { epoch, published: report.published, ..Report::default() });
         Reporter { progress: self.clone(), epoch }
     }
 
@@ -73,6 +73,7 @@ impl Reporter {
             _ => 0,
         };
         self.update(|report| {
+            report.published |= state == State::Reached(Outcome::Published);
             if finality(&report.state) == 0 || finality(&state) > finality(&report.state) {
                 report.state = state;
             }

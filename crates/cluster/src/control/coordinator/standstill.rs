@@ -90,7 +90,7 @@ impl Coordinator {
     }
 
     pub(super) fn is_published(&self) -> bool {
-        self.followers.values().any(|follower| follower.report.state == State::Reached(Outcome::Published))
+        self.followers.values().any(|follower| follower.report.published)
     }
 
     /// How the run that this process belongs to has ended.
