@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc32fast::Hasher;
 use serde::Serialize;
+use thresh_dna::Spectrum;
 use thresh_exchange::{Interrupted, Result, Sink};
 use thresh_graph::{Contigs, Printer};
 use thresh_rules::format::spectrum_tsv;
@@ -33,6 +34,7 @@ pub const GRAPH: &str = "graph.gfa";
 /// Files whose names begin so are unfinished.
 pub const DRAFT_PREFIX: &str = ".draft-";
 const PART_PREFIX: &str = "part-";
+const SPECTRUM: &str = "spectrum.tsv";
 
 /// One member's range of a file.
 struct Text<'a> {
@@ -91,17 +93,19 @@ pub(super) fn publish<const W: usize>(
     let run = record::describe(crew, reads, findings, contigs, manifest[CONTIGS].crc32)?;
 
     let (out, spectrum) = (&config.out, &findings.tally.spectrum);
-    if team.rank() == 0 {
-        let written = write_synced(&out.join("spectrum.tsv"), spectrum_tsv(spectrum).as_bytes());
-        written.and_then(|()| thresh_report::write(out, &run, spectrum)).map_err(|error| cannot_write(crew, error))?;
-    }
-    if config.terms.parts {
-        crew.barrier()?;
-    }
     let is_first_on_host = crew.locations.iter().position(|it| it.host == config.location.host) == Some(team.rank());
-    if team.rank() == 0 || config.terms.parts && is_first_on_host {
+    let reveals = team.rank() == 0 || config.terms.parts && is_first_on_host;
+    if reveals {
+        draft_summaries(crew, spectrum, &manifest).map_err(|error| cannot_write(crew, error))?;
+    }
+    if team.rank() == 0 {
         team.check()?;
-        reveal(crew, &manifest).map_err(|error| cannot_write(crew, error))?;
+        thresh_report::write(out, &run, spectrum).map_err(|error| cannot_write(crew, error))?;
+    }
+    // Every draft is now older than the next epoch, which can therefore clear it away.
+    crew.barrier()?;
+    if reveals {
+        reveal(crew).map_err(|error| cannot_write(crew, error))?;
     }
     if team.rank() == 0 {
         tracing::info!(
@@ -213,25 +217,44 @@ fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
     whole.finalize()
 }
 
-/// Renames this epoch's drafts into place, and clears away what earlier epochs have left.
-fn reveal(crew: &Crew, manifest: &Manifest) -> io::Result<()> {
-    let (config, out) = (crew.config(), &crew.config().out);
+/// Drafts the small files. Hosts may share a folder, so each writer has drafts of its own.
+fn draft_summaries(crew: &Crew, spectrum: &Spectrum, manifest: &Manifest) -> io::Result<()> {
+    write_synced(&own_draft(crew, SPECTRUM), spectrum_tsv(spectrum).as_bytes())?;
+    if crew.config().terms.parts {
+        write_synced(&own_draft(crew, MANIFEST), &serde_json::to_vec_pretty(manifest)?)?;
+    }
+    Ok(())
+}
+
+fn own_draft(crew: &Crew, name: &str) -> PathBuf {
+    crew.config().out.join(format!("{}{}-{name}", epoch_prefix(crew, DRAFT_PREFIX), crew.config().node))
+}
+
+/// Renames this epoch's drafts into place. Those of earlier epochs go first, so that a stale member that wakes up here
+/// cannot put a manifest of parts that are gone over the right one.
+fn reveal(crew: &Crew) -> io::Result<()> {
+    let (terms, out) = (&crew.config().terms, &crew.config().out);
     let draft = |name: &str| out.join(epoch_prefix(crew, DRAFT_PREFIX) + name);
     let folder = File::open(out)?;
-    let (last_draft, last_name) = if config.terms.parts {
-        let own = draft(&format!("{}-{MANIFEST}", config.node));
-        write_synced(&own, &serde_json::to_vec_pretty(manifest)?)?;
-        (own, MANIFEST)
-    } else {
-        manifest.contains_key(GRAPH).then(|| fs::rename(draft(GRAPH), out.join(GRAPH))).transpose()?;
-        (draft(CONTIGS), CONTIGS)
-    };
+    clear_earlier(crew, DRAFT_PREFIX)?;
+    fs::rename(own_draft(crew, SPECTRUM), out.join(SPECTRUM))?;
+    if terms.options.gfa && !terms.parts {
+        fs::rename(draft(GRAPH), out.join(GRAPH))?;
+    }
     folder.sync_all()?;
+    let (last_draft, last_name) =
+        if terms.parts { (own_draft(crew, MANIFEST), MANIFEST) } else { (draft(CONTIGS), CONTIGS) };
     fs::rename(last_draft, out.join(last_name))?;
     folder.sync_all()?;
+    clear_earlier(crew, PART_PREFIX)
+}
+
+/// Removes the drafts or the parts that earlier epochs have left.
+fn clear_earlier(crew: &Crew, kind: &str) -> io::Result<()> {
+    let out = &crew.config().out;
     for name in fs::read_dir(out)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok()) {
-        let epoch_of = |prefix| name.strip_prefix(prefix)?.split_once('-')?.0.parse::<u64>().ok();
-        if epoch_of(DRAFT_PREFIX).or_else(|| epoch_of(PART_PREFIX)).is_some_and(|epoch| epoch < crew.roster.epoch) {
+        let epoch = name.strip_prefix(kind).and_then(|rest| rest.split_once('-')?.0.parse::<u64>().ok());
+        if epoch.is_some_and(|epoch| epoch < crew.roster.epoch) {
             // Another host that shares the folder may have been quicker.
             let _ = fs::remove_file(out.join(name));
         }
