@@ -56,7 +56,10 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
     }
     let batches = Mutex::new(BTreeMap::new());
-    let keep = |ordinal, batch| Ok::<_, InputError>(drop(batches.lock().insert(ordinal, batch)));
+    let keep = |ordinal, batch| {
+        batches.lock().insert(ordinal, batch);
+        Ok::<_, InputError>(())
+    };
     thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
     let texts = [FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())).into();
     Sample { texts, answers, batches: batches.into_inner().into_values().collect() }
