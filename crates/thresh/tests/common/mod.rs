@@ -5,6 +5,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::sync::atomic::{AtomicU16, Ordering};
 
 /// A temporary folder, in which commands are run and file names are meant.
 pub struct Bench(tempfile::TempDir);
@@ -37,6 +38,41 @@ impl Bench {
 
     pub fn start(&self, args: &str) -> Running {
         Running(self.command(args).spawn().unwrap())
+    }
+
+    /// Like [`Bench::start`], with standard error going to the file `log`.
+    pub fn start_logged(&self, args: &str, log: &str) -> Running {
+        Running(self.command(args).stderr(fs::File::create(self.path(log)).unwrap()).spawn().unwrap())
+    }
+
+    /// The status of the job that the options in `contact` name, if it has a leader.
+    pub fn status(&self, contact: &str) -> Option<serde_json::Value> {
+        serde_json::from_slice(&self.command(&format!("status --json --timeout 1 {contact}")).output().ok()?.stdout)
+            .ok()
+    }
+
+    /// Gives the first status that shows a team of this size.
+    pub fn wait_for_members(&self, contact: &str, size: usize) -> serde_json::Value {
+        let members = |nodes: &Vec<serde_json::Value>| nodes.iter().filter(|node| node["role"] == "member").count();
+        let mut status = serde_json::Value::Null;
+        until(&format!("a team of {size}"), || {
+            status = self.status(contact).unwrap_or_default();
+            status["nodes"].as_array().map(members) == Some(size)
+        });
+        status
+    }
+
+    /// The names in a folder.
+    pub fn list(&self, folder: &str) -> Vec<String> {
+        fs::read_dir(self.path(folder)).unwrap().map(|entry| entry.unwrap().file_name().display().to_string()).collect()
+    }
+
+    /// Writes `0.fq`, `1.fq` and so on, which are reads of one small genome.
+    pub fn write_shares_of_reads(&self, files: usize) {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let genome = random_letters(&mut rng, 5000);
+        let mut read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..4900)..][..100], "I".repeat(100));
+        (0..files).for_each(|file| self.write(&format!("{file}.fq"), (0..100).map(&mut read).collect::<String>()));
     }
 
     /// Gives the standard output of a command that must succeed.
@@ -99,6 +135,22 @@ impl Bench {
         let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         pids.filter(|pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd == folder)).collect()
     }
+}
+
+/// Waits for a condition. The limit only turns a hang into a failure.
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds() {
+        assert!(began.elapsed().as_secs() < 120, "gave up waiting for {what}");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
+
+/// Loopback addresses that no other test uses, on a port that the kernel does not hand out.
+pub fn peer_addresses(nodes: usize) -> Vec<String> {
+    static JOBS: AtomicU16 = AtomicU16::new(0);
+    let ([.., high, low], port) = (std::process::id().to_be_bytes(), 19_000 + JOBS.fetch_add(1, Ordering::Relaxed));
+    (1..=nodes).map(|host| format!("127.{high}.{low}.{host}:{port}")).collect()
 }
 
 pub fn random_letters(rng: &mut fastrand::Rng, len: usize) -> String {

@@ -1,0 +1,142 @@
+//! What other users of a cluster, who can reach a job's ports, can and cannot do to its real processes.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+
+use common::{Bench, Running, peer_addresses, until};
+use thresh_transport::{Gate, Secret, write_frame};
+use tokio::io::AsyncWriteExt;
+
+const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
+
+/// A job of three nodes that has read `0.fq` and waits for `1.fq`. `2.fq` and the secret `other` are a stranger's.
+struct Target {
+    bench: Bench,
+    job: Running,
+    peers: Vec<String>,
+}
+
+impl Target {
+    fn start() -> Self {
+        let bench = Bench::new();
+        bench.write_shares_of_reads(3);
+        Secret::load_or_create(&bench.path("other")).unwrap();
+        let args = format!("assemble {OPTIONS} --log trace --nodes 3 --serve -o out 0.fq --stream rest");
+        let job = bench.start_logged(&args, "log");
+        bench.wait_for_members("-o out", 3);
+        let peers = bench.read("out/state/peers").lines().map(str::to_owned).collect();
+        Self { bench, job, peers }
+    }
+
+    /// Gives its folder once the job has come to the right result with no fault on the way.
+    fn finish(mut self) -> Bench {
+        let bench = self.bench;
+        bench.run("submit -o out --stream rest 1.fq");
+        until("the job to publish", || bench.status("-o out").is_some_and(|status| status["published"] == true));
+        assert_eq!(bench.status("-o out").unwrap()["faults"], serde_json::json!([]));
+        bench.run("stop -o out");
+        assert!(self.job.0.wait().unwrap().success());
+        bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq"));
+        bench.assert_same("out", "expected", "whatever strangers did");
+        bench
+    }
+}
+
+#[test]
+fn a_stranger_cannot_submit_query_watch_or_stop() {
+    let target = Target::start();
+    for request in ["submit --stream rest 2.fq", "query ACGTACGTACGTACGTACGTA", "status", "stop"] {
+        let complaint = target.bench.fail(&format!("{request} -o out --secret-file other --timeout 0"));
+        assert!(complaint.contains("does not hold this job's secret"), "{request}: {complaint}");
+    }
+    target.finish();
+}
+
+#[test]
+fn a_stranger_can_neither_vote_nor_join() {
+    let (bench, peers) = (Bench::new(), peer_addresses(3));
+    let start = |rank: usize, secret: &str| {
+        let place = format!("--peers {} --rank {rank} --secret-file {secret}", peers.join(","));
+        bench.start_logged(&format!("node {OPTIONS} {place} --stream s -o out{rank}"), &format!("log{rank}"))
+    };
+    let (_first, _stranger) = (start(0, "secret"), start(1, "other"));
+    // Two of three elect a leader well within the time for which a node waits before it says this.
+    until("both to find no leader", || ["log0", "log1"].iter().all(|log| bench.read(log).contains("found no leader")));
+    assert!(bench.read("log1").contains("give every node the same --secret-file"));
+
+    let _third = start(2, "secret");
+    let status = || bench.status("-o out0 --secret-file secret");
+    until("a leader to miss node 1", || {
+        status().is_some_and(|it| it["pause"].to_string().contains("nodes 1 have not"))
+    });
+    assert_eq!(status().unwrap()["nodes"][1]["role"], "absent");
+}
+
+#[test]
+fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
+    let (target, mut rng) = (Target::start(), fastrand::Rng::with_seed(1));
+    let noise: Vec<u8> = (0..1 << 20).map(|_| rng.u8(..)).collect();
+    let endless_handshake = [&[22, 3, 1, 0x3f, 0xff, 1, 0, 0xff, 0xff][..], &noise].concat();
+    let attacks: [&[u8]; 6] = [&noise, b"GET / HTTP/1.1\r\n\r\n", &[0xff; 64], &endless_handshake, &[22, 3], b""];
+    let mut held = Vec::new();
+    for peer in &target.peers {
+        for attack in attacks.iter().cycle().take(240) {
+            let mut connection = TcpStream::connect(peer).unwrap();
+            // The node may hang up at any point.
+            let _ = connection.write_all(attack);
+            held.push(connection);
+        }
+    }
+
+    // Nor does it harm if a holder of the secret talks nonsense.
+    let gate = Gate::new(&Secret::load(&target.bench.path("out/state/secret")).unwrap());
+    let version = env!("CARGO_PKG_VERSION");
+    let greeting = [&[version.len() as u8], version.as_bytes(), &[0]].concat();
+    let (runtime, mut admitted) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
+    runtime.block_on(async {
+        let sequels: [&[u8]; 4] = [&noise, &[0xff; 64], &[0, 0, 0, 0x3f, 1], &[2, 0, 0, 0, 0, 0x7f]];
+        for (peer, sequel) in target.peers.iter().flat_map(|peer| sequels.map(|sequel| (peer, sequel))) {
+            let mut stream = gate.dial(peer).await.unwrap();
+            write_frame(&mut stream, &[&greeting]).await.unwrap();
+            let _ = stream.write_all(sequel).await.and(stream.flush().await);
+            admitted.push(stream);
+        }
+    });
+    target.finish();
+}
+
+#[test]
+fn the_secret_is_private_and_a_local_job_listens_on_loopback_only() {
+    let target = Target::start();
+    let bench = &target.bench;
+    let mode = |name| fs::metadata(bench.path(name)).unwrap().permissions().mode() & 0o777;
+    assert_eq!([mode("out/state"), mode("out/state/secret")], [0o700, 0o600]);
+
+    let (secret, processes) = (bench.read("out/state/secret").trim().to_owned(), bench.processes());
+    let mut seen = vec![bench.run("status -o out --json"), bench.read("out/state/launch.json")];
+    for (pid, file) in processes.iter().flat_map(|pid| [(pid, "cmdline"), (pid, "environ")]) {
+        seen.push(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap()).into_owned());
+    }
+    let addresses = listening_addresses(&processes);
+    assert!(addresses.len() == 3 && addresses.iter().all(|it| it.starts_with("0100007F:")), "{addresses:?}");
+
+    let bench = target.finish();
+    seen.extend(["log", "out/run.json", "out/report.html"].map(|name| bench.read(name)));
+    assert!(secret.len() >= 32 && seen.iter().all(|text| !text.contains(&secret[..16])));
+}
+
+/// As the kernel lists them, in hexadecimal.
+fn listening_addresses(processes: &[u32]) -> Vec<String> {
+    const LISTENING: &str = "0A";
+    let descriptors = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap());
+    let held: Vec<_> = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok()).collect();
+    let tables = ["tcp", "tcp6"].map(|table| fs::read_to_string(format!("/proc/net/{table}")).unwrap_or_default());
+    let sockets = tables.iter().flat_map(|table| table.lines()).map(|line| Vec::from_iter(line.split_whitespace()));
+    let ours = sockets.filter(|it| it[3] == LISTENING && held.contains(&format!("socket:[{}]", it[9]).into()));
+    // The kernel's list can repeat a line while other sockets come and go.
+    ours.map(|socket| socket[1].to_owned()).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+}

@@ -1,0 +1,176 @@
+//! What a user may give to a local run, what is refused, and what a run leaves behind.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
+
+use common::{Bench, Running, until};
+use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
+const COMMANDS: [&str; 2] = ["assemble --nodes 3 --batch-size 4K", "reference"];
+
+/// Has `0.fq` to `3.fq`, and what they assemble to in `expected`.
+fn bench() -> Bench {
+    let bench = Bench::new();
+    bench.write_shares_of_reads(4);
+    bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq 3.fq"));
+    bench
+}
+
+#[test]
+fn mates_and_lists_name_reads_like_any_others() {
+    let bench = bench();
+    bench.write("list", "# lane 2\r\n2.fq\r\n\r\n3.fq");
+    for command in COMMANDS {
+        for reads in ["-1 0.fq,1.fq -2 2.fq,3.fq", "-1 0.fq -2 1.fq --list list"] {
+            bench.run(&format!("{command} {OPTIONS} --force -o out {reads}"));
+            bench.assert_same("out", "expected", reads);
+        }
+    }
+}
+
+#[test]
+fn reads_come_through_standard_input_and_named_pipes() {
+    let bench = bench();
+    ["first", "second"].iter().for_each(|name| mkfifoat(CWD, bench.path(name), Mode::RWXU).unwrap());
+    for command in COMMANDS {
+        let args = format!("{command} {OPTIONS} --force -o out 0.fq - first second");
+        let mut job = Running(bench.command(&args).stdin(Stdio::piped()).spawn().unwrap());
+        job.0.stdin.take().unwrap().write_all(bench.read("1.fq").trim_end().as_bytes()).unwrap();
+        bench.write("first", common::gzip(bench.read("2.fq").as_bytes()));
+        bench.write("second", bench.read("3.fq"));
+        assert!(job.0.wait().unwrap().success());
+        bench.assert_same("out", "expected", command);
+    }
+}
+
+#[test]
+fn mistakes_are_refused_with_the_remedy_and_cost_no_finished_assembly() {
+    let bench = bench();
+    std::os::unix::fs::symlink("0.fq", bench.path("link.fq")).unwrap();
+    bench.write("list", "0.fq\n");
+    let contigs = bench.read("expected/contigs.fa");
+    let mistakes = [
+        ("0.fq link.fq", "name it once"),
+        ("--list list ./0.fq", "name it once"),
+        ("--list absent", "one on each line"),
+        ("-1 0.fq,1.fq -2 2.fq", "unpaired"),
+        ("-k 32 0.fq", "try 31"),
+        ("-k 63,31 0.fq", "must ascend"),
+        ("0.fq absent.fq", "absent.fq"),
+        ("list", "list"),
+        ("", "name FASTQ or FASTA files"),
+    ];
+    for command in COMMANDS {
+        for (mistake, remedy) in mistakes {
+            let complaint = bench.fail(&format!("{command} --force -o expected {mistake}"));
+            assert!(complaint.contains(remedy), "{command} {mistake}: {complaint}");
+            assert_eq!(bench.read("expected/contigs.fa"), contigs);
+            assert!(!bench.path("expected/state").exists());
+        }
+        assert!(bench.fail(&format!("{command} -o 1.fq/out 0.fq")).contains("choose another OUT"));
+    }
+}
+
+#[test]
+fn too_little_disk_is_refused_before_work_starts() {
+    /// The most that common filesystems allow in one file.
+    const SPARSE_BYTES: u64 = 1 << 40;
+    let bench = bench();
+    let disk = statvfs(bench.path("")).unwrap();
+    let mut names = String::new();
+    for file in 0..=8 * disk.f_bavail * disk.f_frsize / SPARSE_BYTES {
+        let reads = bench.read("0.fq");
+        let mut sparse = File::create(bench.path(&format!("huge{file}.fq"))).unwrap();
+        sparse.write_all(reads.repeat((4 << 20) / reads.len()).as_bytes()).unwrap();
+        sparse.set_len(SPARSE_BYTES).unwrap();
+        names += &format!(" huge{file}.fq");
+    }
+    let complaint = bench.fail(&format!("assemble -o out {names}"));
+    assert!(complaint.contains("is free; make room, or choose another --state-dir"), "{complaint}");
+    assert!(bench.list("out").is_empty());
+}
+
+#[test]
+fn a_finished_assembly_is_overwritten_only_by_force() {
+    let bench = bench();
+    for command in COMMANDS {
+        bench.run(&format!("{command} {OPTIONS} --gfa -o out 0.fq"));
+        let (args, before) = (format!("{command} {OPTIONS} -o out 0.fq 1.fq 2.fq 3.fq"), bench.read("out/contigs.fa"));
+        assert!(bench.fail(&args).contains("add --force"));
+        assert_eq!(bench.read("out/contigs.fa"), before);
+        bench.run(&format!("{args} --force"));
+        bench.assert_same("out", "expected", "the old graph must go too");
+        fs::remove_dir_all(bench.path("out")).unwrap();
+    }
+}
+
+#[test]
+fn success_leaves_no_scratch_unless_asked() {
+    let bench = bench();
+    let assemble = |args| bench.run(&format!("assemble {OPTIONS} --nodes 3 0.fq {args}"));
+    assemble("-o inside");
+    assemble("-o apart --state-dir scratch");
+    assemble("-o kept --keep-state");
+    assert!(bench.list("inside").iter().all(|name| name != "state" && !name.starts_with('.')));
+    assert!(!bench.path("scratch").exists());
+    let holds_batches = |node: &usize| bench.list(&format!("kept/state/node-{node}")).concat().contains("batches-");
+    assert_eq!((0..3).filter(holds_batches).count(), 2, "the only batch has two copies");
+    assert_eq!(bench.processes(), [0; 0]);
+}
+
+#[test]
+fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
+    let bench = bench();
+    let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq --stream last");
+    type Interruption = (fn(Pid, Signal) -> rustix::io::Result<()>, Signal);
+    let interruptions: [Interruption; 4] = [
+        (kill_process_group, Signal::INT),
+        (kill_process, Signal::INT),
+        (kill_process, Signal::TERM),
+        (kill_process, Signal::KILL),
+    ];
+    for (send, signal) in interruptions {
+        let mut job = Running(bench.command(&args).process_group(0).spawn().unwrap());
+        bench.wait_for_members("-o out", 3);
+        assert_eq!(bench.processes().len(), 4);
+        send(Pid::from_child(&job.0), signal).unwrap();
+        until("every process to end", || bench.processes().is_empty());
+        assert!(!job.0.wait().unwrap().success());
+        assert!(!bench.path("out/contigs.fa").exists());
+    }
+    let mut job = bench.start(&args);
+    bench.wait_for_members("-o out", 3);
+    bench.run("submit -o out --stream last 3.fq");
+    assert!(job.0.wait().unwrap().success());
+    bench.assert_same("out", "expected", "after four interruptions");
+}
+
+#[test]
+fn status_and_the_log_show_phase_nodes_and_faults() {
+    let bench = bench();
+    let _job = bench.start_logged(&format!("assemble {OPTIONS} --nodes 3 -o out 0.fq --stream held"), "log");
+    bench.wait_for_members("-o out", 3);
+    let victim = Pid::from_raw(bench.read("out/state/node-2/pid").parse().unwrap()).unwrap();
+    kill_process(victim, Signal::KILL).unwrap();
+    let status = bench.wait_for_members("-o out", 2);
+    assert_eq!(status["nodes"][2]["role"], "absent");
+    until("the fault and the phase to be shown", || {
+        [bench.run("status -o out"), bench.read("log")].iter().all(|text| {
+            text.contains("lost node 2") && text.lines().any(|line| line.contains("ingest") && line.contains("held"))
+        })
+    });
+    assert!(!bench.read("log").contains(['\r', '\x1b']), "a log is plain text");
+}
+
+#[test]
+fn completions_know_the_options() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(Bench::new().run(&format!("completions {shell}")).contains("min-count"));
+    }
+}
