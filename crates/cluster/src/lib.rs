@@ -6,6 +6,7 @@
 //! | `store` | Saved batches, on this node and on a second |
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `epochs` | Forms each team, and runs the program on it |
+//! | `memory` | What a node needs, and how it divides what it has |
 //! | `node`, `client` | The two ends of the requests in `wire`, which travel by `rpc` |
 //! | `platform` | The network, disk and threads beneath it all |
 
@@ -14,6 +15,7 @@ mod config;
 mod control;
 mod epochs;
 mod job;
+mod memory;
 mod node;
 mod platform;
 mod rpc;
@@ -27,6 +29,7 @@ pub use control::ledger::{Command, Ledger, Outcome};
 pub use control::messages::Phase;
 pub use control::status::{NodeStatus, Pause, Role, Status};
 pub use job::publish::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
+pub use memory::{Workload, mebibytes};
 pub use node::Node;
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use source::{Declared, Extent, FileFacts, Source, Supply};

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use thresh_council::{Council, Peers, RaftCouncil, Slate};
 use thresh_exchange::Gauges;
 use thresh_reads::Batch;
-use thresh_table::Budget;
 use thresh_transport::Stream;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -24,6 +23,7 @@ use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
 use crate::job::crew::Station;
 use crate::job::record::Logbook;
+use crate::memory::Workload;
 use crate::platform::Platform;
 use crate::rpc::{self, Caller};
 use crate::source::BatchId;
@@ -83,7 +83,8 @@ impl Node {
             bulletin: bulletin.subscribe(),
             gauges: gauges.clone(),
             scheduler: platform.scheduler.clone(),
-            budget: Arc::new(Budget::new(config.memory / 2, &config.spill_dir)),
+            budget: Arc::new(Workload::of(&config, 0).budget(config.memory, &config.spill_dir)),
+            observer: platform.observer.clone(),
             desk: watch::Sender::new(None),
             shelf: Mutex::default(),
             logbook: Mutex::new(Logbook::new()),

@@ -50,6 +50,8 @@ pub trait Observer: Send + Sync {
     fn enter(&self, _epoch: u64, _k: usize, _phase: Phase) {}
     /// It has done one more unit of that phase's work.
     fn advance(&self) {}
+    /// The input turns out to need so much of the node's memory that none may be wasted.
+    fn run_short(&self) {}
 }
 
 impl Observer for () {}

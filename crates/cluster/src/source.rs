@@ -7,6 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use thresh_reads::{Input, InputError};
 
+pub(crate) const TYPICAL_COMPRESSION: u64 = 5;
+
 /// Names a source across restarts. A file's follows from its path and content, so saved batches outlive their job.
 pub type SourceId = u64;
 
@@ -94,6 +96,12 @@ pub struct Declared {
 }
 
 impl Declared {
+    /// A guess from a file's size, in which a base has a quality too. Of a stream, nothing is known.
+    pub fn likely_bases(&self) -> u64 {
+        let Supply::File(facts) = self.supply else { return 0 };
+        facts.size * if facts.batches.is_some() { 1 } else { TYPICAL_COMPRESSION } / 2
+    }
+
     /// Nothing is known of a stream's content beforehand, so its batches belong to one job alone.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
         match &self.supply {

@@ -1,5 +1,6 @@
 //! A node's allowance of memory for the table, and the file that takes what does not fit.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -10,11 +11,14 @@ use std::sync::{Arc, OnceLock};
 /// Extents start on a block of the file system, so that each can be given back whole.
 const DISK_BLOCK: u64 = 4096;
 
-/// The memory that all piles and kept shards of a node share.
+/// The memory that the piles, kept shards and hash tables of a node share.
 #[derive(Debug)]
 pub struct Budget {
     bytes_max: u64,
     held: AtomicU64,
+    /// What can go to disk leaves this much for what cannot.
+    kept_free: AtomicU64,
+    table_bytes: usize,
     spill_dir: PathBuf,
     /// Made when first needed. It has no name, so it goes with the process.
     file: OnceLock<File>,
@@ -28,11 +32,29 @@ impl Budget {
         Self {
             bytes_max: bytes,
             held: AtomicU64::new(0),
+            kept_free: AtomicU64::new(0),
+            table_bytes: 0,
             spill_dir: spill_dir.into(),
             file: OnceLock::new(),
             file_len: AtomicU64::new(0),
             spilled: AtomicU64::new(0),
         }
+    }
+
+    /// Allows each hash table of each thread `table_bytes` besides.
+    pub fn with_tables_of(self, table_bytes: usize) -> Self {
+        Self { table_bytes, ..self }
+    }
+
+    /// From now on, what can go to disk does so rather than leave less than `bytes` of the budget.
+    pub fn keep_free(&self, bytes: u64) {
+        self.kept_free.store(bytes, Relaxed);
+    }
+
+    /// Counts bytes that cannot be refused. If that overdraws the budget, hash tables give back what they have leased.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Lease {
+        self.held.fetch_add(bytes as u64, Relaxed);
+        Lease { budget: self.clone(), bytes: bytes as u64 }
     }
 
     /// Bytes in memory now.
@@ -45,16 +67,37 @@ impl Budget {
         self.spilled.load(Relaxed)
     }
 
-    pub(crate) fn bytes_max(&self) -> u64 {
+    /// Bytes allowed in memory.
+    pub fn bytes_max(&self) -> u64 {
         self.bytes_max
     }
 
-    /// Sets bytes aside, if there is room.
+    /// The part of those that is open to what can go to disk.
+    pub(crate) fn storage_max(&self) -> u64 {
+        self.bytes_max.saturating_sub(self.kept_free.load(Relaxed))
+    }
+
+    pub(crate) fn table_bytes(&self) -> usize {
+        self.table_bytes
+    }
+
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        self.held_bytes() > self.bytes_max
+    }
+
+    /// Sets bytes aside for something that could do without, if there is room.
     pub(crate) fn lease(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
+        self.lease_within(self.storage_max(), bytes)
+    }
+
+    /// Like [`Budget::lease`], but may take what is kept free.
+    pub(crate) fn lease_for_work(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
+        self.lease_within(self.bytes_max, bytes)
+    }
+
+    fn lease_within(self: &Arc<Self>, limit: u64, bytes: usize) -> Option<Lease> {
         let bytes = bytes as u64;
-        self.held
-            .fetch_update(Relaxed, Relaxed, |held| Some(held + bytes).filter(|&sum| sum <= self.bytes_max))
-            .ok()?;
+        self.held.fetch_update(Relaxed, Relaxed, |held| Some(held + bytes).filter(|&sum| sum <= limit)).ok()?;
         Some(Lease { budget: self.clone(), bytes })
     }
 
@@ -91,6 +134,36 @@ pub struct Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         self.budget.held.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Bytes in memory if the budget allows, and on disk if not.
+pub struct Stash(Content);
+
+enum Content {
+    Memory { bytes: Vec<u8>, _lease: Lease },
+    Disk(Extent),
+}
+
+impl Stash {
+    /// Fails only if the disk does.
+    pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
+        Ok(Self(match budget.lease(bytes.len()) {
+            Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
+            None => Content::Disk(budget.spill(&bytes)?),
+        }))
+    }
+
+    /// What was stashed.
+    pub fn bytes(&self) -> io::Result<Cow<'_, [u8]>> {
+        match &self.0 {
+            Content::Memory { bytes, .. } => Ok(bytes.into()),
+            Content::Disk(extent) => {
+                let mut bytes = Vec::new();
+                extent.read(&mut bytes)?;
+                Ok(bytes.into())
+            }
+        }
     }
 }
 

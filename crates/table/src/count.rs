@@ -1,12 +1,16 @@
 //! Counts a shard: first its equal super-k-mers, then, a partition at a time, the k-mers of the distinct ones.
 //!
-//! K-mers below the threshold exist only in the table of the partition being counted.
+//! K-mers below the threshold exist only in the table of the partition being counted. If memory is too short for
+//! a table of all distinct super-k-mers, it is emptied whenever it is full, and some are unrolled more than once.
 
 use std::io;
+use std::sync::Arc;
 
 use thresh_dna::Solid;
 
-use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, state_of};
+use crate::allowance::Allowance;
+use crate::budget::Budget;
+use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::kernel::Instructions;
 use crate::pile::Pile;
 use crate::plan::Plan;
@@ -27,6 +31,7 @@ pub struct Counted {
 pub struct Counter<const W: usize> {
     k: usize,
     records: Counts<Record<W>>,
+    allowance: Allowance,
     /// The shard's distinct records, by partition.
     partitions: Vec<Vec<u8>>,
     unroller: Unroller<W>,
@@ -36,8 +41,12 @@ impl<const W: usize> Counter<W> {
     /// The tables start empty and grow to fit.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        let partitions = vec![Vec::new(); plan.partitions()];
-        Self { k: plan.k(), records: Counts::default(), partitions, unroller: Unroller::new() }
+        Self::empty(plan.k(), plan.partitions())
+    }
+
+    fn empty(k: usize, partitions: usize) -> Self {
+        let partitions = vec![Vec::new(); partitions];
+        Self { k, records: Counts::default(), allowance: Allowance::default(), partitions, unroller: Unroller::new() }
     }
 
     /// Counts a shard whose parcels have all been added, and hands over the solid k-mers of each partition that has any.
@@ -54,22 +63,24 @@ impl<const W: usize> Counter<W> {
         keep: bool,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<Counted> {
-        let mut tallier = Tallier::new();
+        let (mut tallier, budget) = (Tallier::new(), pile.budget());
+        if budget.is_overdrawn() {
+            *self = Self::empty(self.k, self.partitions.len());
+        }
+        self.clear_partitions();
         let (heap, instructions) = (pile.take(shard)?, Instructions::best());
         let drained = heap.drain(|padded| {
             instructions.run(
                 #[inline(always)]
-                || tallier.add_inserts(self.add_records(padded)),
+                || tallier.add_inserts(self.add_records(padded, budget)),
             )
         });
-        instructions.run(
-            #[inline(always)]
-            || self.sort_by_partition(),
-        );
+        self.sort_by_partition();
+        self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
         drained?;
-        let mut kept = keep.then(|| Shard::new(self.k, shard, min_count, pile.budget()));
+        let mut kept = keep.then(|| Shard::new(self.k, shard, min_count, budget));
         for records in &self.partitions {
-            let solids = self.unroller.solids(Stream { padded: records, k: self.k }, min_count, &mut tallier);
+            let solids = self.unroller.solids(Stream { padded: records, k: self.k }, min_count, budget, &mut tallier);
             if let Some(kept) = &mut kept {
                 kept.push(records, solids)?;
             }
@@ -80,9 +91,20 @@ impl<const W: usize> Counter<W> {
         Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
+    /// Every partition is in turn the heavy one of some shard. The room for that is not kept.
+    fn clear_partitions(&mut self) {
+        let usual = self.partitions.iter().map(Vec::len).sum::<usize>() / self.partitions.len();
+        for stream in &mut self.partitions {
+            stream.clear();
+            if stream.capacity() > 4 * usual {
+                *stream = Vec::new();
+            }
+        }
+    }
+
     /// Returns how many there were.
     #[inline(always)]
-    fn add_records(&mut self, padded: &[u8]) -> usize {
+    fn add_records(&mut self, padded: &[u8], budget: &Arc<Budget>) -> usize {
         let stream = Stream { padded, k: self.k };
         let mut entries = stream.entries().map(
             #[inline(always)]
@@ -91,25 +113,34 @@ impl<const W: usize> Counter<W> {
         let mut inserts = 0;
         while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
             inserts += added;
+            if !self.allowance.admits::<Record<W>>(self.records.len_bound(), budget) {
+                self.sort_by_partition();
+            }
         }
         inserts
     }
 
-    #[inline(always)]
+    /// Empties the table of records.
     fn sort_by_partition(&mut self) {
-        self.partitions.iter_mut().for_each(Vec::clear);
-        self.records.drain(
+        let Self { k, records, partitions, .. } = self;
+        Instructions::best().run(
             #[inline(always)]
-            |record, state| {
-                let stream = &mut self.partitions[record.header().partition()];
-                if state >> FLAG_BITS > 0 {
-                    record.encode(state >> FLAG_BITS, self.k, stream);
-                }
-                if state & CARRIED_FLAG != 0 {
-                    record.encode(CARRIED, self.k, stream);
-                }
+            || {
+                records.drain(
+                    #[inline(always)]
+                    |record, state| encode(record, state, *k, &mut partitions[record.header().partition()]),
+                )
             },
         );
-        self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
+    }
+}
+
+#[inline(always)]
+fn encode<const W: usize>(record: Record<W>, state: State, k: usize, stream: &mut Vec<u8>) {
+    if state >> FLAG_BITS > 0 {
+        record.encode(state >> FLAG_BITS, k, stream);
+    }
+    if state & CARRIED_FLAG != 0 {
+        record.encode(CARRIED, k, stream);
     }
 }

@@ -13,6 +13,7 @@
 //! The [`Plan`] decides only where work is done. No count depends on it, however poor the sample behind it.
 //! Nothing here opens a socket or starts a thread.
 
+mod allowance;
 mod anchors;
 mod budget;
 mod count;
@@ -32,9 +33,10 @@ mod shard;
 mod tally;
 mod unroll;
 
-pub use budget::Budget;
+pub use budget::{Budget, Lease, Stash};
 pub use count::{Counted, Counter};
 pub use cut::{Cutter, Origin, Routes};
+pub use layout::{shard_bytes, wire_bytes};
 pub use pile::Pile;
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};

@@ -41,7 +41,7 @@ impl Pile {
         let mut heaps: Vec<_> = shards.iter().map(|&shard| (shard, Mutex::new(Some(Heap::default())))).collect();
         heaps.sort_by_key(|heap| heap.0);
         // Half of each shard's last chunk is wasted, and every shard should get a chunk before the budget runs out.
-        let share = budget.bytes_max() / shards.len().max(1) as u64;
+        let share = budget.storage_max() / shards.len().max(1) as u64;
         let chunk_bytes = match (plan.shard_bytes / 2).min(share / 4) as usize {
             HUGE_PAGE.. => HUGE_PAGE,
             bytes => (bytes / 4).next_power_of_two(),

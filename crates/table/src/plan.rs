@@ -68,6 +68,11 @@ impl Plan {
         self.layout.shards()
     }
 
+    /// The expected size of a shard's records.
+    pub fn shard_bytes(&self) -> u64 {
+        self.shard_bytes
+    }
+
     /// The expected load of a shard, in no particular unit, and never zero.
     pub fn weight(&self, shard: u32) -> u64 {
         self.weights[shard as usize]

@@ -12,7 +12,7 @@ use thresh_dna::{Kmer, Solid};
 use thresh_rules::Around;
 
 use crate::anchors::{self, Buckets, Finder};
-use crate::budget::{Budget, Extent, Lease};
+use crate::budget::{Budget, Lease, Stash};
 use crate::counts::{FLAG_BITS, State, hash};
 use crate::plan::Place;
 use crate::record::{Stream, word_at};
@@ -63,7 +63,12 @@ impl Shard {
         let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::new(), Vec::new());
         for partition in &self.partitions {
             let solids = if min_count < self.kept_min {
-                unroller.solids(Stream { padded: &partition.records.bytes()?, k: self.k }, min_count, &mut tallier)
+                unroller.solids(
+                    Stream { padded: &partition.records.bytes()?, k: self.k },
+                    min_count,
+                    &self.budget,
+                    &mut tallier,
+                )
             } else {
                 let rows = partition.solids.bytes()?;
                 let all = rows.chunks_exact(row_bytes::<W>()).map(row).map(|(kmer, state)| solid_of(kmer, state));
@@ -170,33 +175,17 @@ fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<Buckets> {
 
 /// Bytes under the budget, and their index once there is one.
 struct Stored {
-    content: Content,
+    content: Stash,
     index: OnceLock<(Buckets, Lease)>,
-}
-
-enum Content {
-    Memory { bytes: Vec<u8>, _lease: Lease },
-    Disk(Extent),
 }
 
 impl Stored {
     fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        let content = match budget.lease(bytes.len()) {
-            Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
-            None => Content::Disk(budget.spill(&bytes)?),
-        };
-        Ok(Self { content, index: OnceLock::new() })
+        Ok(Self { content: Stash::new(bytes, budget)?, index: OnceLock::new() })
     }
 
     fn bytes(&self) -> io::Result<Cow<'_, [u8]>> {
-        match &self.content {
-            Content::Memory { bytes, .. } => Ok(bytes.into()),
-            Content::Disk(extent) => {
-                let mut bytes = Vec::new();
-                extent.read(&mut bytes)?;
-                Ok(bytes.into())
-            }
-        }
+        self.content.bytes()
     }
 
     fn with_index(

@@ -1,10 +1,13 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
 
 use std::hint::select_unpredictable;
+use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
 
-use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, State, state_of};
+use crate::allowance::Allowance;
+use crate::budget::Budget;
+use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::kernel::Instructions;
 use crate::record::{Entry, HEADER_BASES, Stream, bases_at};
 use crate::tally::Tallier;
@@ -29,46 +32,85 @@ const EXPECTED_MAX: usize = 1 << 17;
 pub struct Unroller<const W: usize> {
     instructions: Instructions,
     kmers: Counts<Kmer<W>>,
+    allowance: Allowance,
     solids: Vec<Solid<W>>,
 }
 
 impl<const W: usize> Unroller<W> {
     pub fn new() -> Self {
-        Self { instructions: Instructions::best(), kmers: Counts::default(), solids: Vec::new() }
+        let (kmers, allowance) = Default::default();
+        Self { instructions: Instructions::best(), kmers, allowance, solids: Vec::new() }
     }
 
     /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
-    pub fn solids(&mut self, records: Stream, min_count: u64, tallier: &mut Tallier<W>) -> &[Solid<W>] {
-        self.instructions.run(
+    pub fn solids(
+        &mut self,
+        records: Stream,
+        min_count: u64,
+        budget: &Arc<Budget>,
+        tallier: &mut Tallier<W>,
+    ) -> &[Solid<W>] {
+        let counted = self.instructions.run(
             #[inline(always)]
-            || tallier.add_inserts(self.count(records)),
+            || self.count(records, budget),
         );
-        let solid = self.instructions.run(
-            #[inline(always)]
-            || self.sift(min_count, tallier),
-        );
+        let solid = match counted {
+            Ok(inserts) => {
+                tallier.add_inserts(inserts);
+                self.instructions.run(
+                    #[inline(always)]
+                    || self.sift(0, min_count, tallier),
+                )
+            }
+            Err(Overflow { offset }) => self.count_in_passes(records, records.len() / offset + 2, min_count, tallier),
+        };
         &self.solids[..solid]
     }
 
     /// Returns the number of inserts.
     #[inline(always)]
-    fn count(&mut self, records: Stream) -> usize {
+    fn count(&mut self, records: Stream, budget: &Arc<Budget>) -> Result<usize, Overflow> {
         // Two or three times too many, which keeps collisions rare.
-        self.kmers.expect((records.len() / W).min(EXPECTED_MAX));
+        let expected = (records.len() / W).min(EXPECTED_MAX);
+        let is_admitted = self.allowance.admits::<Kmer<W>>(expected, budget);
+        self.kmers.expect(if is_admitted { expected } else { self.allowance.keys() });
         let mut inserts = 0;
-        for (_, entry) in records.entries() {
+        for (offset, entry) in records.entries() {
+            if !self.allowance.admits::<Kmer<W>>(self.kmers.len_bound(), budget) {
+                return Err(Overflow { offset });
+            }
             inserts += add_kmers(records, entry, &mut self.kmers);
         }
-        inserts
+        Ok(inserts)
     }
 
-    /// Empties the table, and returns how many of `solids` it gave.
-    #[inline(always)]
-    fn sift(&mut self, min_count: u64, tallier: &mut Tallier<W>) -> usize {
-        if self.solids.len() < self.kmers.len_bound() {
-            self.solids.resize(self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
+    /// Goes over the records several times, and counts the k-mers of one range of hashes each time.
+    #[cold]
+    fn count_in_passes(&mut self, records: Stream, passes: usize, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+        self.kmers.drain(|_, _| ());
+        let (mut of_record, mut solid) = (Counts::default(), 0);
+        of_record.expect(4 * STAGE);
+        for pass in 0..passes as u64 {
+            for (_, entry) in records.entries() {
+                tallier.add_inserts(add_kmers(records, entry, &mut of_record));
+                of_record.drain(|kmer: Kmer<W>, state| {
+                    if ((kmer.digest() >> 32) * passes as u64) >> 32 == pass {
+                        self.kmers.add(kmer, state);
+                    }
+                });
+            }
+            solid = self.sift(solid, min_count, tallier);
         }
-        let (solids, mut len) = (&mut *self.solids, 0);
+        solid
+    }
+
+    /// Empties the table into `solids` from `first` on, and returns where they end.
+    #[inline(always)]
+    fn sift(&mut self, first: usize, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+        if self.solids.len() < first + self.kmers.len_bound() {
+            self.solids.resize(first + self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
+        }
+        let (solids, mut len) = (&mut *self.solids, first);
         self.kmers.drain(
             #[inline(always)]
             |kmer, state| {
@@ -78,9 +120,14 @@ impl<const W: usize> Unroller<W> {
                 len += usize::from((solid.count >= min_count) | solid.carried);
             },
         );
-        tallier.add_solids(&solids[..len]);
+        tallier.add_solids(&solids[first..len]);
         len
     }
+}
+
+/// The table was full when it had the records before this offset.
+struct Overflow {
+    offset: usize,
 }
 
 /// Adds the canonical k-mers of a record, and returns how many it has.

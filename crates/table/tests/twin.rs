@@ -214,7 +214,7 @@ fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_
     }
     assert_eq!(budget.spilled_bytes() > 0, budget_bytes < u64::MAX);
     assert!(budget.held_bytes() <= budget_bytes);
-    drop(shards);
+    drop((shards, counter));
     assert_eq!(budget.held_bytes(), 0);
 }
 

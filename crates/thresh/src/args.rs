@@ -131,9 +131,9 @@ pub struct Cluster {
     #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size)]
     pub batch_size: u64,
 
-    /// Bytes that may wait to be sent from each node
-    #[arg(long, value_name = "SIZE", default_value = "16M", value_parser = parse_size, hide_short_help = true)]
-    pub send_buffer: u64,
+    /// Bytes that may wait to be sent from each node [default: 2M to 16M, by its threads and connections]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, hide_short_help = true)]
+    pub send_buffer: Option<u64>,
 
     /// Turn a mechanism off, to measure what it is worth
     #[arg(long, value_name = "MECHANISM", value_delimiter = ',', hide_short_help = true)]

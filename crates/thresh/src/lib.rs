@@ -7,6 +7,7 @@ mod launch;
 mod log;
 mod machine;
 mod member;
+mod memory;
 mod output;
 mod setup;
 mod slurm;

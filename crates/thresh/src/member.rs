@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 use crate::args::{Job, peer_list};
 use crate::client::{pipes, progress};
 use crate::inputs::Pipe;
+use crate::memory::Thrift;
 use crate::state::{PEERS, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
 
@@ -117,7 +118,8 @@ pub async fn run(
     std::fs::File::open(&state.0)?.sync_all()?;
     own.write("pid", &std::process::id().to_string())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };
-    let platform = refit(Platform::new(gate.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads)));
+    let platform = Platform::new(gate.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads));
+    let platform = refit(Platform { observer: Arc::new(Thrift::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.0.display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),

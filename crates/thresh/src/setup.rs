@@ -4,14 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, Location, Terms};
+use thresh_cluster::{Config, Declared, Location, Terms, Workload};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
 use thresh_transport::Secret;
 
 use crate::args::{Job, Mechanism};
-use crate::machine;
 use crate::state::{SECRET, STATE, StateDir};
+use crate::{machine, memory};
 
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
@@ -44,7 +44,10 @@ pub fn configure(
     neighbours: usize,
 ) -> Result<Config> {
     let cluster = &job.cluster;
-    ensure!(SEND_BUFFER_RANGE.contains(&cluster.send_buffer), "--send-buffer must be from 4K to 1G");
+    ensure!(
+        cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
+        "--send-buffer must be from 4K to 1G"
+    );
     let uses = |mechanism| !cluster.without.contains(&mechanism);
     let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
         (true, true) => Routing::Auto,
@@ -56,7 +59,7 @@ pub fn configure(
         split: uses(Mechanism::Splitting),
         weigh: uses(Mechanism::Weighing),
     };
-    Ok(Config {
+    let mut config = Config {
         job_id: xxhash_rust::xxh3::xxh3_64_with_seed(secret, peers.len() as u64),
         terms: Terms {
             options: job.assembly.options()?,
@@ -79,7 +82,10 @@ pub fn configure(
         spill_dir: PathBuf::new(),
         threads: cluster.threads.map_or((machine::cores() / neighbours).max(1), usize::from),
         memory: cluster.memory.unwrap_or(machine::memory() / 10 * 9 / neighbours as u64),
-        send_budget: cluster.send_buffer as usize,
+        send_budget: 0,
         pause_limit: Duration::from_secs(cluster.pause_limit),
-    })
+    };
+    config.send_budget =
+        cluster.send_buffer.map_or_else(|| Workload::of(&config, 0).usual_send_budget(), |bytes| bytes as usize);
+    memory::check(&config).map(|()| config)
 }

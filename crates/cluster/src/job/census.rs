@@ -6,10 +6,8 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
-use crate::source::{Extent, Source, list_numbers};
+use crate::source::{Extent, Source, TYPICAL_COMPRESSION, list_numbers};
 use crate::store::Held;
-
-const TYPICAL_COMPRESSION: u64 = 5;
 
 /// What is known of one source: by one member, or, once merged, by all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

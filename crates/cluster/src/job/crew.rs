@@ -16,6 +16,7 @@ use crate::config::{Config, Location};
 use crate::control::ledger::Outcome;
 use crate::control::messages::{Bulletin, Phase, Roster, State};
 use crate::control::progress::Reporter;
+use crate::platform::Observer;
 use crate::rpc::Caller;
 use crate::source::Source;
 use crate::store::Store;
@@ -35,6 +36,7 @@ pub(crate) struct Station {
     pub gauges: Arc<Gauges>,
     pub scheduler: Arc<dyn Scheduler>,
     pub budget: Arc<Budget>,
+    pub observer: Arc<dyn Observer>,
     pub desk: watch::Sender<Option<Arc<Desk>>>,
     pub shelf: Mutex<Option<Arc<Shelf>>>,
     pub logbook: Mutex<Logbook>,

@@ -14,6 +14,7 @@ mod placement;
 pub mod publish;
 pub mod record;
 mod roll;
+mod room;
 mod scatter;
 mod table;
 mod walk;

@@ -4,19 +4,21 @@
 //! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_dna::{Solid, Stretches};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::Rules;
-use thresh_table::{Counter, Plan, Sample, Shard, Tally};
+use thresh_table::{Budget, Counter, Lease, Plan, Sample, Shard, Stash, Tally};
 
 use super::crew::Crew;
 use super::ingest::Reads;
 use super::lookup::{Directory, Shelf};
 use super::placement::{self, IntakeStock, Means, Stock};
+use super::room::Room;
 use super::scatter::{self, Intake};
 use crate::control::messages::Phase;
 use crate::source::hash_of;
@@ -35,14 +37,14 @@ pub(super) struct Table {
     intakes: Vec<(Vec<u32>, Arc<Intake>)>,
     sealed: BTreeMap<u32, Sealed>,
     /// Encoded copies of shards that other members have sealed.
-    spares: BTreeMap<u32, Vec<u8>>,
+    spares: BTreeMap<u32, Stash>,
 }
 
 /// A counted shard.
 struct Sealed {
     tally: Tally,
     /// Made as soon as the threshold is known.
-    fragments: Option<Fragments>,
+    fragments: Option<(Fragments, Lease)>,
     /// Kept only if there will be lookups, by clients or by later steps.
     resident: Option<Arc<Shard>>,
     /// The node that was sent a spare.
@@ -62,12 +64,12 @@ impl Table {
     pub fn count<const W: usize>(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<Counted> {
         let (terms, options) = (&crew.config().terms, &crew.config().terms.options);
         crew.enter(k, Phase::Scatter);
-        let (plan, owners) = self.fill(crew, reads, k)?;
+        let (plan, owners, room) = self.fill(crew, reads, k)?;
 
         crew.enter(k, Phase::Count);
         let is_served = terms.serve && reads.carried.is_none();
         let keep = is_served || !options.unitigs || options.min_count.is_none();
-        self.seal::<W>(crew, &plan, options.min_count, keep)?;
+        self.seal::<W>(crew, &room, &plan, options.min_count, keep)?;
         if terms.spare_shards && !keep {
             self.send_spares(crew)?;
         }
@@ -75,7 +77,7 @@ impl Table {
         crew.verify("the counts", tally.spectrum.occurrences(), reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
-            self.compact::<W>(crew, &rules)?;
+            self.compact::<W>(crew, &room, &rules)?;
             tally = self.add_up(crew)?;
         }
         let counted = Counted { rules, tally, owners };
@@ -86,7 +88,7 @@ impl Table {
     }
 
     pub fn fragments(&self) -> Vec<&Fragments> {
-        self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
+        self.sealed.values().map(|sealed| &sealed.fragments.as_ref().expect("counting is over").0).collect()
     }
 
     pub fn plan(&self) -> &Plan {
@@ -99,18 +101,20 @@ impl Table {
     }
 
     /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
-    fn fill(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<usize>)> {
+    fn fill<'a>(&mut self, crew: &'a Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<usize>, Room<'a>)> {
         let (plan, stocks) = self.take_stock(crew, reads, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         let placement = placement::place(&stocks, &weights);
-        self.take_on(crew, reads, &plan, &placement);
+        let own_shards = placement.iter().filter(|&&(owner, _)| owner == crew.team.rank()).count();
+        let room = Room::new(crew, reads.summary.bases, &plan, own_shards);
+        self.take_on(crew, &room, reads, &plan, &placement)?;
 
         let before = crew.team.gauges().sent();
         let intakes = self.intakes.iter().map(|(_, intake)| intake.clone()).collect();
         scatter::scatter(crew, reads, &plan, &stocks, &placement, intakes)?;
         let received = self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum();
         crew.station.logbook.lock().note_scatter(received, before, crew.team.gauges().sent());
-        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect()))
+        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), room))
     }
 
     /// Agrees on a plan, drops what was made under any other, and gives what each member holds under it.
@@ -151,14 +155,23 @@ impl Table {
     }
 
     /// Keeps the shards that are placed here, and opens an intake for those among them that are new.
-    fn take_on(&mut self, crew: &Crew, reads: &Reads, plan: &Plan, placement: &[(usize, Means)]) {
+    fn take_on(
+        &mut self,
+        crew: &Crew,
+        room: &Room,
+        reads: &Reads,
+        plan: &Plan,
+        placement: &[(usize, Means)],
+    ) -> Result<()> {
         let own = |shard: u32| {
             Some(placement[shard as usize]).filter(|&(owner, _)| owner == crew.team.rank()).map(|(_, means)| means)
         };
         self.sealed.retain(|&shard, _| own(shard).is_some());
+        self.sealed.values().flat_map(|sealed| &sealed.fragments).for_each(|(fragments, _)| room.note(fragments));
         for (shard, spare) in self.spares.extract_if(.., |&shard, _| own(shard) == Some(Means::Spare)) {
+            let spare = spare.bytes()?;
             let (tally, fragments) = postcard::take_from_bytes(&spare).expect("a member encoded it");
-            let fragments = Some(Fragments::from_bytes(fragments));
+            let fragments = Some(room.hold(Fragments::from_bytes(fragments)));
             self.sealed.insert(shard, Sealed { tally, fragments, resident: None, spare_on: None });
         }
         for (index, (shards, _)) in self.intakes.iter_mut().enumerate() {
@@ -172,11 +185,19 @@ impl Table {
             let intake = Intake::new(plan, &new, reads.batches, &crew.station.budget);
             self.intakes.push((new, Arc::new(intake)));
         }
+        room.check()
     }
 
     /// Counts the shards of all intakes, the heaviest first. Given the threshold, it compacts each partition while
     /// that is still in the cache.
-    fn seal<const W: usize>(&mut self, crew: &Crew, plan: &Plan, min_count: Option<u64>, keep: bool) -> Result<()> {
+    fn seal<const W: usize>(
+        &mut self,
+        crew: &Crew,
+        room: &Room,
+        plan: &Plan,
+        min_count: Option<u64>,
+        keep: bool,
+    ) -> Result<()> {
         let mut work: Vec<(u32, Arc<Intake>)> = Vec::new();
         for (shards, intake) in &self.intakes {
             assert!(shards.is_empty() || intake.is_complete(), "every batch has reached every intake");
@@ -195,12 +216,12 @@ impl Table {
             let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
             let counted =
                 counter.count(&intake.pile, *shard, min_count.unwrap_or(PROVISIONAL_MIN_COUNT), keep, compact)?;
-            fragments.iter_mut().for_each(Fragments::shrink_to_fit);
+            let fragments = fragments.map(|fragments| room.hold(fragments));
             let sealed =
                 Sealed { tally: counted.tally, fragments, resident: counted.kept.map(Arc::new), spare_on: None };
             table.lock().sealed.insert(*shard, sealed);
             crew.reporter.advance();
-            Ok(())
+            room.check()
         })?;
         self.intakes.clear();
         crew.station.logbook.lock().note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
@@ -208,7 +229,7 @@ impl Table {
     }
 
     /// Compacts the shards that were sealed before the threshold was known.
-    fn compact<const W: usize>(&mut self, crew: &Crew, rules: &Rules) -> Result<()> {
+    fn compact<const W: usize>(&mut self, crew: &Crew, room: &Room, rules: &Rules) -> Result<()> {
         let work: Vec<_> =
             self.sealed.values_mut().filter(|sealed| sealed.fragments.is_none()).map(Mutex::new).collect();
         let compacted = crew.team.for_each(
@@ -219,9 +240,8 @@ impl Table {
                 let shard = sealed.resident.as_ref().expect("it was kept for this");
                 let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
                 (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-                fragments.shrink_to_fit();
-                sealed.fragments = Some(fragments);
-                Ok(())
+                sealed.fragments = Some(room.hold(fragments));
+                room.check()
             },
         );
         compacted.map(drop)
@@ -241,16 +261,17 @@ impl Table {
         let lacks_spare = |sealed: &Sealed| sealed.spare_on.is_none_or(|node| !crew.members.contains(&node));
         let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_spare(sealed));
         let work: Vec<_> = lacking.zip(crew.copier.partners.iter().copied().cycle()).collect();
-        let spares = crew.team.exchange(|post| {
+        let spares = Arc::new(Spares { budget: crew.station.budget.clone(), arrived: Mutex::default() });
+        crew.team.exchange_into(spares.clone(), |post| {
             let send = |((&shard, sealed), (partner, node)): ((&u32, &mut Sealed), _)| {
                 sealed.spare_on = Some(node);
                 let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
-                let fragments = sealed.fragments.as_ref().expect("the threshold was given").to_bytes();
+                let fragments = sealed.fragments.as_ref().expect("the threshold was given").0.to_bytes();
                 post.send(partner, shard.into(), &[tally, fragments].concat())
             };
             crew.team.map(work, send).map(drop)
         })?;
-        self.spares.extend(spares.into_iter().map(|spare| (spare.tag as u32, spare.bytes)));
+        self.spares.append(&mut spares.arrived.lock());
         Ok(())
     }
 
@@ -260,6 +281,20 @@ impl Table {
         let shards =
             self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
         *crew.station.shelf.lock() = Some(Arc::new(Shelf { directory, shards }));
+    }
+}
+
+/// Takes in spares, each tagged with its shard.
+struct Spares {
+    budget: Arc<Budget>,
+    arrived: Mutex<BTreeMap<u32, Stash>>,
+}
+
+impl Sink for Spares {
+    fn accept(&self, _: usize, shard: u64, bytes: &[u8]) -> io::Result<()> {
+        let spare = Stash::new(bytes.into(), &self.budget)?;
+        self.arrived.lock().insert(shard as u32, spare);
+        Ok(())
     }
 }
 

@@ -1,0 +1,74 @@
+//! Keeps room in the table's budget for what comes next, and ends a job whose graph cannot fit.
+//!
+//! Fragments are made shard by shard, so the first few foretell the size of all. Whatever can go to disk gives way.
+
+use parking_lot::Mutex;
+use thresh_exchange::Result;
+use thresh_graph::Fragments;
+use thresh_table::{Lease, Plan};
+
+use super::crew::Crew;
+use crate::control::ledger::Outcome;
+use crate::memory::{Workload, mebibytes};
+
+/// A node that is short of memory asks for this much more than it has worked out, since others may have more to hold.
+const MARGIN_PERCENT: u64 = 10;
+
+/// The memory of one member in one round.
+pub(super) struct Room<'a> {
+    crew: &'a Crew,
+    workload: Workload,
+    work_bytes: u64,
+    own_shards: u64,
+    /// The number of shards that have their fragments, and the size of those.
+    made: Mutex<(u64, u64)>,
+}
+
+impl<'a> Room<'a> {
+    /// Comes before the scatter, which would otherwise leave nothing for counting.
+    pub fn new(crew: &'a Crew, bases: u64, plan: &Plan, own_shards: usize) -> Self {
+        let workload = Workload::of(crew.config(), bases);
+        if crew.config().memory < 2 * workload.liked() {
+            crew.station.observer.run_short();
+        }
+        let work_bytes = workload.work_bytes(plan.shard_bytes());
+        crew.station.budget.keep_free(work_bytes.min(crew.station.budget.bytes_max() * 3 / 4));
+        Self { crew, workload, work_bytes, own_shards: own_shards as u64, made: Mutex::default() }
+    }
+
+    /// Takes note of a shard's fragments.
+    pub fn note(&self, fragments: &Fragments) {
+        let mut made = self.made.lock();
+        *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
+        let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
+        self.crew.station.budget.keep_free(to_come.max(self.work_bytes));
+    }
+
+    /// Counts new fragments against the budget, for as long as the lease is held.
+    pub fn hold(&self, mut fragments: Fragments) -> (Fragments, Lease) {
+        fragments.shrink_to_fit();
+        self.note(&fragments);
+        let lease = self.crew.station.budget.charge(fragments.heap_bytes());
+        (fragments, lease)
+    }
+
+    /// Ends the job if the fragments that there are already make too large a graph.
+    pub fn check(&self) -> Result<()> {
+        let (made, config) = (*self.made.lock(), self.crew.config());
+        if self.workload.minimum_for(made.1) <= config.memory.max(self.workload.floor()) {
+            return Ok(());
+        }
+        let needed = self.workload.minimum_for(self.foreseen(made) * (100 + MARGIN_PERCENT) / 100);
+        Err(self.crew.fail(Outcome::Failed(format!(
+            "node {} needs at least {} of memory for its share of the graph, and has {}; run the same command again \
+             with a greater --memory, or start afresh with more nodes or a greater --min-count",
+            config.node,
+            mebibytes(needed),
+            mebibytes(config.memory),
+        ))))
+    }
+
+    fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {
+        bytes * self.own_shards.max(shards) / shards.max(1)
+    }
+}

@@ -1,0 +1,161 @@
+//! How much memory a node needs, and how it divides what it is given. `journal/memory.md` has the measurements.
+//!
+//! | Consumer | When memory is short |
+//! |---|---|
+//! | The process, its links and its send buffers | They are fixed. |
+//! | Each thread's batch, or its hash tables | Tables stay small, and count a large shard in several parts. |
+//! | Super-k-mers, kept shards and spares | They spill to disk. |
+//! | Fragments, and the graph phases with their inboxes | Nothing helps: they set the minimum. |
+//!
+//! What the first two rows are sure to take is the *overhead*. The rest of a node's memory is the table's [`Budget`],
+//! in which the other rows take turns. The size of the graph is guessed until counting has measured it.
+
+use thresh_exchange::Grid;
+use thresh_rules::Options;
+use thresh_table::{Budget, shard_bytes, wire_bytes};
+
+use crate::config::Config;
+
+const MIB: u64 = 1 << 20;
+
+/// Code, stacks and the runtime.
+const PROCESS_BYTES: u64 = 20 * MIB;
+/// The plan, the placement and each thread's list of shards grow with the team.
+const BYTES_PER_MEMBER: u64 = 8 << 10;
+/// What a link holds in TLS and in the frame being read, if it is busy.
+const BYTES_PER_LINK: u64 = 192 << 10;
+/// A batch of the default size, as text or as parcels; or else two hash tables and a shard's distinct super-k-mers.
+const BYTES_PER_THREAD: u64 = 10 * MIB;
+/// The same for each further word in a k-mer.
+const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
+/// What each of a thread's two hash tables may take without asking.
+const TABLE_BYTES: u64 = 2 * MIB;
+/// The tables count at full speed in this many times the size of a shard.
+const WORK_PER_SHARD_BYTE: u64 = 2;
+/// No node is started with a smaller budget, so a graph of this size always fits.
+const LEAST_BUDGET: u64 = 4 * MIB;
+
+const SEND_BYTES_PER_THREAD: usize = 2 << 20;
+const SEND_BYTES_PER_LINK: usize = 128 << 10;
+const MOST_SEND_BYTES: usize = 16 << 20;
+
+/// The peak of the graph phases for each byte of fragments: for unitigs alone, and when their ends meet at junctions.
+const GRAPH_PER_FRAGMENT_BYTE: [u64; 2] = [4, 9];
+/// Bytes of super-k-mers for each byte of fragments, in a repetitive genome at 40x.
+const WIRE_PER_FRAGMENT_BYTE: u64 = 16;
+/// Bytes of super-k-mers for each byte that is kept for lookups, with its index.
+const WIRE_PER_KEPT_BYTE: f64 = 1.5;
+const READ_BASES: u64 = 150;
+const GREATEST_K: usize = 127;
+
+/// What the memory of a node depends on.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// The bases in the reads of the whole job.
+    pub bases: u64,
+    /// What is assembled.
+    pub options: Options,
+    /// The size of the team.
+    pub nodes: usize,
+    /// The connections of each node.
+    pub links: usize,
+    /// The threads of each node.
+    pub threads: usize,
+    /// The bytes that may wait to be sent from each node.
+    pub send_budget: usize,
+}
+
+impl Workload {
+    /// That of a node whose job has so many bases.
+    pub fn of(config: &Config, bases: u64) -> Self {
+        let nodes = config.terms.peers.len();
+        let links = Grid::new(nodes, config.terms.routing).peers(0).len();
+        let options = config.terms.options.clone();
+        Self { bases, options, nodes, links, threads: config.threads, send_budget: config.send_budget }
+    }
+
+    /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
+    pub fn usual_send_budget(&self) -> usize {
+        (self.threads * SEND_BYTES_PER_THREAD).max(self.links * SEND_BYTES_PER_LINK).min(MOST_SEND_BYTES)
+    }
+
+    /// With less than this, a node cannot assemble any input.
+    pub fn floor(&self) -> u64 {
+        self.overhead() + LEAST_BUDGET
+    }
+
+    /// The least with which it can assemble this input, if that is as repetitive as wheat and has a coverage of 40.
+    pub fn minimum(&self) -> u64 {
+        self.minimum_for(self.fragment_bytes())
+    }
+
+    /// With this much it writes nothing to disk but the batches.
+    pub fn liked(&self) -> u64 {
+        let kept = if self.keeps_shards() { (self.pile_bytes() as f64 / WIRE_PER_KEPT_BYTE) as u64 } else { 0 };
+        let counting = self.pile_bytes() + self.work_bytes(shard_bytes(self.k(), self.kmers(), self.nodes));
+        let walking = self.graph_bytes(self.fragment_bytes()) + kept.max(self.fragment_bytes());
+        self.floor() + counting.max(walking)
+    }
+
+    /// The minimum of a node whose fragments have this size.
+    pub(crate) fn minimum_for(&self, fragment_bytes: u64) -> u64 {
+        self.overhead() + self.graph_bytes(fragment_bytes).max(LEAST_BUDGET)
+    }
+
+    /// What is left of `memory` for the table and the graph.
+    pub(crate) fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
+        Budget::new(memory.saturating_sub(self.overhead()), spill_dir).with_tables_of(TABLE_BYTES as usize)
+    }
+
+    /// What the threads would like for counting shards of this size.
+    pub(crate) fn work_bytes(&self, shard_bytes: u64) -> u64 {
+        self.threads as u64 * WORK_PER_SHARD_BYTE * shard_bytes
+    }
+
+    /// The peak of the graph phases, with the fragments themselves.
+    pub(crate) fn graph_bytes(&self, fragment_bytes: u64) -> u64 {
+        fragment_bytes * GRAPH_PER_FRAGMENT_BYTE[usize::from(!self.options.unitigs || self.options.gfa)]
+    }
+
+    fn overhead(&self) -> u64 {
+        let (nodes, links, threads) = (self.nodes as u64, self.links as u64, self.threads as u64);
+        let per_thread = BYTES_PER_THREAD + (self.greatest_k() as u64 - 1) / 32 * BYTES_PER_THREAD_AND_WORD;
+        let sending = self.send_budget as u64;
+        PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * per_thread
+    }
+
+    fn keeps_shards(&self) -> bool {
+        !self.options.unitigs || self.options.min_count.is_none()
+    }
+
+    fn fragment_bytes(&self) -> u64 {
+        self.pile_bytes() / WIRE_PER_FRAGMENT_BYTE
+    }
+
+    /// One node's super-k-mers, in the first round, which has the most.
+    fn pile_bytes(&self) -> u64 {
+        wire_bytes(self.k(), self.kmers()) / self.nodes as u64
+    }
+
+    fn k(&self) -> usize {
+        self.options.first_k(|k| self.kmers_at(k))
+    }
+
+    fn greatest_k(&self) -> usize {
+        let chosen = || if self.options.unitigs { self.k() } else { GREATEST_K };
+        self.options.ks.last().copied().unwrap_or_else(chosen)
+    }
+
+    fn kmers(&self) -> u64 {
+        self.kmers_at(self.k())
+    }
+
+    fn kmers_at(&self, k: usize) -> u64 {
+        self.bases.div_ceil(READ_BASES) * (READ_BASES + 1 - k as u64)
+    }
+}
+
+/// A size as `--memory` takes it, rounded up.
+pub fn mebibytes(bytes: u64) -> String {
+    format!("{}M", bytes.div_ceil(MIB))
+}

@@ -1,0 +1,52 @@
+//! Keeps this process within `--memory`, as far as that is up to the allocator and the command line.
+//!
+//! By default the allocator takes huge pages and keeps what is freed for a second, which is fast but can double what
+//! is resident. A node that has no such slack turns both off.
+
+use anyhow::{Result, ensure};
+use thresh_cluster::{Config, Observer, Workload, mebibytes};
+
+/// `mi_option_purge_delay`, which the bindings do not name.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+/// Reading alone leaves the allocator with up to this many times the least that a node needs.
+const READING_SLACK: u64 = 4;
+
+/// Makes the allocator thrifty when the node asks for it.
+pub struct Thrift;
+
+impl Thrift {
+    /// Begins at once if the node could not even read its input otherwise.
+    pub fn new(config: &Config) -> Self {
+        if config.memory < READING_SLACK * Workload::of(config, 0).floor() {
+            Self.run_short();
+        }
+        Self
+    }
+}
+
+impl Observer for Thrift {
+    fn run_short(&self) {
+        // A kernel that refuses has no such pages.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        // SAFETY: the option is one word that other threads only read, and either value is valid for them.
+        // Collecting touches only memory that is free.
+        unsafe {
+            libmimalloc_sys::mi_option_set(PURGE_DELAY, 0);
+            libmimalloc_sys::mi_collect(true);
+        }
+    }
+}
+
+/// Refuses a node that no input would fit in.
+pub fn check(config: &Config) -> Result<()> {
+    let workload = Workload::of(config, config.inputs.iter().map(|input| input.likely_bases()).sum());
+    ensure!(
+        config.memory >= workload.floor(),
+        "each node needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, or lower \
+         --threads",
+        mebibytes(workload.minimum()),
+        mebibytes(workload.liked()),
+        mebibytes(config.memory),
+    );
+    Ok(())
+}
