@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::runtime::Handle;
+use tokio::runtime::{EnterGuard, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -216,7 +216,7 @@ impl Team {
     ) -> Result<Vec<S>> {
         let (next, failed) = (AtomicUsize::new(0), AtomicBool::new(false));
         let work = || {
-            let _within = self.runtime.enter();
+            let _within = self.enter_runtime();
             let mut state = state();
             loop {
                 let index = next.fetch_add(1, Relaxed);
@@ -259,7 +259,7 @@ impl Team {
 
     /// Like [`Team::wait`], but for something that is this node's own doing, such as its disk.
     pub fn wait_for_self<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        let _within = self.runtime.enter();
+        let _within = self.enter_runtime();
         self.scheduler.block_on(async {
             tokio::select! {
                 biased;
@@ -279,6 +279,11 @@ impl Team {
     /// Starts a task beside the program, from any thread.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(task);
+    }
+
+    /// For threads that the program has started. The program itself may be a coroutine, which must hold no such guard.
+    fn enter_runtime(&self) -> Option<EnterGuard<'_>> {
+        Handle::try_current().is_err().then(|| self.runtime.enter())
     }
 
     fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {

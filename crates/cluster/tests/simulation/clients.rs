@@ -1,0 +1,60 @@
+//! What clients do, through the real [`Client`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use thresh_cluster::{Client, ClientError, Extent, Submission};
+use thresh_dna::{Kmer, with_width};
+use tokio::time::sleep;
+
+use crate::entropy::{millis, one_in, pick};
+use crate::judge::Judge;
+use crate::workload::Workload;
+
+/// Submits a stream from its start, several batches at a time and some of them twice, and closes it.
+pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
+    tokio::spawn(client.clone().keep_job_waiting());
+    let stream = client.stream(&judge.workload.inputs[input].declared.name).await?;
+    let batches = &judge.workload.inputs[input].batches;
+    let ordinals: Vec<usize> = (0..batches.len()).flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
+    let submit = |ordinal| submit_batch(&stream, &judge, input, ordinal);
+    stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect::<()>().await?;
+
+    let mut extent = Extent::default();
+    (0..).zip(batches).for_each(|(ordinal, batch)| extent.add(ordinal, batch.digest()));
+    judge.closing(input);
+    stream.close(extent).await
+}
+
+async fn submit_batch(stream: &Submission<'_>, judge: &Judge, input: usize, ordinal: usize) -> Result<(), ClientError> {
+    let (batches, began) = (&judge.workload.inputs[input].batches, judge.now());
+    stream.submit(ordinal as u64, &batches[ordinal]).await?;
+    judge.acknowledged(input, ordinal, began);
+    let other = pick(batches);
+    if one_in(16) && other.digest() != batches[ordinal].digest() && stream.submit(ordinal as u64, &other).await.is_ok()
+    {
+        judge.took_other_reads(input, ordinal);
+    }
+    Ok(())
+}
+
+/// Looks up k-mers over and over. Once the faults are over and the job has published, it stops the job.
+pub async fn query(client: Arc<Client>, judge: Arc<Judge>, is_calm: Arc<AtomicBool>) -> Result<(), ClientError> {
+    let k = client.k().await?;
+    let counts = Workload::counts(&judge.workload, k);
+    loop {
+        let was_calm = is_calm.load(Relaxed);
+        let asked: Vec<_> = (0..fastrand::usize(1..60)).map(|_| pick(&counts)).collect();
+        let answers = with_width!(k, W => {
+            let kmers: Vec<_> = asked.iter().map(|(letters, _)| Kmer::<W>::from_letters(letters).unwrap()).collect();
+            client.counts(&kmers).await?
+        });
+        judge.looked_up(&asked, &answers);
+        if was_calm && client.status().await?.published {
+            client.stop().await?;
+        }
+        sleep(Duration::from_millis(20) + millis(0..=500)).await;
+    }
+}

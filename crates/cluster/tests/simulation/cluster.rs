@@ -1,0 +1,176 @@
+//! The processes of a job, its nodes and its clients, and the turns in which they run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_cluster::{Client, Node, Observer, Outcome, Phase, Platform};
+use thresh_council::{Council, RaftCouncil};
+
+use crate::clients;
+use crate::entropy::pick;
+use crate::judge::Judge;
+use crate::network::{Dialler, Network, Port};
+use crate::process::{Coroutines, Process, programs_have_run};
+
+/// Frames arrive between turns. Turns are long while no program runs, which makes waiting cheap.
+const IDLE_TURN: Duration = Duration::from_millis(25);
+const TURNS_UNTIL_IDLE: u32 = 6;
+const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Node,
+    /// Of this input.
+    Submitter(usize),
+    Querier,
+}
+
+pub struct Cluster {
+    pub judge: Arc<Judge>,
+    pub network: Arc<Mutex<Network>>,
+    /// Of each port.
+    pub roles: Vec<Role>,
+    /// The faults that pause each port.
+    pub pauses: Vec<u32>,
+    /// Tells the querier that no more faults will come.
+    pub is_calm: Arc<AtomicBool>,
+    running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
+    busy_turn: Duration,
+    quiet_turns: u32,
+}
+
+/// What can be seen of a process from outside.
+#[derive(Default)]
+struct Window {
+    place: Option<Place>,
+    council: Option<Arc<dyn Council<thresh_cluster::Ledger>>>,
+    exit: Option<Result<(), String>>,
+}
+
+/// An epoch, a k and a phase.
+pub type Place = (u64, usize, Phase);
+
+struct Watcher(Arc<Mutex<Window>>);
+
+impl Observer for Watcher {
+    fn enter(&self, epoch: u64, k: usize, phase: Phase) {
+        self.0.lock().place = Some((epoch, k, phase));
+    }
+
+    fn advance(&self) {
+        Coroutines::dawdle();
+    }
+}
+
+impl Cluster {
+    pub fn new(judge: Arc<Judge>) -> Self {
+        let workload = &judge.workload;
+        let mut roles = vec![Role::Node; workload.nodes()];
+        roles.extend(workload.streams().map(|(input, _)| Role::Submitter(input)));
+        roles.extend(workload.terms.serve.then_some(Role::Querier));
+        Self {
+            network: Network::new(pick(&[200, 4 << 10, 1 << 20])),
+            pauses: vec![0; roles.len()],
+            roles,
+            is_calm: Arc::default(),
+            running: BTreeMap::new(),
+            busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
+            quiet_turns: 0,
+            judge,
+        }
+    }
+
+    pub fn is_running(&self, port: Port) -> bool {
+        self.running.contains_key(&port)
+    }
+
+    pub fn start(&mut self, port: Port) {
+        tracing::info!("{:?} {port} starts", self.roles[port]);
+        self.network.lock().unpowered.remove(&port);
+        let (window, now) = (Arc::<Mutex<Window>>::default(), self.judge.now());
+        let process = match self.roles[port] {
+            Role::Node => Process::start(now, self.node(port, window.clone())),
+            _ => Process::start(now, self.client(port, window.clone())),
+        };
+        self.running.insert(port, (process, window));
+    }
+
+    fn node(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
+        let (config, mut incoming) = (self.judge.workload.config(port), self.network.lock().listen(port));
+        let platform = Platform {
+            network: Arc::new(Dialler(self.network.clone(), port)),
+            disk: Arc::new(self.judge.disk(port)),
+            scheduler: Arc::new(Coroutines),
+            observer: Arc::new(Watcher(window.clone())),
+        };
+        window.lock().place = Some(Place::default());
+        async move {
+            let started = Node::start_with(config, platform, |config, peers, slate| {
+                window.lock().council.insert(Arc::new(RaftCouncil::start(config, peers, slate))).clone()
+            });
+            let node = started.await.expect("its folder can be listed");
+            let server = node.clone();
+            tokio::spawn(async move {
+                while let Some(stream) = incoming.recv().await {
+                    tokio::spawn(server.clone().accept(stream));
+                }
+            });
+            let outcome = node.run(|_| ()).await;
+            window.lock().exit = Some(if outcome == Outcome::Published { Ok(()) } else { Err(format!("{outcome:?}")) });
+        }
+    }
+
+    fn client(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
+        let (role, judge, is_calm) = (self.roles[port], self.judge.clone(), self.is_calm.clone());
+        let dialler = Arc::new(Dialler(self.network.clone(), port));
+        let client = Arc::new(Client::new(dialler, &judge.workload.terms.peers, CLIENT_PATIENCE));
+        async move {
+            let result = match role {
+                Role::Submitter(input) => clients::submit(client, judge, input).await,
+                _ => clients::query(client, judge, is_calm).await,
+            };
+            window.lock().exit = Some(result.map_err(|error| error.to_string()));
+        }
+    }
+
+    pub fn kill(&mut self, port: Port) {
+        self.running.remove(&port);
+        self.network.lock().close(port);
+    }
+
+    /// Gives every process a turn, and gives those that exit.
+    pub fn turn(&mut self) -> Vec<(Port, Result<(), String>)> {
+        let from = self.judge.now();
+        let until = from + if self.is_busy() { self.busy_turn } else { IDLE_TURN };
+        let mut exits = Vec::new();
+        for (&port, (process, window)) in self.running.iter_mut().filter(|&(&port, _)| self.pauses[port] == 0) {
+            tracing::error_span!("at", port).in_scope(|| process.run(from, until));
+            exits.extend(window.lock().exit.take().map(|exit| (port, exit)));
+        }
+        exits.iter().for_each(|&(port, _)| self.kill(port));
+        self.quiet_turns = if programs_have_run() { 0 } else { self.quiet_turns + 1 };
+        self.judge.set_time(until);
+        Network::advance(&self.network, until);
+        exits
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.quiet_turns < TURNS_UNTIL_IDLE
+    }
+
+    /// That of each node that is up.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.running.values().filter_map(|(_, window)| window.lock().place)
+    }
+
+    /// The node that leads in the latest term, and its voters.
+    pub fn leader(&self) -> Option<(Port, Vec<Port>)> {
+        let standing = |window: &Mutex<Window>| Some(window.lock().council.as_ref()?.watch().borrow().clone());
+        let standings = self.running.iter().filter_map(|(&port, (_, window))| Some((port, standing(window)?)));
+        let (port, latest) = standings.filter(|(_, it)| it.leading.is_some()).max_by_key(|(_, it)| it.leading)?;
+        Some((port, latest.voters.iter().map(|&voter| voter as Port).collect()))
+    }
+}

@@ -1,0 +1,128 @@
+//! What each fault does, and how it is mended.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::cluster::{Cluster, Role};
+use crate::disk::{Ailment, Disk, Image};
+use crate::entropy::{one_in, pick};
+use crate::network::{Port, Trouble};
+use crate::schedule::{Kind, Victims};
+
+/// A fault that is in force.
+pub struct Blow {
+    /// Its place in the schedule.
+    pub number: usize,
+    pub kind: Kind,
+    pub ports: Vec<Port>,
+    pub until: Duration,
+}
+
+pub fn choose(cluster: &Cluster, kind: Kind, victims: Victims) -> Vec<Port> {
+    let hosts = &cluster.judge.workload.hosts;
+    let (nodes, any) = (0..hosts.len(), fastrand::usize(..hosts.len()));
+    match victims {
+        _ if matches!(kind, Kind::ClientsDie | Kind::ClientsDieForGood) => {
+            let submits = |port: Port| matches!(cluster.roles[port], Role::Submitter(_));
+            (0..cluster.roles.len()).filter(|&port| submits(port) && cluster.is_running(port)).collect()
+        }
+        Victims::AnyNode => vec![any],
+        Victims::Leader => vec![cluster.leader().map_or(any, |(leader, _)| leader)],
+        Victims::AnyHost => nodes.filter(|&node| hosts[node] == hosts[any]).collect(),
+        Victims::AnyHalf => nodes.filter(|&node| node == any || one_in(2)).collect(),
+        Victims::All => nodes.collect(),
+    }
+}
+
+impl Blow {
+    /// Whether its victims must not be started while it lasts.
+    pub fn keeps_down(&self) -> bool {
+        use Kind::*;
+        matches!(self.kind, Kill | PowerLoss | WipedDisk | OldDisk | LostForGood | ClientsDie | ClientsDieForGood)
+    }
+
+    pub fn is_for_good(&self) -> bool {
+        matches!(self.kind, Kind::LostForGood | Kind::ClientsDieForGood)
+    }
+
+    /// `backups` has an old copy of each node's disk.
+    pub fn strike(&self, cluster: &mut Cluster, backups: &[Image]) {
+        let (judge, is_silent) = (cluster.judge.clone(), one_in(2));
+        for &port in &self.ports {
+            if self.keeps_down() {
+                cluster.kill(port);
+            }
+            if self.kind == Kind::PowerLoss || self.kind == Kind::LostForGood && is_silent {
+                cluster.network.lock().unpowered.insert(port);
+            }
+            match self.kind {
+                Kind::PowerLoss => judge.disk(port).lose_power(),
+                Kind::WipedDisk | Kind::LostForGood => judge.harm(port, false, |_| Disk::default()),
+                Kind::OldDisk => judge.harm(port, false, |_| Disk::holding(backups[port].clone())),
+                Kind::FlippedBits => judge.harm(port, true, |disk| (disk.rot(), disk).1),
+                Kind::FullDisk => judge.disk(port).set_ailment(Some(Ailment::Full)),
+                Kind::FailingDisk => judge.disk(port).set_ailment(Some(Ailment::Failing)),
+                Kind::SlowDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(pick(&[50, 1000, 10_000])))),
+                Kind::Pause => cluster.pauses[port] += 1,
+                Kind::Resets => cluster.network.lock().reset(port),
+                _ => {}
+            }
+        }
+        let troubles = self.troubles(cluster.roles.len(), judge.workload.nodes());
+        cluster.network.lock().troubles.extend((2 * self.number..).zip(troubles));
+    }
+
+    /// Clients are on either side of a partition, or on both.
+    fn troubles(&self, ports: usize, nodes: usize) -> Vec<Trouble> {
+        let inside: Vec<Port> = self.ports.iter().copied().chain((nodes..ports).filter(|_| one_in(3))).collect();
+        let mut outside: Vec<Port> =
+            (0..ports).filter(|&port| !inside.contains(&port) && (port < nodes || one_in(2))).collect();
+        if self.kind == Kind::BrokenLink {
+            outside = fastrand::choice(outside).into_iter().collect();
+        }
+        let (inward, outward) = (Trouble::Cut(outside.clone(), inside.clone()), Trouble::Cut(inside.clone(), outside));
+        match self.kind {
+            Kind::Partition | Kind::BrokenLink => vec![inward, outward],
+            Kind::Deafness => vec![inward],
+            Kind::Muteness => vec![outward],
+            Kind::SlowNetwork => vec![Trouble::Slow(inside, pick(&[30, 300, 3000]))],
+            Kind::JumbledFrames => vec![Trouble::Jumbled],
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn mend(&self, cluster: &mut Cluster) {
+        cluster.network.lock().troubles.retain(|key, _| key / 2 != self.number);
+        for &port in &self.ports {
+            match self.kind {
+                Kind::FullDisk | Kind::SlowDisk | Kind::FailingDisk => cluster.judge.disk(port).set_ailment(None),
+                Kind::Pause => cluster.pauses[port] -= 1,
+                _ => {}
+            }
+            if self.kind == Kind::FailingDisk {
+                cluster.kill(port);
+            }
+        }
+    }
+}
+
+/// Why a job cannot do without these processes, if it cannot.
+pub fn need_of(cluster: &Cluster, gone: &BTreeSet<Port>) -> Option<&'static str> {
+    let workload = &cluster.judge.workload;
+    let left: Vec<usize> = (0..workload.nodes()).filter(|node| !gone.contains(node)).collect();
+    let spans_hosts = |nodes: &[usize]| nodes.iter().any(|&node| workload.hosts[node] != workload.hosts[nodes[0]]);
+    let has_lost_second_host = workload.hosts.iter().any(|&host| host > 0) && !spans_hosts(&left);
+    if gone.iter().any(|&port| cluster.roles[port] != Role::Node) {
+        Some("a client is gone")
+    } else if left.len() < 2 {
+        Some("fewer than two nodes are left")
+    } else if has_lost_second_host && workload.streams().count() > 0 {
+        Some("one host is left")
+    } else if workload.inputs.iter().any(|input| input.named_by.is_some_and(|node| gone.contains(&node))) {
+        Some("the only node that names an input is gone")
+    } else if workload.terms.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0) {
+        Some("a node is gone that may not have named its inputs")
+    } else {
+        None
+    }
+}

@@ -1,0 +1,227 @@
+//! Holds a run to the five promises, by what is on its disks, what its clients are told and what is in its output.
+//!
+//! A broken promise is a panic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_cluster::{CONTIGS, GRAPH, MANIFEST};
+use thresh_rules::format::spectrum_tsv;
+
+use crate::disk::{Disk, Image};
+use crate::workload::Workload;
+
+pub struct Judge {
+    pub workload: Arc<Workload>,
+    record: Mutex<Record>,
+}
+
+#[derive(Default)]
+struct Record {
+    now: Duration,
+    disks: Vec<Disk>,
+    harms: Vec<Harm>,
+    /// As the latest leader sees them.
+    voters: Vec<usize>,
+    has_council_forgotten: bool,
+    /// By input and ordinal.
+    acknowledged: BTreeSet<(usize, usize)>,
+    closing: BTreeSet<usize>,
+    /// Why the job need not publish, once too much has been lost.
+    excuse: Option<&'static str>,
+    tally: BTreeMap<String, u64>,
+}
+
+/// A fault that destroyed something on a node's disk.
+struct Harm {
+    when: Duration,
+    node: usize,
+    before: Image,
+    /// Flipped bits show only when they are read.
+    is_hidden: bool,
+}
+
+impl Judge {
+    pub fn new(workload: Arc<Workload>) -> Self {
+        let disks = (0..workload.nodes()).map(|_| Disk::default()).collect();
+        Self { workload, record: Mutex::new(Record { disks, ..Record::default() }) }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.record.lock().now
+    }
+
+    pub fn set_time(&self, now: Duration) {
+        self.record.lock().now = now;
+    }
+
+    pub fn count(&self, what: impl Into<String>, times: usize) {
+        *self.record.lock().tally.entry(what.into()).or_default() += times as u64;
+    }
+
+    pub fn tally(&self) -> BTreeMap<String, u64> {
+        self.record.lock().tally.clone()
+    }
+
+    pub fn disk(&self, node: usize) -> Disk {
+        self.record.lock().disks[node].clone()
+    }
+
+    pub fn excuse(&self) -> Option<&'static str> {
+        self.record.lock().excuse
+    }
+
+    pub fn grant_excuse(&self, excuse: &'static str) {
+        self.record.lock().excuse.get_or_insert(excuse);
+    }
+
+    pub fn set_voters(&self, voters: Vec<usize>) {
+        self.record.lock().voters = voters;
+    }
+
+    pub fn has_council_forgotten(&self) -> bool {
+        self.record.lock().has_council_forgotten
+    }
+
+    /// Lets a fault destroy what a node has synced, and sees whether that was too much.
+    pub fn harm(&self, node: usize, is_hidden: bool, harm: impl FnOnce(Disk) -> Disk) {
+        let (disk, when) = (self.disk(node), self.now());
+        let mut record = self.record.lock();
+        record.harms.push(Harm { when, node, before: disk.durable(), is_hidden });
+        record.disks[node] = harm(disk);
+        if record.lacks_quorum() {
+            record.has_council_forgotten = true;
+            record.excuse.get_or_insert("most voters have lost their disks");
+        }
+        let images = record.images();
+        if record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty()) {
+            record.excuse.get_or_insert("both copies of a batch are lost");
+        }
+    }
+
+    /// Promise 1. The acknowledgement was on its way for a while, so a disk counts if it was harmed in that time.
+    pub fn acknowledged(&self, input: usize, ordinal: usize, submitted: Duration) {
+        self.count("acknowledgements checked", 1);
+        let mut record = self.record.lock();
+        record.acknowledged.insert((input, ordinal));
+        let mut holders = self.holders(&record.images(), input, ordinal);
+        if holders.is_empty() {
+            record.excuse.get_or_insert("both copies of a batch are lost");
+        }
+        let lately_harmed = record.harms.iter().filter(|harm| harm.when >= submitted);
+        holders.extend(lately_harmed.filter(|harm| self.holds(&harm.before, input, ordinal)).map(|harm| harm.node));
+        let hosts: BTreeSet<_> = holders.iter().map(|&node| self.workload.hosts[node]).collect();
+        let has_two_hosts = self.workload.hosts.iter().any(|&host| host > 0);
+        assert!(
+            holders.len() >= 2 && (hosts.len() >= 2 || !has_two_hosts),
+            "promise 1: batch {ordinal} of input {input} is acknowledged, but synced only on nodes {holders:?}"
+        );
+    }
+
+    /// Promise 1: a team that has published has restored the second copies that were lost before it formed.
+    pub fn check_second_copies(&self, team_formed: Duration) {
+        let record = self.record.lock();
+        if record.excuse.is_some() || record.harms.iter().any(|harm| harm.when >= team_formed) {
+            return;
+        }
+        let images = record.images();
+        for &(input, ordinal) in &record.acknowledged {
+            let mut holders = self.holders(&images, input, ordinal);
+            let unnoticed =
+                record.harms.iter().filter(|harm| harm.is_hidden && self.holds(&harm.before, input, ordinal));
+            holders.extend(unnoticed.map(|harm| harm.node));
+            assert!(holders.len() >= 2, "promise 1: batch {ordinal} of input {input} is left on nodes {holders:?}");
+        }
+    }
+
+    fn holders(&self, images: &[Image], input: usize, ordinal: usize) -> BTreeSet<usize> {
+        (0..images.len()).filter(|&node| self.holds(&images[node], input, ordinal)).collect()
+    }
+
+    fn holds(&self, image: &Image, input: usize, ordinal: usize) -> bool {
+        let batch = self.workload.inputs[input].batches[ordinal].bytes();
+        image.values().any(|file| memchr::memmem::find(file, batch).is_some())
+    }
+
+    /// Promise 2: a name stands for one batch.
+    pub fn took_other_reads(&self, input: usize, ordinal: usize) {
+        assert!(self.excuse().is_some(), "promise 2: batch {ordinal} of input {input} is taken with other reads");
+    }
+
+    /// A client is about to close its stream.
+    pub fn closing(&self, input: usize) {
+        self.record.lock().closing.insert(input);
+    }
+
+    fn check_streams_are_closed(&self) {
+        assert_eq!(
+            self.record.lock().closing.len(),
+            self.workload.streams().count(),
+            "promise 5: a stream is left out"
+        );
+    }
+
+    /// Promises 2 and 3.
+    pub fn looked_up(&self, asked: &[(Vec<u8>, u64)], answers: &[u64]) {
+        self.count("lookups checked", asked.len());
+        self.check_streams_are_closed();
+        assert_eq!(answers, asked.iter().map(|&(_, count)| count).collect::<Vec<_>>(), "promise 3: wrong counts");
+    }
+
+    /// Promises 2, 4 and 5: whatever looks finished is right. Gives whether anything does.
+    pub fn check_output(&self) -> bool {
+        let (expected, mut is_finished) = (&self.workload.expected, false);
+        for out in self.workload.outs() {
+            let (contigs, graph) = if let Ok(contigs) = fs::read(out.join(CONTIGS)) {
+                (Some(contigs), fs::read(out.join(GRAPH)).ok())
+            } else if let Ok(manifest) = fs::read(out.join(MANIFEST)) {
+                let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+                (self.concatenate(&manifest[CONTIGS]), self.concatenate(&manifest[GRAPH]))
+            } else {
+                continue;
+            };
+            self.check_streams_are_closed();
+            assert!(contigs.as_ref() == Some(&expected.contigs), "promise 4: wrong contigs in {}", out.display());
+            assert!(graph == expected.gfa, "promise 4: a wrong graph in {}", out.display());
+            if let Ok(spectrum) = fs::read_to_string(out.join("spectrum.tsv")) {
+                assert!(spectrum == spectrum_tsv(&expected.spectrum), "promise 2: a wrong spectrum");
+            }
+            is_finished = true;
+        }
+        is_finished
+    }
+
+    /// Joins the parts of a file, all copies of which must be there.
+    fn concatenate(&self, document: &serde_json::Value) -> Option<Vec<u8>> {
+        let mut whole = Vec::new();
+        for part in document["parts"].as_array()? {
+            let read = |copy: &serde_json::Value| {
+                let path = self.workload.out_of(copy["host"].as_str().unwrap()).join(copy["file"].as_str().unwrap());
+                fs::read(&path)
+                    .unwrap_or_else(|_| panic!("promise 5: a manifest names {}, which is gone", path.display()))
+            };
+            let copies: Vec<_> = part["copies"].as_array()?.iter().map(read).collect();
+            assert!(copies.iter().all(|copy| *copy == copies[0]), "promise 4: the copies of a part differ");
+            whole.extend(&copies[0]);
+        }
+        Some(whole)
+    }
+}
+
+impl Record {
+    /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
+    fn lacks_quorum(&self) -> bool {
+        let harmed: BTreeSet<usize> = self.harms.iter().map(|harm| harm.node).collect();
+        let is_weak = |node: &&usize| harmed.contains(node) || !self.disks[**node].durable().contains_key("council");
+        let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
+        // While the council is being changed, its voters are not all that matters.
+        harmed.len() > spare(self.disks.len()) || self.voters.iter().filter(is_weak).count() > spare(self.voters.len())
+    }
+
+    fn images(&self) -> Vec<Image> {
+        self.disks.iter().map(Disk::durable).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! Runs whole jobs, real nodes with their real Raft and real clients, on a simulated network, disks and clock.
+//!
+//! A seed draws a `workload` and a `schedule` of `faults`. The `world` runs them on one thread, and the `judge` holds
+//! the job to its promises. A seed replays exactly, for as long as the code is the same.
+//!
+//! ```text
+//! THRESH_SEEDS=0..10000 cargo test -p thresh-cluster --test simulation seeds_keep -- --nocapture
+//! THRESH_SEEDS=17 THRESH_SIMULATION_LOG=simulation=info,thresh=debug cargo test ... (the same)
+//! ```
+
+#![cfg(target_os = "linux")]
+
+mod campaign;
+mod clients;
+mod cluster;
+mod disk;
+mod entropy;
+mod faults;
+mod judge;
+mod network;
+mod process;
+mod schedule;
+mod workload;
+mod world;
+
+use campaign::Plant;
+use schedule::{Kind, PHASES};
+
+const USUAL_SEEDS: std::ops::Range<u64> = 0..300;
+
+#[test]
+fn seeds_keep_every_promise() {
+    let seeds = std::env::var("THRESH_SEEDS").map_or(USUAL_SEEDS, |seeds| match seeds.split_once("..") {
+        Some((first, end)) => first.parse().unwrap()..end.parse().unwrap(),
+        None => seeds.parse().map(|seed| seed..seed + 1).unwrap(),
+    });
+    let tally = campaign::run_all(seeds.clone().collect());
+    if seeds.count() >= USUAL_SEEDS.count() {
+        let phases = PHASES.map(|phase| format!("faults in phase {phase}"));
+        let kinds = Kind::ALL.map(|kind| format!("faults of kind {kind:?}"));
+        let others = ["faults after the first round", "acknowledgements checked", "lookups checked"].map(String::from);
+        for what in phases.iter().chain(&kinds).chain(&others) {
+            assert!(tally.get(what).is_some_and(|&times| times > 0), "no {what}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let runs = |seed| [(); 2].map(|()| campaign::run(seed, None));
+    let digests: std::collections::BTreeSet<u64> = (0..10)
+        .map(runs)
+        .map(|[first, second]| {
+            assert_eq!(first, second);
+            first.unwrap().digest
+        })
+        .collect();
+    assert_eq!(digests.len(), 10);
+}
+
+#[test]
+fn planted_defects_are_caught() {
+    for (plant, promise) in
+        [(Plant::LyingDisks, "promise 1"), (Plant::LostRead, "promise 3"), (Plant::LostRead, "promise 4")]
+    {
+        let is_caught = |seed| campaign::run(seed, Some(plant)).is_err_and(|failure| failure.contains(promise));
+        assert!((0..40).any(is_caught), "{plant:?} does not break {promise}");
+    }
+}
+
+#[test]
+#[ignore = "the other tests run it, in child processes"]
+fn one_seed() {
+    campaign::obey();
+}

@@ -1,0 +1,287 @@
+//! Connections in memory, between numbered *ports*: first the nodes', then the clients'.
+//!
+//! As in TCP, a partition holds frames back and loses none, and a machine without power tells its peers nothing.
+//! Unlike TCP, it can duplicate and reorder whole frames.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use thresh_transport::Stream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::{mpsc, oneshot};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::entropy::{millis, one_in};
+
+pub type Port = usize;
+
+#[derive(Default)]
+pub struct Network {
+    now: Duration,
+    /// The bytes that a pipe holds before its writer has to wait.
+    window: usize,
+    /// Pipes `2n` and `2n + 1` are the two ways of a connection.
+    pipes: Vec<Pipe>,
+    /// Those with something on its way.
+    busy: BTreeSet<usize>,
+    dials: Vec<(Port, Port, oneshot::Sender<io::Result<Stream>>)>,
+    listeners: BTreeMap<Port, mpsc::UnboundedSender<Stream>>,
+    /// Each fault that is in force, by its number.
+    pub troubles: BTreeMap<usize, Trouble>,
+    pub unpowered: BTreeSet<Port>,
+    /// Of every frame that has arrived, and when.
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Trouble {
+    /// Nothing passes from the first ports to the second.
+    Cut(Vec<Port>, Vec<Port>),
+    /// Frames to and from these ports take up to this many milliseconds.
+    Slow(Vec<Port>, u64),
+    /// Frames are duplicated, and overtake each other.
+    Jumbled,
+}
+
+#[derive(Default)]
+struct Pipe {
+    from: Port,
+    to: Port,
+    /// The start of the next frame.
+    partial: Vec<u8>,
+    /// Each with the time at which it is due.
+    flying: VecDeque<(Duration, Packet)>,
+    arrived: VecDeque<u8>,
+    /// Flying or arrived.
+    bytes: usize,
+    has_greeted: bool,
+    is_writer_gone: bool,
+    has_ended: bool,
+    is_reset: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+enum Packet {
+    Frame(Vec<u8>),
+    End,
+}
+
+impl Pipe {
+    fn wake(&mut self) {
+        [self.reader.take(), self.writer.take()].into_iter().flatten().for_each(Waker::wake);
+    }
+}
+
+impl Network {
+    pub fn new(window: usize) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { window, ..Self::default() }))
+    }
+
+    pub fn listen(&mut self, port: Port) -> mpsc::UnboundedReceiver<Stream> {
+        let (listener, incoming) = mpsc::unbounded_channel();
+        self.listeners.insert(port, listener);
+        incoming
+    }
+
+    /// The process at a port has died. What it had written may or may not get out.
+    pub fn close(&mut self, port: Port) {
+        self.listeners.remove(&port);
+        self.dials.retain(|&(from, ..)| from != port);
+        for index in self.open_pipes_from(port) {
+            let flying = &mut self.pipes[index].flying;
+            flying.truncate(fastrand::usize(..=flying.len()));
+            self.hang_up(index);
+        }
+    }
+
+    /// Breaks about half of a port's connections.
+    pub fn reset(&mut self, port: Port) {
+        self.open_pipes_from(port).into_iter().filter(|_| one_in(2)).for_each(|index| self.reset_connection(index));
+    }
+
+    fn open_pipes_from(&self, port: Port) -> Vec<usize> {
+        (0..self.pipes.len())
+            .filter(|&index| self.pipes[index].from == port && !self.pipes[index].is_writer_gone)
+            .collect()
+    }
+
+    fn reset_connection(&mut self, index: usize) {
+        for pipe in &mut self.pipes[index & !1..=index | 1] {
+            pipe.is_reset = true;
+            pipe.flying.clear();
+            pipe.wake();
+        }
+    }
+
+    fn hang_up(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.pipes[index].is_writer_gone, true) {
+            self.pipes[index].flying.push_back((self.now, Packet::End));
+            self.busy.insert(index);
+        }
+    }
+
+    fn passes(&self, from: Port, to: Port) -> bool {
+        let cuts = |it: &Trouble| matches!(it, Trouble::Cut(near, far) if near.contains(&from) && far.contains(&to));
+        !self.unpowered.contains(&from) && !self.unpowered.contains(&to) && !self.troubles.values().any(cuts)
+    }
+
+    fn launch(&mut self, index: usize, frame: Vec<u8>) {
+        let pipe = &mut self.pipes[index];
+        let (mut due, mut copies, mut place) = (self.now, 1, pipe.flying.len());
+        for trouble in self.troubles.values() {
+            match trouble {
+                Trouble::Slow(ports, most) if ports.contains(&pipe.from) || ports.contains(&pipe.to) => {
+                    due += millis(most / 4..=*most);
+                }
+                Trouble::Jumbled if pipe.has_greeted && one_in(3) => {
+                    (copies, place) = (fastrand::usize(1..=2), fastrand::usize(..=place));
+                    due += millis(0..=50);
+                }
+                _ => {}
+            }
+        }
+        pipe.bytes += copies * frame.len();
+        pipe.flying.extend((1..copies).map(|_| (due, Packet::Frame(frame.clone()))));
+        pipe.flying.insert(place, (due, Packet::Frame(frame)));
+        self.busy.insert(index);
+    }
+
+    /// Delivers all that is due.
+    pub fn advance(shared: &Arc<Mutex<Self>>, now: Duration) {
+        let mut network = shared.lock();
+        network.now = now;
+        for index in std::mem::take(&mut network.busy) {
+            network.deliver(index);
+            if !network.pipes[index].flying.is_empty() {
+                network.busy.insert(index);
+            }
+        }
+        let mut answers = Vec::new();
+        for (from, to, answer) in std::mem::take(&mut network.dials).into_iter().filter(|dial| !dial.2.is_closed()) {
+            if !network.passes(from, to) || !network.passes(to, from) {
+                network.dials.push((from, to, answer));
+            } else if let Some(listener) = network.listeners.get(&to).cloned() {
+                let [near, far] = [(from, to), (to, from)].map(|(from, to)| {
+                    network.pipes.push(Pipe { from, to, ..Pipe::default() });
+                    Box::new(Socket { network: shared.clone(), outward: network.pipes.len() - 1 })
+                });
+                answers.push((listener, far, answer, near));
+            } else {
+                drop(answer.send(Err(ErrorKind::ConnectionRefused.into())));
+            }
+        }
+        // A socket that nobody takes needs the lock to hang up.
+        drop(network);
+        answers.into_iter().for_each(|(listener, far, answer, near)| drop((listener.send(far), answer.send(Ok(near)))));
+    }
+
+    fn deliver(&mut self, index: usize) {
+        let (Pipe { from, to, .. }, now) = (&self.pipes[index], self.now);
+        let (from, to, is_reader_gone) = (*from, *to, self.pipes[index ^ 1].is_writer_gone);
+        if !self.passes(from, to) {
+            // The sender tries again, after a while.
+            let next = self.pipes[index].flying.front_mut().filter(|(due, _)| *due <= now);
+            return next.into_iter().for_each(|(due, _)| *due = now + millis(200..=3000));
+        }
+        if is_reader_gone {
+            // The reset comes after whatever the other side had sent.
+            if self.pipes[index ^ 1].flying.is_empty() && self.passes(to, from) {
+                self.reset_connection(index);
+            }
+            return;
+        }
+        let pipe = &mut self.pipes[index];
+        while let Some((_, packet)) = pipe.flying.pop_front_if(|(due, _)| *due <= now) {
+            match packet {
+                Packet::Frame(frame) => {
+                    self.digest =
+                        xxh3_64_with_seed(&frame, self.digest ^ index as u64 ^ (now.as_millis() as u64) << 32);
+                    pipe.arrived.extend(frame);
+                    pipe.has_greeted = true;
+                }
+                Packet::End => pipe.has_ended = true,
+            }
+            pipe.reader.take().into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+/// One port's way out. A node's address ends in its port.
+pub struct Dialler(pub Arc<Mutex<Network>>, pub Port);
+
+impl thresh_cluster::Network for Dialler {
+    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        let (answer, answered) = oneshot::channel();
+        self.0.lock().dials.push((self.1, address.rsplit_once(':').unwrap().1.parse().unwrap(), answer));
+        Box::pin(async { answered.await.expect("dials are answered") })
+    }
+}
+
+struct Socket {
+    network: Arc<Mutex<Network>>,
+    outward: usize,
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let pipe = &mut self.network.lock().pipes[self.outward ^ 1];
+        let taken = pipe.arrived.as_slices().0.len().min(buffer.remaining());
+        if taken == 0 && pipe.is_reset {
+            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        } else if taken == 0 && !pipe.has_ended {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        buffer.put_slice(&pipe.arrived.as_slices().0[..taken]);
+        pipe.arrived.drain(..taken);
+        pipe.bytes -= taken;
+        pipe.writer.take().into_iter().for_each(Waker::wake);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let network = &mut *self.network.lock();
+        let pipe = &mut network.pipes[self.outward];
+        if pipe.is_reset {
+            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+        } else if pipe.bytes >= network.window {
+            pipe.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        pipe.partial.extend_from_slice(bytes);
+        while let Some(frame) = take_frame(&mut network.pipes[self.outward].partial) {
+            network.launch(self.outward, frame);
+        }
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.network.lock().hang_up(self.outward);
+    }
+}
+
+/// Every protocol's frames begin with the length of their rest.
+fn take_frame(bytes: &mut Vec<u8>) -> Option<Vec<u8>> {
+    let size = 4 + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    let rest = (size <= bytes.len()).then(|| bytes.split_off(size))?;
+    Some(std::mem::replace(bytes, rest))
+}

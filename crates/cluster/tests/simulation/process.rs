@@ -1,0 +1,122 @@
+//! A simulated process: a Tokio runtime with a paused clock, which runs only when it is given a turn.
+//!
+//! Its blocking programs run on coroutines inside its tasks, so the whole simulation is one thread.
+
+use std::cell::{Cell, RefCell};
+use std::mem::ManuallyDrop;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use corosensei::stack::DefaultStack;
+use corosensei::{Coroutine, CoroutineResult, Yielder};
+use thresh_exchange::Scheduler;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{Instant, advance, sleep, sleep_until};
+
+use crate::entropy::{millis, one_in};
+
+/// Dropping it is SIGKILL: nothing more of it runs, not even a destructor.
+pub struct Process {
+    runtime: ManuallyDrop<Runtime>,
+    /// When it began, by the world's clock and by its own.
+    began: (Duration, Instant),
+    ran_until: Duration,
+}
+
+impl Process {
+    pub fn start(now: Duration, main: impl Future<Output = ()> + Send + 'static) -> Self {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        let began = (now, runtime.block_on(async { Instant::now() }));
+        runtime.spawn(main);
+        Self { runtime: ManuallyDrop::new(runtime), began, ran_until: now }
+    }
+
+    /// If it has missed turns, it finds that its clock has jumped, as after SIGCONT.
+    pub fn run(&mut self, from: Duration, until: Duration) {
+        let missed = from - std::mem::replace(&mut self.ran_until, until);
+        let end = self.began.1 + (until - self.began.0);
+        self.runtime.block_on(async {
+            if !missed.is_zero() {
+                advance(missed).await;
+            }
+            sleep_until(end).await;
+        });
+    }
+}
+
+const STACK_BYTES: usize = 2 << 20;
+
+/// The program that is running, and the waker of its task.
+type Running = (*const Yielder<Waker, ()>, Waker);
+
+thread_local! {
+    static RUNNING: RefCell<Option<Running>> = const { RefCell::new(None) };
+    static SPARE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    static HAS_RUN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether any program has run since this was last asked.
+pub fn programs_have_run() -> bool {
+    HAS_RUN.take()
+}
+
+/// Holds up the program that calls it. Tasks cannot be held up.
+pub fn stall(time: Duration) {
+    if !time.is_zero() && RUNNING.with_borrow(Option::is_some) {
+        park(pin!(sleep(time)));
+    }
+}
+
+fn park(mut future: Pin<&mut dyn Future<Output = ()>>) {
+    let (yielder, mut waker) = RUNNING.take().expect("only programs block");
+    while future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+        // SAFETY: the yielder is that of the coroutine which is running this, and lives as long as it does.
+        waker = unsafe { &*yielder }.suspend(());
+    }
+    RUNNING.set(Some((yielder, waker)));
+}
+
+/// Now and then a program is late to get a processor, which varies its order among the tasks.
+pub struct Coroutines;
+
+impl Coroutines {
+    pub fn dawdle() {
+        stall(if one_in(16) { millis(1..=10) } else { Duration::ZERO });
+    }
+}
+
+impl Scheduler for Coroutines {
+    fn spawn(&self, program: Box<dyn FnOnce() + Send>) {
+        let stack = SPARE_STACKS.with_borrow_mut(Vec::pop).unwrap_or_else(|| DefaultStack::new(STACK_BYTES).unwrap());
+        tokio::spawn(Program(Some(Coroutine::with_stack(stack, |yielder: &Yielder<Waker, ()>, waker| {
+            RUNNING.set(Some((yielder, waker)));
+            Self::dawdle();
+            program();
+            RUNNING.set(None);
+        }))));
+    }
+
+    fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
+        park(future);
+        Self::dawdle();
+    }
+}
+
+struct Program(Option<Coroutine<Waker, (), ()>>);
+
+// SAFETY: every runtime is driven by the simulation's one thread, so a program never moves to another.
+unsafe impl Send for Program {}
+
+impl Future for Program {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        HAS_RUN.set(true);
+        if self.0.as_mut().expect("it is not done").resume(context.waker().clone()) == CoroutineResult::Yield(()) {
+            return Poll::Pending;
+        }
+        SPARE_STACKS.with_borrow_mut(|stacks| stacks.extend(self.0.take().map(Coroutine::into_stack)));
+        Poll::Ready(())
+    }
+}

@@ -1,0 +1,118 @@
+//! The faults that a seed has in store: what, to whom, when, and for how long.
+
+use std::time::Duration;
+
+use thresh_cluster::Phase;
+
+use crate::entropy::{millis, one_in, pick};
+
+pub const PHASES: [Phase; 8] =
+    [Phase::Start, Phase::Ingest, Phase::Scatter, Phase::Count, Phase::Link, Phase::Join, Phase::Clean, Phase::Publish];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Kill,
+    PowerLoss,
+    /// Killed, and back with an empty disk.
+    WipedDisk,
+    /// Killed, and back with its disk as it was some time before.
+    OldDisk,
+    /// Gone, with its disk, and never back.
+    LostForGood,
+    FlippedBits,
+    FullDisk,
+    /// Mending it takes a restart.
+    FailingDisk,
+    SlowDisk,
+    Pause,
+    Partition,
+    /// The victims hear nobody.
+    Deafness,
+    /// Nobody hears the victims.
+    Muteness,
+    /// The victims are cut off from one other node only.
+    BrokenLink,
+    Resets,
+    SlowNetwork,
+    JumbledFrames,
+    /// They start again from the beginning.
+    ClientsDie,
+    ClientsDieForGood,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 19] = {
+        use Kind::*;
+        [
+            Kill,
+            PowerLoss,
+            WipedDisk,
+            OldDisk,
+            LostForGood,
+            FlippedBits,
+            FullDisk,
+            FailingDisk,
+            SlowDisk,
+            Pause,
+            Partition,
+            Deafness,
+            Muteness,
+            BrokenLink,
+            Resets,
+            SlowNetwork,
+            JumbledFrames,
+            ClientsDie,
+            ClientsDieForGood,
+        ]
+    };
+
+    fn destroys_data(self) -> bool {
+        matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Victims {
+    AnyNode,
+    Leader,
+    AnyHost,
+    AnyHalf,
+    All,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trigger {
+    /// With a chance of one in `odds` at each turn in which a node is in this phase.
+    During { phase: Phase, odds: u32 },
+    /// This long after the fault before it has struck, which is often during the recovery.
+    After(Duration),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub kind: Kind,
+    pub victims: Victims,
+    pub trigger: Trigger,
+    pub lasts: Duration,
+}
+
+pub fn draw() -> Vec<Fault> {
+    (0..pick(&[1, 2, 2, 3, 3, 4, 5, 6])).map(|number| draw_fault(number > 0 && one_in(2))).collect()
+}
+
+fn draw_fault(follows: bool) -> Fault {
+    let kind = if one_in(4) { pick(&[Kind::Kill, Kind::PowerLoss, Kind::Pause]) } else { pick(&Kind::ALL) };
+    let is_wide = one_in(if kind.destroys_data() { 6 } else { 2 });
+    let victims: &[_] = if is_wide {
+        &[Victims::AnyHost, Victims::AnyHalf, Victims::All]
+    } else {
+        &[Victims::AnyNode, Victims::Leader]
+    };
+    let (phase, odds) = (if one_in(4) { Phase::Ingest } else { pick(&PHASES) }, pick(&[1, 3, 10, 30]));
+    Fault {
+        kind,
+        victims: pick(victims),
+        trigger: if follows { Trigger::After(millis(5..=8000)) } else { Trigger::During { phase, odds } },
+        lasts: if one_in(2) { millis(1..=3000) } else { millis(2000..=15_000) },
+    }
+}

@@ -1,0 +1,194 @@
+//! The job that a seed runs, and its right answers. Its files are real, in the working directory.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use flate2::write::GzEncoder;
+use parking_lot::Mutex;
+use thresh_cluster::{Config, Declared, FileFacts, Location, Supply, Terms};
+use thresh_exchange::Routing;
+use thresh_reads::{Batch, InputError};
+use thresh_reference::{Assembly, Reads};
+use thresh_rules::Options;
+use thresh_table::Remedies;
+
+use crate::entropy::{one_in, pick};
+
+/// Longer than any series of faults, so a job that has it must ride them all out.
+pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
+const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct Workload {
+    pub terms: Terms,
+    /// Of each node.
+    pub hosts: Vec<usize>,
+    pub inputs: Vec<Input>,
+    pub reads: Vec<Vec<u8>>,
+    pub expected: Assembly,
+    pub pause_limit: Duration,
+    has_shared_out: bool,
+    memory: u64,
+    send_budget: usize,
+}
+
+pub struct Input {
+    pub declared: Declared,
+    /// The only node that names it, unless all do.
+    pub named_by: Option<usize>,
+    /// What a client has to submit. A file has none.
+    pub batches: Vec<Batch>,
+}
+
+impl Workload {
+    pub fn draw() -> Self {
+        let nodes = pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10, 12]);
+        let host_count = pick(&[1, 2, 3, nodes]).min(nodes);
+        let hosts: Vec<usize> = (0..nodes).map(|node| node * host_count / nodes).collect();
+        let terms = Terms {
+            options: draw_options(),
+            peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),
+            own_inputs: one_in(2),
+            serve: one_in(3),
+            parts: one_in(5),
+            routing: pick(&[Routing::Direct, Routing::TwoHop]),
+            remedies: Remedies::default(),
+            spare_shards: one_in(2),
+        };
+        let reads = draw_reads();
+        let shares = reads.chunks(reads.len().div_ceil(fastrand::usize(1..=3)));
+        let inputs = shares.enumerate().map(|(number, share)| Input::draw(number, share, &terms)).collect();
+        let expected = assemble(&reads, &terms.options);
+        let workload = Self {
+            terms,
+            hosts,
+            inputs,
+            reads,
+            expected,
+            pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
+            has_shared_out: one_in(2),
+            memory: pick(&[64 << 10, 64 << 20, 64 << 20]),
+            send_budget: pick(&[4 << 10, 1 << 20]),
+        };
+        workload.outs().iter().for_each(|out| fs::create_dir(out).unwrap());
+        workload
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.hosts.len()
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = (usize, &Input)> {
+        self.inputs.iter().enumerate().filter(|(_, input)| input.declared.supply == Supply::Stream)
+    }
+
+    pub fn out_of(&self, host: &str) -> PathBuf {
+        if self.has_shared_out { "out".into() } else { format!("out-{host}").into() }
+    }
+
+    pub fn outs(&self) -> Vec<PathBuf> {
+        let mut outs: Vec<_> = self.hosts.iter().map(|host| self.out_of(&format!("host{host}"))).collect();
+        outs.dedup();
+        outs
+    }
+
+    /// For a new process of a node.
+    pub fn config(&self, node: usize) -> Config {
+        let (host, incarnation) = (format!("host{}", self.hosts[node]), fastrand::u64(..));
+        let spill_dir = PathBuf::from(format!("spill-{incarnation}"));
+        fs::create_dir(&spill_dir).unwrap();
+        let named = self.inputs.iter().filter(|input| input.named_by.is_none_or(|only| only == node));
+        Config {
+            terms: self.terms.clone(),
+            node,
+            incarnation,
+            job_id: 1,
+            out: self.out_of(&host),
+            location: Location { host, rack: None },
+            inputs: named.map(|input| input.declared.clone()).collect(),
+            spill_dir,
+            threads: 1,
+            memory: self.memory,
+            send_budget: self.send_budget,
+            pause_limit: self.pause_limit,
+        }
+    }
+
+    /// Every k-mer of the reads as it is spelt there, with its count on both strands, and some that are not there.
+    pub fn counts(&self, k: usize) -> Vec<(Vec<u8>, u64)> {
+        let mut spelt = BTreeMap::<&[u8], u64>::new();
+        let kmers = self.reads.iter().flat_map(|read| read.windows(k)).filter(|kmer| !kmer.contains(&b'N'));
+        kmers.for_each(|kmer| *spelt.entry(kmer).or_default() += 1);
+        let times = |kmer: &[u8]| spelt.get(kmer).copied().unwrap_or(0);
+        let strangers = (0..spelt.len() / 8).map(|_| bases(k));
+        let with_count = |kmer: Vec<u8>| (kmer.clone(), times(&kmer) + times(&reverse_complement(&kmer)));
+        spelt.keys().map(|kmer| kmer.to_vec()).chain(strangers).map(with_count).collect()
+    }
+}
+
+impl Input {
+    fn draw(number: usize, reads: &[Vec<u8>], terms: &Terms) -> Self {
+        let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
+        let (name, batch_size) = (format!("reads-{number}"), pick(&[300, 700, 2000]));
+        let batches = Mutex::new(Vec::new());
+        let supply = if terms.peers.len() > 1 && one_in(2) {
+            let keep = |_, batch| {
+                batches.lock().push(batch);
+                Ok::<_, InputError>(())
+            };
+            thresh_reads::for_each_batch_of(&name, &text[..], batch_size, 1, keep).unwrap();
+            Supply::Stream
+        } else {
+            write_file(Path::new(&name), &text, one_in(3));
+            Supply::File(FileFacts::of(Path::new(&name), batch_size, None).unwrap())
+        };
+        let named_by = (terms.own_inputs && one_in(2)).then(|| fastrand::usize(..terms.peers.len()));
+        Self { declared: Declared { name, supply, batch_size }, named_by, batches: batches.into_inner() }
+    }
+}
+
+fn write_file(path: &Path, text: &[u8], is_compressed: bool) {
+    let mut file = fs::File::create(path).unwrap();
+    if is_compressed {
+        GzEncoder::new(&file, flate2::Compression::fast()).write_all(text).unwrap();
+    } else {
+        file.write_all(text).unwrap();
+    }
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+}
+
+pub fn assemble(reads: &[Vec<u8>], options: &Options) -> Assembly {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| thresh_reference::assemble(&Reads::from_letters(reads), options))
+}
+
+fn draw_options() -> Options {
+    let unitigs = one_in(3);
+    let ks: &[usize] = if unitigs { pick(&[&[21], &[35]]) } else { pick(&[&[], &[21][..], &[15, 33], &[17, 25, 41]]) };
+    let min_count = pick(&[None, Some(1), Some(2), Some(3)]);
+    Options { ks: ks.to_vec(), min_count, unitigs, min_contig_len: pick(&[1, 60]), gfa: one_in(3) }
+}
+
+/// From a genome with a repeat and a run of one letter, at a coverage that leaves gaps to rescue and errors to clean.
+fn draw_reads() -> Vec<Vec<u8>> {
+    let (repeat, stretch) = (bases(60), || bases(fastrand::usize(100..400)));
+    let genome = [stretch(), repeat.clone(), stretch(), vec![b'A'; 50], stretch(), repeat].concat();
+    let length = pick(&[60, 100]);
+    let read = |_| {
+        let mut read = genome[fastrand::usize(..=genome.len() - length)..][..length].to_vec();
+        read.iter_mut().filter(|_| one_in(200)).for_each(|letter| *letter = pick(b"ACGTN"));
+        if one_in(2) { reverse_complement(&read) } else { read }
+    };
+    (0..genome.len() * fastrand::usize(6..20) / length).map(read).collect()
+}
+
+fn bases(length: usize) -> Vec<u8> {
+    (0..length).map(|_| pick(b"ACGT")).collect()
+}
+
+fn reverse_complement(letters: &[u8]) -> Vec<u8> {
+    let complement = |letter| b"ACGT".iter().position(|it| it == letter).map_or(b'N', |base| b"TGCA"[base]);
+    letters.iter().rev().map(complement).collect()
+}

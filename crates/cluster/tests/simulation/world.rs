@@ -1,0 +1,212 @@
+//! Runs one seed: starts the job, lets the faults strike, mends them, and demands that the job then ends as it should.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use thresh_cluster::Phase;
+
+use crate::cluster::{Cluster, Place, Role};
+use crate::disk::Image;
+use crate::entropy::{millis, one_in};
+use crate::faults::{self, Blow};
+use crate::judge::Judge;
+use crate::network::Port;
+use crate::schedule::{Fault, Trigger};
+use crate::workload::LONG_PAUSE_LIMIT;
+
+/// A job must publish within this long of the end of its last fault.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+/// Stale nodes get this long to spoil a finished output.
+const AFTERMATH: Duration = Duration::from_secs(3);
+const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct World {
+    cluster: Cluster,
+    judge: Arc<Judge>,
+    /// Each with the time at which it struck.
+    schedule: Vec<(Fault, Option<Duration>)>,
+    in_force: Vec<Blow>,
+    /// When each process that is down will be started, unless a fault keeps it down.
+    starts: BTreeMap<Port, Duration>,
+    /// Processes that have exited, or been lost, for good.
+    gone: BTreeSet<Port>,
+    backups: Vec<Image>,
+    next_backup: Duration,
+    last_disturbed: Duration,
+    /// The latest epoch, and when the one before it was last the latest.
+    epoch: (u64, Duration),
+    /// When an output first looked finished.
+    finished: Option<Duration>,
+}
+
+impl World {
+    pub fn new(judge: Arc<Judge>, schedule: Vec<Fault>) -> Self {
+        let cluster = Cluster::new(judge.clone());
+        Self {
+            starts: (0..cluster.roles.len()).map(|port| (port, millis(0..=300))).collect(),
+            cluster,
+            schedule: schedule.into_iter().map(|fault| (fault, None)).collect(),
+            in_force: Vec::new(),
+            gone: BTreeSet::new(),
+            backups: vec![Image::new(); judge.workload.nodes()],
+            next_backup: Duration::ZERO,
+            last_disturbed: Duration::ZERO,
+            epoch: (0, Duration::ZERO),
+            finished: None,
+            judge,
+        }
+    }
+
+    /// Gives the digest of all that was sent.
+    pub fn run(mut self) -> u64 {
+        loop {
+            self.mend();
+            self.strike();
+            self.start_processes();
+            let exits = self.cluster.turn();
+            self.observe();
+            if exits.into_iter().any(|(port, exit)| self.on_exit(port, exit)) {
+                self.conclude();
+                break;
+            }
+            if let Some(excuse) = self.judge.excuse().filter(|_| self.nodes().all(|node| self.gone.contains(&node))) {
+                self.judge.count(format!("failed loudly: {excuse}"), 1);
+                break;
+            }
+            self.demand_progress();
+        }
+        self.cluster.network.lock().digest
+    }
+
+    fn nodes(&self) -> std::ops::Range<Port> {
+        0..self.judge.workload.nodes()
+    }
+
+    fn mend(&mut self) {
+        let now = self.judge.now();
+        for blow in self.in_force.extract_if(.., |blow| blow.until <= now) {
+            tracing::info!("{:?} of {:?} is over", blow.kind, blow.ports);
+            blow.mend(&mut self.cluster);
+            for &port in blow.ports.iter().filter(|&&port| !self.cluster.is_running(port)) {
+                self.starts.insert(port, now + millis(0..=300));
+            }
+            self.last_disturbed = now;
+        }
+    }
+
+    fn strike(&mut self) {
+        let now = self.judge.now();
+        for number in 0..self.schedule.len() {
+            let (fault, None) = self.schedule[number] else { continue };
+            let is_due = match fault.trigger {
+                Trigger::During { phase, odds } => self.place().is_some_and(|it| it.2 == phase) && one_in(odds),
+                Trigger::After(delay) => self.schedule[number - 1].1.is_some_and(|struck| now >= struck + delay),
+            };
+            if is_due && !self.cluster.is_calm.load(Relaxed) {
+                self.schedule[number].1 = Some(now);
+                let ports = faults::choose(&self.cluster, fault.kind, fault.victims);
+                self.land(Blow { number, kind: fault.kind, ports, until: now + fault.lasts });
+            }
+        }
+    }
+
+    fn land(&mut self, blow: Blow) {
+        if blow.ports.is_empty() {
+            return;
+        }
+        let (_, k, phase) = self.place().unwrap_or_default();
+        tracing::info!("{:?} strikes {:?} in {phase}", blow.kind, blow.ports);
+        self.judge.count(format!("faults in phase {phase}"), 1);
+        self.judge.count(format!("faults of kind {:?}", blow.kind), 1);
+        self.judge.count("faults after the first round", usize::from(k > self.judge.workload.expected.rounds[0].k));
+        self.judge.count("faults during another", usize::from(!self.in_force.is_empty()));
+        if blow.is_for_good() {
+            self.gone.extend(&blow.ports);
+            let is_lost = |port: &&Port| blow.ports.contains(port) || self.nodes().contains(port);
+            let lost = self.gone.iter().filter(is_lost).copied().collect();
+            faults::need_of(&self.cluster, &lost).into_iter().for_each(|need| self.judge.grant_excuse(need));
+        }
+        blow.strike(&mut self.cluster, &self.backups);
+        self.in_force.push(blow);
+    }
+
+    /// That of the foremost node.
+    fn place(&self) -> Option<Place> {
+        self.cluster.places().max()
+    }
+
+    fn start_processes(&mut self) {
+        let is_kept_down = |port| self.in_force.iter().any(|blow| blow.keeps_down() && blow.ports.contains(&port));
+        for (port, _) in self.starts.extract_if(.., |&port, due| *due <= self.judge.now() && !is_kept_down(port)) {
+            if !self.gone.contains(&port) && !self.cluster.is_running(port) {
+                self.cluster.start(port);
+            }
+        }
+    }
+
+    fn observe(&mut self) {
+        let (now, (epoch, _, phase)) = (self.judge.now(), self.place().unwrap_or_default());
+        if epoch > self.epoch.0 {
+            self.epoch = (epoch, now);
+        }
+        if let Some((_, voters)) = self.cluster.leader() {
+            self.judge.set_voters(voters);
+        }
+        if self.cluster.is_busy() && now >= self.next_backup {
+            let node = fastrand::usize(self.nodes());
+            (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);
+        }
+        if self.cluster.is_busy() && (phase == Phase::Publish || self.finished.is_some()) && self.judge.check_output() {
+            self.finished.get_or_insert(now);
+        }
+        if self.in_force.is_empty() && self.finished.is_some_and(|finished| now > finished + Duration::from_secs(1)) {
+            self.cluster.is_calm.store(true, Relaxed);
+        }
+    }
+
+    /// Gives whether the job has succeeded. What fails is run again, as long as there is hope.
+    fn on_exit(&mut self, port: Port, exit: Result<(), String>) -> bool {
+        tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
+        let is_node = self.cluster.roles[port] == Role::Node;
+        let Err(reason) = exit else {
+            self.gone.insert(port);
+            return is_node;
+        };
+        if is_node && self.judge.excuse().is_some() {
+            self.gone.insert(port);
+        } else {
+            let may_give_up = !is_node || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
+            assert!(may_give_up, "promise 5: node {port} fails though nothing is lost: {reason}");
+            self.starts.insert(port, self.judge.now() + millis(500..=2000));
+        }
+        false
+    }
+
+    fn demand_progress(&self) {
+        let waited = self.judge.now() - self.last_disturbed;
+        match self.judge.excuse() {
+            _ if !self.in_force.is_empty() => {}
+            None => assert!(waited < RECOVERY_LIMIT, "no progress: stuck at {:?}", self.place()),
+            Some(excuse) => {
+                let limit = RECOVERY_LIMIT + 2 * self.judge.workload.pause_limit;
+                assert!(waited < limit, "promise 5: {excuse}, and the job hangs at {:?}", self.place());
+            }
+        }
+    }
+
+    /// A node has exited with success.
+    fn conclude(&mut self) {
+        assert!(self.judge.check_output(), "promise 5: success without an output");
+        self.judge.check_second_copies(self.epoch.1);
+        self.judge.count("published", 1);
+        self.judge.count("epochs", self.epoch.0 as usize);
+        self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));
+        let end = self.judge.now() + AFTERMATH;
+        while self.judge.now() < end && self.cluster.places().next().is_some() {
+            self.cluster.turn();
+        }
+        assert!(self.judge.check_output(), "promise 5: the output has been taken away");
+    }
+}
