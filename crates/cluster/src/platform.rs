@@ -42,6 +42,8 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the content durable.
     fn sync(&self) -> io::Result<()>;
+    /// Has later reads, by any process, see what is on the disk and not what a failed sync has left in memory.
+    fn uncache(&self) {}
 }
 
 /// Follows a node's program, and may hold it up. That is how tests aim a fault at a phase.
@@ -122,5 +124,11 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self) {
+        // SAFETY: it takes no pointer, and the descriptor is open for as long as `self` is borrowed.
+        unsafe { libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(self), 0, 0, libc::POSIX_FADV_DONTNEED) };
     }
 }

@@ -181,7 +181,8 @@ impl Store {
                 let mut state = store.state.lock();
                 (std::mem::take(&mut state.unsynced), std::mem::take(&mut state.has_unsynced_names))
             };
-            let synced = files.iter().try_for_each(|file| file.sync());
+            // Linux goes on serving writes that it has given up, which the next process would take to be saved.
+            let synced = files.iter().try_for_each(|file| file.sync().inspect_err(|_| file.uncache()));
             let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
             let mut state = store.state.lock();
             state.failure = state.failure.take().or(synced.err().map(|error| error.to_string()));

@@ -225,4 +225,11 @@ impl thresh_cluster::File for File {
         }
         Ok(())
     }
+
+    fn uncache(&self) {
+        self.with(|file| {
+            file.cached = file.durable.clone();
+            file.unsynced.iter().for_each(|change| change.apply(&mut file.cached));
+        });
+    }
 }
