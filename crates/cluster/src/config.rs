@@ -50,6 +50,11 @@ impl Terms {
     }
 }
 
+/// An address without its port.
+pub(crate) fn host_part(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 /// Where a node runs. Nodes that share a host or a rack may fail together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {

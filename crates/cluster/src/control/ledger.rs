@@ -35,7 +35,7 @@ pub struct View {
     pub(crate) members: BTreeMap<usize, u64>,
     /// How long a link between members may be silent.
     pub(crate) patience: Duration,
-    /// Whether the job has ever had two hosts. From then on, no batch is acknowledged that is only on one.
+    /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
     pub(crate) spans_hosts: bool,
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_council::{BoxFuture, Peers, Rank, Slate};
 
+use crate::config::host_part;
 use crate::platform::{Disk, Platform};
 use crate::rpc::Caller;
 use crate::wire::{Request, Response};
@@ -19,7 +20,7 @@ pub(crate) fn seeds(peers: &[String]) -> Vec<usize> {
     let mut on_host = BTreeMap::new();
     let mut by_turn: Vec<(usize, usize)> = Vec::new();
     for (node, address) in peers.iter().enumerate() {
-        let earlier = on_host.entry(address.rsplit_once(':').map(|(host, _)| host)).or_insert(0);
+        let earlier = on_host.entry(host_part(address)).or_insert(0);
         by_turn.push((*earlier, node));
         *earlier += 1;
     }

@@ -81,6 +81,11 @@ impl Crew {
         &self.station.config
     }
 
+    /// Whether the job has two hosts, and this team has one.
+    pub fn lacks_second_host(&self) -> bool {
+        self.roster.spans_hosts && !Location::span_hosts(&self.locations)
+    }
+
     pub fn enter(&self, k: usize, phase: Phase) {
         tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.roster.epoch);
         self.reporter.enter(k, phase);

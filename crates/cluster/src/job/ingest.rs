@@ -19,7 +19,6 @@ use super::census::{self, Census, Errand};
 use super::copies::Copies;
 use super::crew::Crew;
 use super::roll::{self, Roll};
-use crate::config::Location;
 use crate::control::ledger::Outcome;
 use crate::control::messages::{Bulletin, Phase, State};
 use crate::source::{BatchId, Declared, Extent, FileFacts, Source, SourceId, Supply, hash_of};
@@ -103,7 +102,7 @@ fn open_desk(crew: &Crew, register: BTreeMap<BatchId, u64>) {
         interrupter: crew.team.interrupter(),
         rank: crew.team.rank(),
         size: crew.team.size(),
-        lacks_second_host: crew.roster.spans_hosts && !Location::span_hosts(&crew.locations),
+        lacks_second_host: crew.lacks_second_host(),
         register: Mutex::new(register),
     })));
 }
@@ -182,6 +181,9 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()
     if wants.len() > MOST_WANTS_NAMED {
         let more = wants.drain(MOST_WANTS_NAMED..).count();
         wants.push(format!("and so for {more} more sources"));
+    }
+    if crew.lacks_second_host() && sources.iter().any(|source| source.is_stream() && source.closed.is_none()) {
+        wants.push("no second host is left to hold copies of a stream's batches: start a node on one".to_owned());
     }
     if !wants.is_empty() {
         crew.reporter.set_state(State::Paused(wants.join("; ")));

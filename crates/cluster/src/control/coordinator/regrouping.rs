@@ -7,6 +7,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::{Coordinator, Effect};
+use crate::config::host_part;
 use crate::control::ledger::{Command, Ledger, View};
 use crate::control::messages::State;
 use crate::control::strikes::Breakage;
@@ -87,9 +88,18 @@ impl Coordinator {
         let least_patience = Duration::from_secs(6) + 20 * Duration::from_millis(members.len() as u64);
         let patience =
             (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
-        let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
-        let spans_hosts = old.spans_hosts && kept > 0 || hosts.len() > 1;
+        let spans_hosts = self.spans_hosts();
         Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
+    }
+
+    /// Only all of a job's nodes together can show that it has moved to one host. Of those that have never been seen,
+    /// the addresses are all that is known.
+    fn spans_hosts(&self) -> bool {
+        let (view, peers) = (&self.ledger.view, &self.config.terms.peers);
+        let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
+        let addresses: BTreeSet<_> = self.followers.keys().map(|&node| host_part(&peers[node])).collect();
+        let awaits_host = view.epoch == 0 && peers.iter().any(|peer| !addresses.contains(host_part(peer)));
+        hosts.len() > 1 || self.followers.len() < self.nodes() && (view.spans_hosts || awaits_host)
     }
 
     /// Once all who are accused have shown themselves alive, benches the repeat offenders and says what happened.
