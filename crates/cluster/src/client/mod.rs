@@ -137,8 +137,10 @@ impl Client {
             self.ask_elsewhere();
         }
         let least = known.map_or(1, |known| known.roster.epoch);
+        // A job that is run again after it has ended keeps its epoch, and has no members at first.
+        let has_team = |it: &Bulletin| it.roster.epoch >= least && it.roster.absent.len() < self.nodes;
         let accept = |answer: &Response| match answer {
-            Response::Bulletin(it) if it.roster.epoch >= least || it.outcome.is_some() => Some(Arc::new(it.clone())),
+            Response::Bulletin(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(it.clone())),
             _ => None,
         };
         let latest = self.ask(&Request::Bulletin, accept).await?;
