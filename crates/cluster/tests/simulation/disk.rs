@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use crate::entropy::{millis, one_in};
 use crate::process::stall;
 
+const HEADER_BYTES: usize = 64;
+
 /// The content of each file.
 pub type Image = BTreeMap<String, Vec<u8>>;
 
@@ -45,6 +47,8 @@ struct Content {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Where bits have flipped.
+    flips: Vec<usize>,
 }
 
 enum Change {
@@ -83,7 +87,7 @@ impl Volume {
 
 impl Disk {
     pub fn holding(image: Image) -> Self {
-        let content = |bytes: &Vec<u8>| Content { cached: bytes.clone(), durable: bytes.clone(), unsynced: Vec::new() };
+        let content = |bytes: &Vec<u8>| Content { cached: bytes.clone(), durable: bytes.clone(), ..Content::default() };
         let (files, names) = (image.values().map(content).collect(), image.into_keys().zip(0..).collect());
         Self(Arc::new(Mutex::new(Volume { files, names, ..Volume::default() })))
     }
@@ -94,9 +98,24 @@ impl Disk {
 
     /// What would surely survive a loss of power.
     pub fn durable(&self) -> Image {
+        self.image(|file| file.durable.clone())
+    }
+
+    /// The same, less what follows each flipped bit so closely that its header may be the one that is damaged.
+    pub fn usable(&self) -> Image {
+        self.image(|file| {
+            let mut bytes = file.durable.clone();
+            file.flips
+                .iter()
+                .for_each(|&at| bytes.iter_mut().skip(at + 1).take(HEADER_BYTES).for_each(|it| *it ^= 0x55));
+            bytes
+        })
+    }
+
+    fn image(&self, view: impl Fn(&Content) -> Vec<u8>) -> Image {
         let volume = self.0.lock();
         let names = volume.name_history.first().unwrap_or(&volume.names);
-        names.iter().map(|(name, &file)| (name.clone(), volume.files[file].durable.clone())).collect()
+        names.iter().map(|(name, &file)| (name.clone(), view(&volume.files[file]))).collect()
     }
 
     /// Each unsynced write is lost, torn or kept. The names are as they were at some time since their last sync.
@@ -123,6 +142,7 @@ impl Disk {
         for file in self.0.lock().files.iter_mut().filter(|file| !file.cached.is_empty()) {
             for _ in 0..fastrand::usize(..4) {
                 let (at, bit) = (fastrand::usize(..file.cached.len()), 1 << fastrand::u8(..8));
+                file.flips.push(at);
                 [&mut file.cached, &mut file.durable]
                     .into_iter()
                     .flat_map(|it| it.get_mut(at))

@@ -14,6 +14,8 @@ use thresh_rules::format::spectrum_tsv;
 use crate::disk::{Disk, Image};
 use crate::workload::Workload;
 
+const FOUNDING: Duration = Duration::from_millis(200);
+
 pub struct Judge {
     pub workload: Arc<Workload>,
     record: Mutex<Record>,
@@ -26,6 +28,8 @@ struct Record {
     harms: Vec<Harm>,
     /// As the latest leader sees them.
     voters: Vec<usize>,
+    /// When there first was a leader, and the nodes that had no log a moment later. They start as learners.
+    founding: Option<(Duration, BTreeSet<usize>)>,
     has_council_forgotten: bool,
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
@@ -79,7 +83,13 @@ impl Judge {
     }
 
     pub fn set_voters(&self, voters: Vec<usize>) {
-        self.record.lock().voters = voters;
+        let record = &mut *self.record.lock();
+        record.voters = voters;
+        let (founded, latecomers) =
+            record.founding.get_or_insert_with(|| (record.now, (0..record.disks.len()).collect()));
+        if record.now < *founded + FOUNDING {
+            latecomers.retain(|&node| !record.disks[node].durable().contains_key("council"));
+        }
     }
 
     pub fn has_council_forgotten(&self) -> bool {
@@ -90,7 +100,7 @@ impl Judge {
     pub fn harm(&self, node: usize, is_hidden: bool, harm: impl FnOnce(Disk) -> Disk) {
         let (disk, when) = (self.disk(node), self.now());
         let mut record = self.record.lock();
-        record.harms.push(Harm { when, node, before: disk.durable(), is_hidden });
+        record.harms.push(Harm { when, node, before: disk.usable(), is_hidden });
         record.disks[node] = harm(disk);
         if record.lacks_quorum() {
             record.has_council_forgotten = true;
@@ -215,13 +225,13 @@ impl Record {
     /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
     fn lacks_quorum(&self) -> bool {
         let harmed: BTreeSet<usize> = self.harms.iter().map(|harm| harm.node).collect();
-        let is_weak = |node: &&usize| harmed.contains(node) || !self.disks[**node].durable().contains_key("council");
+        let is_weak = |node: &&usize| harmed.contains(node) || self.founding.iter().any(|it| it.1.contains(node));
         let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
         // While the council is being changed, its voters are not all that matters.
         harmed.len() > spare(self.disks.len()) || self.voters.iter().filter(is_weak).count() > spare(self.voters.len())
     }
 
     fn images(&self) -> Vec<Image> {
-        self.disks.iter().map(Disk::durable).collect()
+        self.disks.iter().map(Disk::usable).collect()
     }
 }
