@@ -65,6 +65,8 @@ struct Part {
 
 #[derive(Serialize)]
 struct Copy {
+    #[serde(skip)]
+    holder: usize,
     host: String,
     file: String,
 }
@@ -95,6 +97,9 @@ pub(super) fn publish<const W: usize>(
     let (out, spectrum) = (&config.out, &findings.tally.spectrum);
     let is_first_on_host = crew.locations.iter().position(|it| it.host == config.location.host) == Some(team.rank());
     let reveals = team.rank() == 0 || config.terms.parts && is_first_on_host;
+    if config.terms.parts {
+        name_parts(crew, &manifest).map_err(|error| cannot_write(crew, error))?;
+    }
     if reveals {
         draft_summaries(crew, spectrum, &manifest).map_err(|error| cannot_write(crew, error))?;
     }
@@ -116,7 +121,12 @@ pub(super) fn publish<const W: usize>(
             config.location.host
         );
     }
-    crew.barrier()
+    crew.barrier()?;
+    // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
+    if reveals && crew.roster.absent.is_empty() {
+        clear_earlier(crew, PART_PREFIX).map_err(|error| cannot_write(crew, error))?;
+    }
+    Ok(())
 }
 
 /// The files that a member writes into, by the rank whose text goes there.
@@ -138,7 +148,7 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
     };
     let name_of = |rank: usize, copy: usize| match config.terms.parts {
         true => format!("{}{rank:04}{}-{}", epoch_prefix(crew, PART_PREFIX), ["", "-copy"][copy], text.name),
-        false => epoch_prefix(crew, DRAFT_PREFIX) + text.name,
+        false => text.name.to_owned(),
     };
 
     let (mut created, mut files) = (BTreeMap::new(), BTreeMap::new());
@@ -148,7 +158,7 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
             continue;
         };
         if !created.contains_key(&name) {
-            let file = File::create(config.out.join(&name)).map_err(|error| cannot_write(crew, error))?;
+            let file = File::create(draft(crew, &name)).map_err(|error| cannot_write(crew, error))?;
             created.insert(name.clone(), Arc::new(file));
         }
         files.insert(rank, created[&name].clone());
@@ -156,7 +166,7 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
     let sizes = team.all_gather(text.sizes.iter().sum::<u64>())?;
     let start = if config.terms.parts { 0 } else { sizes[..team.rank()].iter().sum() };
     let shares_draft = !config.terms.parts && crew.locations[0].host == config.location.host;
-    let draft = shares_draft.then(|| File::options().write(true).open(config.out.join(name_of(0, 0))).ok()).flatten();
+    let draft = shares_draft.then(|| File::options().write(true).open(draft(crew, &name_of(0, 0))).ok()).flatten();
 
     let crc32 = deliver(crew, text, start, Files(files), draft.as_ref(), &holders[team.rank()])?;
     let syncing = crew.station.scheduler.offload(move || created.values().try_for_each(|file| file.sync_data()));
@@ -164,6 +174,7 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
     team.wait(syncing)?.map_err(|error| cannot_write(crew, error))?;
 
     let copy = |rank, (copy, &holder): (usize, &usize)| Copy {
+        holder,
         host: crew.locations[holder].host.clone(),
         file: name_of(rank, copy),
     };
@@ -226,27 +237,39 @@ fn draft_summaries(crew: &Crew, spectrum: &Spectrum, manifest: &Manifest) -> io:
     Ok(())
 }
 
+/// Gives this member's parts the names by which a manifest may know them.
+fn name_parts(crew: &Crew, manifest: &Manifest) -> io::Result<()> {
+    let out = &crew.config().out;
+    let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
+    for copy in copies.filter(|copy| copy.holder == crew.team.rank()) {
+        fs::rename(draft(crew, &copy.file), out.join(&copy.file))?;
+    }
+    File::open(out)?.sync_all()
+}
+
+fn draft(crew: &Crew, name: &str) -> PathBuf {
+    crew.config().out.join(epoch_prefix(crew, DRAFT_PREFIX) + name)
+}
+
 fn own_draft(crew: &Crew, name: &str) -> PathBuf {
-    crew.config().out.join(format!("{}{}-{name}", epoch_prefix(crew, DRAFT_PREFIX), crew.config().node))
+    draft(crew, &format!("{}-{name}", crew.config().node))
 }
 
 /// Renames this epoch's drafts into place. Those of earlier epochs go first, so that a stale member that wakes up here
 /// cannot put a manifest of parts that are gone over the right one.
 fn reveal(crew: &Crew) -> io::Result<()> {
     let (terms, out) = (&crew.config().terms, &crew.config().out);
-    let draft = |name: &str| out.join(epoch_prefix(crew, DRAFT_PREFIX) + name);
     let folder = File::open(out)?;
     clear_earlier(crew, DRAFT_PREFIX)?;
     fs::rename(own_draft(crew, SPECTRUM), out.join(SPECTRUM))?;
     if terms.options.gfa && !terms.parts {
-        fs::rename(draft(GRAPH), out.join(GRAPH))?;
+        fs::rename(draft(crew, GRAPH), out.join(GRAPH))?;
     }
     folder.sync_all()?;
     let (last_draft, last_name) =
-        if terms.parts { (own_draft(crew, MANIFEST), MANIFEST) } else { (draft(CONTIGS), CONTIGS) };
+        if terms.parts { (own_draft(crew, MANIFEST), MANIFEST) } else { (draft(crew, CONTIGS), CONTIGS) };
     fs::rename(last_draft, out.join(last_name))?;
-    folder.sync_all()?;
-    clear_earlier(crew, PART_PREFIX)
+    folder.sync_all()
 }
 
 /// Removes the drafts or the parts that earlier epochs have left.
