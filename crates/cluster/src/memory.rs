@@ -40,9 +40,9 @@ const SEND_BYTES_PER_LINK: usize = 128 << 10;
 const MOST_SEND_BYTES: usize = 16 << 20;
 
 /// The peak of the graph phases for each byte of fragments: for unitigs alone, and when their ends meet at junctions.
-const GRAPH_PER_FRAGMENT_BYTE: [u64; 2] = [4, 9];
+const GRAPH_PER_FRAGMENT_BYTE: [f64; 2] = [3.5, 9.0];
 /// Bytes of super-k-mers for each byte of fragments, in a repetitive genome at 40x.
-const WIRE_PER_FRAGMENT_BYTE: u64 = 16;
+const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
 /// Bytes of super-k-mers for each byte that is kept for lookups, with its index.
 const WIRE_PER_KEPT_BYTE: f64 = 1.5;
 const READ_BASES: u64 = 150;
@@ -114,7 +114,8 @@ impl Workload {
 
     /// The peak of the graph phases, with the fragments themselves.
     pub(crate) fn graph_bytes(&self, fragment_bytes: u64) -> u64 {
-        fragment_bytes * GRAPH_PER_FRAGMENT_BYTE[usize::from(!self.options.unitigs || self.options.gfa)]
+        let ends_meet = !self.options.unitigs || self.options.gfa;
+        (fragment_bytes as f64 * GRAPH_PER_FRAGMENT_BYTE[usize::from(ends_meet)]) as u64
     }
 
     fn overhead(&self) -> u64 {

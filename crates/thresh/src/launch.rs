@@ -24,7 +24,7 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::{pipes, progress};
 use crate::state::{LAUNCH, PEERS, StateDir};
-use crate::{Refit, inputs, machine, member, output, setup};
+use crate::{Refit, inputs, machine, member, memory, output, setup};
 
 const MOST_RESTARTS: usize = 3;
 const SUPERVISION: Duration = Duration::from_millis(250);
@@ -82,6 +82,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let config = setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, nodes)?;
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
     output::prepare(&job.assembly)?;
+    memory::prepare_children(&config);
     state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id() })?;
     state.write(PEERS, &peers.join("\n"))?;
 

@@ -6,6 +6,8 @@
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Observer, Workload, mebibytes};
 
+use crate::machine;
+
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// Reading alone leaves the allocator with up to this many times the least that a node needs.
@@ -17,7 +19,7 @@ pub struct Thrift;
 impl Thrift {
     /// Begins at once if the node could not even read its input otherwise.
     pub fn new(config: &Config) -> Self {
-        if config.memory < READING_SLACK * Workload::of(config, 0).floor() {
+        if is_short(config) {
             Self.run_short();
         }
         Self
@@ -26,8 +28,7 @@ impl Thrift {
 
 impl Observer for Thrift {
     fn run_short(&self) {
-        // A kernel that refuses has no such pages.
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        shun_huge_pages();
         // SAFETY: the option is one word that other threads only read, and either value is valid for them.
         // Collecting touches only memory that is free.
         unsafe {
@@ -35,6 +36,24 @@ impl Observer for Thrift {
             libmimalloc_sys::mi_collect(true);
         }
     }
+}
+
+/// Decides on huge pages for the nodes that this process will start, since they take some before they can decide.
+///
+/// Nodes that outnumber the cores gain little by them, and spend more time than that making the kernel find so many.
+pub fn prepare_children(config: &Config) {
+    if is_short(config) || config.terms.peers.len() > machine::cores() {
+        shun_huge_pages();
+    }
+}
+
+fn is_short(config: &Config) -> bool {
+    config.memory < READING_SLACK * Workload::of(config, 0).floor()
+}
+
+fn shun_huge_pages() {
+    // A kernel that refuses has no such pages.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// Refuses a node that no input would fit in.
