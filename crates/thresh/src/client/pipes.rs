@@ -74,6 +74,7 @@ fn feed(runtime: &Handle, client: &Client, pipe: &Pipe, is_resuming: bool, compa
         !is_resuming || !is_empty,
         "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
     );
-    let extent = submit_all(runtime, &stream, &name, reads.with_context(|| format!("cannot read {name}"))?, |_, _| ())?;
+    let extent =
+        submit_all(runtime, &stream, &name, reads.with_context(|| format!("cannot read {name}"))?, |_, _| Ok(()))?;
     Ok(runtime.block_on(stream.close(extent))?)
 }

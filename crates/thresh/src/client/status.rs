@@ -1,5 +1,7 @@
 //! `thresh status`
 
+use std::io::{Write, stdout};
+
 use anyhow::Result;
 use thresh_cluster::{Role, Status};
 
@@ -19,8 +21,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     args.contact.with_client(async |client| {
         let status = client.status().await?;
-        println!("{}", if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) });
-        Ok(())
+        let text = if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) };
+        Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
     })
 }
 

@@ -1,6 +1,6 @@
 //! `thresh submit`
 
-use std::io::Read;
+use std::io::{Read, Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -42,11 +42,11 @@ pub fn run(args: &Args) -> Result<()> {
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
-        let saved = |ordinal, batch: &Batch| println!("saved {ordinal} {}", batch.summary().reads);
+        let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
         let extent = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
         if !args.no_close {
             stream.close(extent).await?;
-            println!("closed {}", extent.batches);
+            writeln!(stdout(), "closed {}", extent.batches)?;
         }
         Ok(())
     })
@@ -58,12 +58,11 @@ pub fn submit_all(
     stream: &Submission,
     name: &str,
     reads: impl Read + Send,
-    saved: impl Fn(u64, &Batch) + Sync,
+    saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<Extent> {
     measure(stream, name, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
-        saved(ordinal, batch);
-        Ok(())
+        saved(ordinal, batch)
     })
 }
 
