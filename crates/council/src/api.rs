@@ -79,6 +79,9 @@ pub struct Standing<L> {
     pub leading: Option<u64>,
     /// The voters, in ascending order.
     pub voters: Vec<Rank>,
+    /// Whether this node leads, no change of voters is under way, and the seat of each answers. A node that is back
+    /// without its seat is among the voters until it has been given a new one, but is of no help.
+    pub is_whole: bool,
     /// The result of a prefix of the committed commands. It only moves forward.
     pub ledger: Arc<L>,
 }

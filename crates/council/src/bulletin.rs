@@ -16,6 +16,7 @@ pub(crate) struct Outlook {
     pub leader: Option<Rank>,
     pub leading: Option<u64>,
     pub voters: Vec<Rank>,
+    pub is_whole: bool,
 }
 
 #[derive(Default)]
@@ -54,7 +55,8 @@ impl<L: Ledger> Bulletin<L> {
             let voters = best.map_or(&standing.voters, |best| &best.voters).clone();
             let changed = (leader, leading, &voters) != (standing.leader, standing.leading, &standing.voters);
             (standing.leader, standing.leading, standing.voters) = (leader, leading, voters);
-            changed
+            let is_whole = best.is_some_and(|best| best.is_whole);
+            changed | (std::mem::replace(&mut standing.is_whole, is_whole) != is_whole)
         });
     }
 

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::archive::Archive;
 use crate::bulletin::{Bulletin, Outlook};
-use crate::link::Network;
+use crate::link::{Contact, Network};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::types::{LeaderId, Metrics, SeatId, Types, Vote};
@@ -76,9 +76,18 @@ impl<L: Ledger> Member<L> {
             leader: metrics.current_leader.filter(|_| is_led).map(|leader| leader.rank),
             leading: (self.leads(metrics) && has_caught_up).then_some(vote.term),
             voters: voters.into_iter().collect(),
+            is_whole: self.leads(metrics) && self.is_whole(metrics),
         };
         self.chamber.bulletin.post_outlook(self.id, Some(outlook));
         self.chamber.archive.discard_superseded(self.id, metrics.committed_membership_config.membership());
+    }
+
+    fn is_whole(&self, metrics: &Metrics) -> bool {
+        let membership = metrics.membership_config.membership();
+        let answers = |id| id == self.id || matches!(self.network.contact(id), Some(Contact::Heard(_)));
+        membership == metrics.committed_membership_config.membership()
+            && membership.get_joint_config().len() == 1
+            && membership.voter_ids().all(answers)
     }
 
     pub async fn until_out_of_office(&self, term: u64) {

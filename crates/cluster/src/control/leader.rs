@@ -204,8 +204,12 @@ impl Leader {
     }
 
     pub fn status(&self) -> Response {
-        let voters = voters(&self.council.watch().borrow());
-        let status = self.office.lock().as_ref().map(|office| office.coordinator.status(self.now(), voters));
+        let standing = self.council.watch().borrow().clone();
+        let status = self
+            .office
+            .lock()
+            .as_ref()
+            .map(|office| office.coordinator.status(self.now(), voters(&standing), standing.is_whole));
         status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
     }
 

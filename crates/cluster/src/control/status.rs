@@ -15,6 +15,8 @@ pub struct Status {
     pub leader: usize,
     /// The members of the council.
     pub voters: Vec<usize>,
+    /// Whether all of them can vote. If not, the council survives fewer losses until they have been replaced.
+    pub is_council_whole: bool,
     /// That of the slowest member.
     pub phase: Phase,
     /// The round's k, or 0 before the first round.

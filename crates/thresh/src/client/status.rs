@@ -37,7 +37,12 @@ fn describe(status: &Status) -> String {
             status.nodes.len(),
             status.epoch
         ),
-        format!("council  {:?}, led by node {}", status.voters, status.leader),
+        format!(
+            "council  {:?}, led by node {}{}",
+            status.voters,
+            status.leader,
+            if status.is_council_whole { "" } else { "; not all of them can vote" }
+        ),
     ];
     for (label, role) in [("standby", Role::Standby), ("absent", Role::Absent)] {
         let nodes: Vec<_> = with_role(role).collect();

@@ -77,7 +77,8 @@ fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
     job.supply_stream();
     for _ in 0..3 {
         let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::Publish));
-        let leader = job.await_status("all serve", |it| it.published && is_whole(it) && it.voters.len() == 3).leader;
+        job.await_status("all serve", |status| status.published && is_whole(status));
+        let leader = job.await_whole_council().leader;
         let during = look_up(&job);
         job.destroy(leader);
         let after = look_up(&job);

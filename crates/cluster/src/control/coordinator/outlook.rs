@@ -39,7 +39,7 @@ impl Coordinator {
         }
     }
 
-    pub fn status(&self, now: Duration, voters: Vec<usize>) -> Status {
+    pub fn status(&self, now: Duration, voters: Vec<usize>, is_council_whole: bool) -> Status {
         let view = &self.ledger.view;
         let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
         let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
@@ -59,6 +59,7 @@ impl Coordinator {
             epoch: view.epoch,
             leader: self.config.node,
             voters,
+            is_council_whole,
             phase,
             k,
             done: in_phase().map(|report| report.done).sum(),

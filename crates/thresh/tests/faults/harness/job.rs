@@ -55,7 +55,7 @@ impl Setup {
         job.change(|script| script.holds = job.all().map(|node| (node, Spot::START)).collect());
         job.start_all();
         job.all().for_each(|node| _ = job.await_hold(node));
-        job.await_status("all founders vote", |status| status.voters.len() >= job.all().len().min(3));
+        job.await_whole_council();
         job
     }
 
@@ -243,6 +243,13 @@ impl Job {
             }
             holds(&status).then_some(status)
         })
+    }
+
+    /// Until then, one more loss may be one too many.
+    #[track_caller]
+    pub fn await_whole_council(&self) -> Status {
+        let is_running = |voter: &usize| self.nodes.contains_key(voter);
+        self.await_status("the council is whole", |it| it.is_council_whole && it.voters.iter().all(is_running))
     }
 
     pub fn leader(&self) -> usize {
