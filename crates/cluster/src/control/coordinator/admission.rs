@@ -30,6 +30,7 @@ impl Coordinator {
         let is_news = follower.report.state != beat.report.state;
         follower.advancing = (follower.report.done, follower.report.total) != (beat.report.done, beat.report.total);
         (follower.beat_number, follower.report) = (beat.number, beat.report);
+        self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
 
         let mut effects = self.take_complaint(now, node);
         if is_news || is_new && self.followers.len() == self.nodes() {

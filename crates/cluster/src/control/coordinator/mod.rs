@@ -73,6 +73,8 @@ pub(crate) struct Coordinator {
     strikes: Strikes,
     /// Members of the present view that are to be left out, and why.
     lost: BTreeMap<usize, String>,
+    /// The furthest that a member has come in the present view. Phases end in barriers, so only reports lag behind it.
+    reached: (usize, Phase),
     /// Why each node that is not in the team left it.
     departures: BTreeMap<usize, String>,
     /// When the first complaint about the present view came, and whom all of them accuse.
@@ -103,6 +105,7 @@ impl Coordinator {
             liveness,
             strikes: Strikes::default(),
             lost: BTreeMap::new(),
+            reached: (0, Phase::Start),
             departures: BTreeMap::new(),
             complaints: None,
             proposing: false,

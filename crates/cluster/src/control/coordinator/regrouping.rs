@@ -48,7 +48,7 @@ impl Coordinator {
         let is_new_epoch = ledger.view.epoch != self.ledger.view.epoch;
         self.ledger = ledger;
         if is_new_epoch {
-            (self.epoch_began, self.complaints) = (now, None);
+            (self.epoch_began, self.complaints, self.reached) = (now, None, Default::default());
         }
         // A member may have been lost while its view was being committed.
         let members = &self.ledger.view.members;
@@ -124,7 +124,7 @@ impl Coordinator {
     }
 
     fn faults(&self, now: Duration, kept: usize, breakage: Option<String>) -> Vec<Fault> {
-        let phase = self.reports().map(|(_, report)| report.phase).min().unwrap_or_default().to_string();
+        let phase = self.reached.1.to_string();
         let fault = |node, what| Fault { at_seconds: now.as_secs_f64(), phase: phase.clone(), node, what };
         if self.lost.is_empty() {
             breakage.map(|what| fault(None, what)).into_iter().collect()
