@@ -52,7 +52,7 @@ impl Logbook {
         now
     }
 
-    /// Takes the bytes received, and the frames and bytes sent before and after.
+    /// Takes the bytes received in one attempt, and the frames and bytes sent before and after.
     pub fn note_scatter(&mut self, received_bytes: u64, before: (u64, u64), after: (u64, u64)) {
         self.load.received_bytes += received_bytes;
         self.load.insert_messages += after.0 - before.0;

@@ -109,11 +109,12 @@ impl Table {
         let room = Room::new(crew, reads.summary.bases, &plan, own_shards);
         self.take_on(crew, &room, reads, &plan, &placement)?;
 
-        let before = crew.team.gauges().sent();
+        let piled = || self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum::<u64>();
+        let (piled_before, sent_before) = (piled(), crew.team.gauges().sent());
         let intakes = self.intakes.iter().map(|(_, intake)| intake.clone()).collect();
-        scatter::scatter(crew, reads, &plan, &stocks, &placement, intakes)?;
-        let received = self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum();
-        crew.station.logbook.lock().note_scatter(received, before, crew.team.gauges().sent());
+        let scattered = scatter::scatter(crew, reads, &plan, &stocks, &placement, intakes);
+        crew.station.logbook.lock().note_scatter(piled() - piled_before, sent_before, crew.team.gauges().sent());
+        scattered?;
         Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), room))
     }
 
