@@ -37,7 +37,9 @@ impl<L: Ledger> Bulletin<L> {
         if applied > *shown {
             *shown = applied;
             self.standing.send_if_modified(|standing| {
-                !Arc::ptr_eq(&std::mem::replace(&mut standing.ledger, ledger.clone()), ledger)
+                let is_new = !Arc::ptr_eq(&standing.ledger, ledger);
+                standing.ledger = ledger.clone();
+                is_new
             });
         }
     }

@@ -8,6 +8,9 @@
 //! seats that it finds there stay *dormant* while it asks around (`survey`), and it revives them only if no leader
 //! could be elected without doing so (`verdict`). Otherwise it waits to be recruited like any other node.
 //!
+//! From the top down: a `node` runs its `seat`s, a seat runs one `member` at a time, and a member's `vigil` starts its
+//! `election`s. `log`, `machine` and `link` are what `openraft` asks for, over the `archive` and the `wire`.
+//!
 //! # What is guaranteed
 //!
 //! Timing, partitions and pauses never cost a committed command. Nor does a crash, whatever becomes of the disk,

@@ -20,6 +20,21 @@ pub fn base_of(letter: u8) -> Option<u8> {
     LETTERS.iter().position(|&known| known == letter.to_ascii_uppercase()).map(|base| base as u8)
 }
 
+/// The letters of the 32 bases of a word, in fours.
+#[inline]
+pub fn spell_word(word: u64) -> [[u8; 4]; 8] {
+    const LETTERS_OF_BYTE: [[u8; 4]; 256] = {
+        let mut table = [[0; 4]; 256];
+        let mut at = 0;
+        while at < 4 * 256 {
+            table[at / 4][at % 4] = LETTERS[(at / 4) >> (at % 4 * 2) & 3];
+            at += 1;
+        }
+        table
+    };
+    word.to_le_bytes().map(|byte| LETTERS_OF_BYTE[usize::from(byte)])
+}
+
 /// Runs of ACGT inside one packed sequence: what is left of a batch of reads once it is split at other letters.
 #[derive(Clone, Copy)]
 pub struct Stretches<'a> {

@@ -61,11 +61,6 @@ impl Contigs {
         self.chunks.iter().map(|chunk| chunk.count as u64).sum()
     }
 
-    /// The length in bases of each of this node's contigs.
-    pub fn lengths(&self) -> impl Iterator<Item = u64> + '_ {
-        self.chunks.iter().flat_map(Chunk::contigs).map(|contig| contig.sequence.bases() as u64)
-    }
-
     /// The k-mers of this node's contigs, read off their sequences. No other node is involved.
     pub fn census(&self, team: &Team) -> Result<Census> {
         let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => Census::of::<W>(chunk.contigs(), self.k)));

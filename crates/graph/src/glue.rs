@@ -111,7 +111,9 @@ fn meet<const W: usize>(
     runs: &[&[Word]],
     outbox: &mut Outbox,
 ) -> Result<Outcome> {
-    let present = [&[&waiting[..]], runs].concat().concat();
+    let mut parts = vec![&waiting[..]];
+    parts.extend(runs);
+    let present = parts.concat();
     let Pairing { pairs, single } = Pairing::of::<W>(&present, seams.overlap);
     let visitor = |visit: u32| (Piece::read(&present[visit as usize / 2..]), visit as usize % 2);
 

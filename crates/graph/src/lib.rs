@@ -4,10 +4,13 @@
 //! 2. [`link`] sends the fragments to meet their neighbours from other partitions.
 //! 3. [`join`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
 //! 4. [`clean`], unless unitigs are wanted, bridges gaps in coverage and removes errors.
-//! 5. [`render`] or a [`Printer`] names them and writes their text.
+//! 5. A [`Printer`] names them and writes their text.
 //!
 //! All but the first step are collective: every node of a [`Team`](thresh_exchange::Team) calls them, in the same
 //! order. No node ever holds more than its share, and the text depends on nothing but the set of solid k-mers.
+//!
+//! Beneath the steps, a path of k-mers is a `piece`, which holds a `sequence` and ends at a `junction`. Pieces and the
+//! `visit`s of their ends travel by `mail`, the only module that exchanges. Steps 3 and 4 share `glue`.
 
 mod census;
 mod clean;
@@ -17,10 +20,10 @@ mod fragments;
 mod glue;
 mod join;
 mod junction;
-mod links;
+mod overlaps;
 mod mail;
 mod piece;
-mod render;
+mod printer;
 mod sequence;
 mod visit;
 
@@ -31,5 +34,5 @@ pub use contigs::{Chunk, Contigs};
 pub use fragments::Fragments;
 pub use join::{Linked, join, link};
 pub use piece::Piece;
-pub use render::{Printer, Text, render};
+pub use printer::Printer;
 pub use sequence::Sequence;

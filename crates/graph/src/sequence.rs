@@ -1,6 +1,6 @@
 //! Packed sequences of any length, read on either strand without being copied.
 
-use thresh_dna::{Kmer, LETTERS, reverse_complement_word};
+use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 /// Eight little-endian bytes. Records are made of these so that they can be read in place from unaligned messages.
 pub(crate) type Word = [u8; 8];
@@ -13,20 +13,7 @@ pub struct Sequence<'a> {
     reversed: bool,
 }
 
-const LETTERS_OF_BYTE: [[u8; 4]; 256] = {
-    let mut table = [[0; 4]; 256];
-    let mut at = 0;
-    while at < 4 * 256 {
-        table[at / 4][at % 4] = LETTERS[(at / 4) >> (at % 4 * 2) & 3];
-        at += 1;
-    }
-    table
-};
-
 impl<'a> Sequence<'a> {
-    /// The spare capacity that [`Sequence::write_letters`] may use beyond the last letter.
-    pub(crate) const LETTERS_OVERRUN: usize = 31;
-
     #[inline]
     pub(crate) fn new(words: &'a [Word], len: usize) -> Self {
         debug_assert_eq!(words.len(), len.div_ceil(32));
@@ -95,7 +82,7 @@ impl<'a> Sequence<'a> {
     pub fn write_letters(self, out: &mut Vec<u8>) {
         let end = out.len() + self.len;
         for word in self.words() {
-            out.extend_from_slice(word.to_le_bytes().map(|byte| LETTERS_OF_BYTE[usize::from(byte)]).as_flattened());
+            out.extend_from_slice(spell_word(word).as_flattened());
         }
         out.truncate(end);
     }

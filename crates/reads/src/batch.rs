@@ -111,7 +111,7 @@ fn tables_fit(parts: &Parts) -> bool {
         gaps.try_fold(0u64, |end, [distance, length]| end.checked_add(distance + length).filter(|_| length > 0));
     (runs.0.is_empty() && gaps.0.is_empty())
         && totals == Some((parts.reads, parts.bases.into()))
-        && parts.reads >> 42 == 0
+        && parts.reads >> layout::NUMBER_BITS == 0
         && gaps_end.is_some_and(|end| end <= parts.bases.into())
 }
 

@@ -92,7 +92,9 @@ impl Input {
         let buffer = sized_buffer(&mut buffer, self.size);
         // Damage only cuts the sample short here. Reading the batches will report it.
         if let Ok(mut text) = Decompressed::new(&mut stream) {
-            while let (..SAMPLE_BYTES, Ok(count @ 1..)) = (text_bytes, text.read(text_bytes, buffer)) {
+            while text_bytes < SAMPLE_BYTES
+                && let Ok(count @ 1..) = text.read(text_bytes, buffer)
+            {
                 text_bytes += count as u64;
             }
         }

@@ -17,6 +17,8 @@ use thresh_dna::Stretches;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const VERSION: u8 = 1;
+/// No number in a batch is wider, so that no total over a job's batches overflows.
+pub const NUMBER_BITS: u32 = 42;
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = 38;
 
@@ -105,10 +107,9 @@ impl Iterator for Pairs<'_> {
     }
 }
 
-/// Takes at most 42 bits, so that no total over a job's batches overflows.
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
-    for shift in (0..42).step_by(7) {
+    for shift in (0..NUMBER_BITS).step_by(7) {
         let [byte] = take(bytes)?;
         number |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {

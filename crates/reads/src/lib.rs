@@ -13,13 +13,13 @@ mod batch;
 mod builder;
 mod compression;
 mod error;
+#[cfg(target_arch = "x86_64")]
+mod fast_path;
 mod gzip;
 mod input;
 mod layout;
 mod pack;
 mod parse;
-#[cfg(target_arch = "x86_64")]
-mod scan;
 mod stream;
 mod summary;
 mod window;

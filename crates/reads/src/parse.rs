@@ -147,7 +147,7 @@ impl<'a, T: Text> Parser<'a, T> {
         let fits = builder.bases() + text.len() <= BatchBuilder::MAX_BASES;
         if self.format == Format::Fastq && fits && crate::pack::avx2::is_available() {
             // SAFETY: the CPU has the features that the function is compiled for.
-            let taken = unsafe { crate::scan::pack_records(text, limit, builder) };
+            let taken = unsafe { crate::fast_path::pack_records(text, limit, builder) };
             self.window.consume(taken);
             self.count_records(builder.reads() - reads_before);
         }

@@ -167,7 +167,10 @@ fn share<E: From<InputError> + Send>(
         let mut scratch = Scratch::default();
         while let Some(made) = make(&mut scratch).filter(|_| failure.lock().is_none()) {
             let outcome = match made {
-                Ok((ordinal, batch)) if batch.is_last() => return *last.lock() = Some((ordinal, batch)),
+                Ok((ordinal, batch)) if batch.is_last() => {
+                    *last.lock() = Some((ordinal, batch));
+                    break;
+                }
                 Ok((ordinal, batch)) => deliver(ordinal, batch),
                 Err(error) => Err(error.into()),
             };
@@ -183,7 +186,9 @@ fn share<E: From<InputError> + Send>(
         }
         work();
     });
-    failure.into_inner().map_or(Ok(()), Err)?;
+    if let Some(error) = failure.into_inner() {
+        return Err(error);
+    }
     let (ordinal, batch) = last.into_inner().expect("a source that does not fail has a last batch");
     deliver(ordinal, batch)?;
     Ok(ordinal + 1)

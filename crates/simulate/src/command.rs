@@ -8,8 +8,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
 
-use crate::output::Sink;
-use crate::{Layout, Profile, Recipe, Shard, Simulation, Tally, Truth, verify_contigs, write_genome, write_reads};
+use crate::output::{Layout, Sink, write_genome, write_reads};
+use crate::truth::Tally;
+use crate::{Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
 
 /// Make a synthetic genome with known repeats, and paired reads from it
 ///

@@ -16,7 +16,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use thresh_dna::{Kmer, LETTERS, reverse_complement_word};
+use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 use crate::Recipe;
 use crate::chance::{Binomial, Dice};
@@ -24,17 +24,6 @@ use crate::chance::{Binomial, Dice};
 const WORD_BASES: u64 = 32;
 const POOL_BASES: u64 = 100_000_000;
 const SATELLITE_AGE: f64 = 0.003;
-
-/// The letters of each byte of a word.
-static SPELLING: [[u8; 4]; 256] = {
-    let mut table = [[0; 4]; 256];
-    let mut at = 0;
-    while at < 1024 {
-        table[at / 4][at % 4] = LETTERS[(at / 4) >> (at % 4 * 2) & 3];
-        at += 1;
-    }
-    table
-};
 
 /// Chromosomes of equal length, with random access.
 pub struct Genome {
@@ -123,7 +112,7 @@ impl Genome {
             let (tile, first) = (self.tile(chromosome, number), number * self.tile_words);
             for at in words.start.max(first)..words.end.min(first + self.tile_words) {
                 let word = self.word(&tile, at, at - first, own.child(at));
-                buffer.extend_from_slice(word.to_le_bytes().map(|byte| SPELLING[usize::from(byte)]).as_flattened());
+                buffer.extend_from_slice(spell_word(word).as_flattened());
             }
         }
         &buffer[(range.start % WORD_BASES) as usize..][..(range.end - range.start) as usize]

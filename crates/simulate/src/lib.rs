@@ -30,10 +30,9 @@ mod verify;
 
 pub use command::{Args, run};
 pub use genome::Genome;
-pub use output::{Layout, write_genome, write_reads};
 pub use probes::{Probe, ProbeKind};
 pub use recipe::{Profile, Recipe};
 pub use sequencer::Simulation;
 pub use shard::Shard;
-pub use truth::{Tally, Truth};
+pub use truth::Truth;
 pub use verify::{Verdict, verify_contigs};

@@ -15,7 +15,8 @@ use crate::chance::Dice;
 use crate::ordered::map_in_order;
 use crate::sequencer::Read;
 use crate::shard::pieces;
-use crate::{Genome, Shard, Simulation, Tally, Truth};
+use crate::truth::Tally;
+use crate::{Genome, Shard, Simulation, Truth};
 
 const BLOCK_PAIRS: u64 = 4096;
 const FASTA_LINE: usize = 80;
@@ -101,7 +102,12 @@ pub fn write_genome(genome: &Genome, dir: &Path, threads: usize) -> Result<()> {
     for chromosome in 0..genome.ploidy() {
         fasta.write(format!(">chr{}\n", chromosome + 1).as_bytes())?;
         let make_lines = |range| {
-            genome.letters(chromosome, range).chunks(FASTA_LINE).chain([&[][..]]).collect::<Vec<_>>().join(&b'\n')
+            let mut lines = Vec::new();
+            for line in genome.letters(chromosome, range).chunks(FASTA_LINE) {
+                lines.extend_from_slice(line);
+                lines.push(b'\n');
+            }
+            lines
         };
         let blocks = pieces(0..genome.chromosome_len(), 10_000 * FASTA_LINE as u64);
         map_in_order(blocks, threads, make_lines, |lines| fasta.write(&lines))?;

@@ -95,7 +95,8 @@ fn judge<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbo
         let leads_on = meeting.iter().any(|other| suspect.touch.faces(&other.touch));
         let rivals = meeting.iter().filter(|other| other.touch.enters == suspect.touch.enters);
         let held = suspect.weight.is_held(leads_on, rivals.map(|rival| rival.weight));
-        if held { Answer::Held } else { Answer::Loose }.send(suspect, outbox)?;
+        let answer = if held { Answer::Held } else { Answer::Loose };
+        answer.send(suspect, outbox)?;
     }
     Ok(())
 }

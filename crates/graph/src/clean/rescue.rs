@@ -80,7 +80,8 @@ impl<'a, const W: usize> Walk<'a, W> {
     fn take(words: &mut &'a [Word]) -> Option<Self> {
         let mut next = || words.split_off_first().map(|&word| u64::from_le_bytes(word));
         let (partition, steps) = (next()?, next()? as usize);
-        let [start, junction] = [(); 2].map(|()| Kmer([(); W].map(|()| next().expect("records are whole"))));
+        let mut next_kmer = || Kmer(std::array::from_fn(|_| next().expect("records are whole")));
+        let (start, junction) = (next_kmer(), next_kmer());
         Some(Self { partition, start, junction, steps: words.split_off(..steps)? })
     }
 }

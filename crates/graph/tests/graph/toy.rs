@@ -5,7 +5,7 @@ use std::io;
 
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
-use thresh_graph::{Census, Changes, Compactor, Contigs, Counts, Fragments, Printer, Text, clean, join, link, render};
+use thresh_graph::{Census, Changes, Chunk, Compactor, Contigs, Counts, Fragments, Printer, clean, join, link};
 use thresh_rules::{Around, Rules};
 
 /// How the work is spread.
@@ -124,20 +124,22 @@ fn run<const W: usize>(
     let after: Census = nodes.iter().map(|node| node.1).sum();
     assert_eq!(before + changes.rescued, after + changes.removed);
     Assembly {
-        files: [
-            nodes.iter().flat_map(|node| node.0.fasta.concat()).collect(),
-            nodes.iter().flat_map(|node| node.0.gfa.concat()).collect(),
-        ],
+        files: [0, 1].map(|file| nodes.iter().flat_map(|node| node.0[file].clone()).collect()),
         join_rounds: nodes[0].3.join_rounds(),
-        shares: nodes.iter().map(|node| node.3.lengths().count()).collect(),
+        shares: nodes.iter().map(|node| node.3.chunks().iter().flat_map(Chunk::contigs).count()).collect(),
         changes,
     }
 }
 
-/// Checks the announced sizes on the way.
-fn print<const W: usize>(team: &Team, contigs: &Contigs) -> Text {
-    let text = render::<W>(team, contigs, true).unwrap();
-    let printer = Printer::new::<W>(team, contigs, false).unwrap();
-    assert!(text.fasta.iter().enumerate().all(|(piece, text)| text.len() as u64 == printer.fasta_bytes(piece)));
-    text
+/// This node's part of both files. Checks the announced sizes on the way.
+fn print<const W: usize>(team: &Team, contigs: &Contigs) -> [Vec<u8>; 2] {
+    let printer = Printer::new::<W>(team, contigs, true).unwrap();
+    let (mut fasta, mut gfa) = (Vec::new(), Vec::new());
+    for piece in 0..printer.pieces() {
+        let before = fasta.len();
+        printer.write_fasta(piece, &mut fasta);
+        assert_eq!((fasta.len() - before) as u64, printer.fasta_bytes(piece));
+        printer.write_gfa(piece, &mut gfa);
+    }
+    [fasta, gfa]
 }

@@ -13,7 +13,7 @@ fn link_of([from, to]: [u64; 2]) -> Link {
 }
 
 /// The links that are written under each chunk's contigs, in order. `names` has the first name in each chunk.
-pub(crate) fn find<const W: usize>(
+pub(crate) fn links<const W: usize>(
     team: &Team,
     contigs: &Contigs,
     names: &[u64],

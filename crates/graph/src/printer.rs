@@ -4,33 +4,8 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::format::{GFA_HEADER, Label, Link};
 
 use crate::contigs::Contigs;
-use crate::links;
+use crate::overlaps;
 use crate::sequence::Sequence;
-
-/// This node's part of each file, in pieces.
-#[derive(Debug, Default)]
-pub struct Text {
-    /// Of `contigs.fa`.
-    pub fasta: Vec<Vec<u8>>,
-    /// Of `graph.gfa`, if it was asked for.
-    pub gfa: Vec<Vec<u8>>,
-}
-
-/// Renders everything at once. A [`Printer`] does the same piece by piece, in less memory.
-pub fn render<const W: usize>(team: &Team, contigs: &Contigs, gfa: bool) -> Result<Text> {
-    let printer = Printer::new::<W>(team, contigs, gfa)?;
-    let fasta = team.map((0..printer.pieces()).collect(), |piece| {
-        let mut text = Vec::with_capacity(printer.fasta_bytes(piece) as usize + Sequence::LETTERS_OVERRUN);
-        printer.write_fasta(piece, &mut text);
-        Ok(text)
-    })?;
-    let gfa = team.map((0..printer.pieces()).filter(|_| gfa).collect(), |piece| {
-        let mut text = Vec::new();
-        printer.write_gfa(piece, &mut text);
-        Ok(text)
-    })?;
-    Ok(Text { fasta, gfa })
-}
 
 /// Named contigs. Any thread can write any piece of their text, without other nodes.
 pub struct Printer<'a> {
@@ -47,9 +22,12 @@ impl<'a> Printer<'a> {
     pub fn new<const W: usize>(team: &Team, contigs: &'a Contigs, gfa: bool) -> Result<Self> {
         let counts = team.all_gather(contigs.count())?;
         let before = |rank: usize| counts[..rank].iter().sum::<u64>();
-        let name = |next: &mut u64, count: usize| Some(std::mem::replace(next, *next + count as u64));
-        let names: Vec<_> = contigs.chunks.iter().map(|chunk| chunk.count).scan(before(team.rank()), name).collect();
-        let links = if gfa { links::find::<W>(team, contigs, &names, before(team.size()))? } else { Vec::new() };
+        let (mut names, mut next) = (Vec::new(), before(team.rank()));
+        for chunk in &contigs.chunks {
+            names.push(next);
+            next += chunk.count as u64;
+        }
+        let links = if gfa { overlaps::links::<W>(team, contigs, &names, before(team.size()))? } else { Vec::new() };
         Ok(Self { contigs, first_node: team.rank() == 0, names, links })
     }
 
