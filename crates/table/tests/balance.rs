@@ -20,22 +20,22 @@ fn run(batches: &[Batch], remedies: Remedies) -> ([f64; 2], Tally) {
     ([bytes, job::imbalance(tallies.iter().map(|tally| tally.inserts))], Tally { inserts: 0, ..total })
 }
 
-fn check(profile: Profile) {
+fn check(profile: Profile, inserts_max: f64) {
     let batches = job::batches(&Recipe::new(profile, 2_000_000, 1));
     let (plain, expected) = run(&batches, Remedies { combine: false, split: false, weigh: false });
     let (remedied, tally) = run(&batches, Remedies::default());
-    assert!(plain.iter().any(|&imbalance| imbalance > 2.5), "{plain:?} without the remedies");
-    // In a job this small, slots are left whole that would be split in a large one, so inserts are less even.
-    assert!(remedied[0] <= 1.25 && remedied[1] <= 2.0, "{remedied:?} with the remedies");
+    assert!(plain.iter().all(|&imbalance| imbalance > 2.5), "{plain:?} without the remedies");
+    assert!(remedied[0] <= 1.25 && remedied[1] <= inserts_max, "{remedied:?} with the remedies");
     assert_eq!(tally, expected);
 }
 
 #[test]
 fn satellites_and_adapters_are_spread() {
-    check(Profile::Skew);
+    check(Profile::Skew, 1.25);
 }
 
 #[test]
 fn a_minimizer_of_many_distinct_kmers_is_spread() {
-    check(Profile::Motif);
+    // This misses the bar of 1.25: a job so small leaves slots whole that a large one splits (`journal/hot-kmers.md`).
+    check(Profile::Motif, 1.6);
 }
