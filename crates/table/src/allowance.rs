@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::budget::{Budget, Lease};
-use crate::counts::{STAGE, State};
+use crate::hash_table::{STAGE, State};
 
 /// A key costs two slots, and about as much again while the table grows and when it is drained.
 const SLOTS_PER_KEY: usize = 4;

@@ -12,7 +12,7 @@ use std::io;
 use thresh_dna::Kmer;
 use thresh_rules::Around;
 
-use crate::counts::hash;
+use crate::hash_table::hash;
 use crate::pages::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
 

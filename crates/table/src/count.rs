@@ -10,8 +10,8 @@ use thresh_dna::Solid;
 
 use crate::allowance::Allowance;
 use crate::budget::Budget;
-use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
-use crate::kernel::Instructions;
+use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
+use crate::instructions::Instructions;
 use crate::pile::Pile;
 use crate::plan::Plan;
 use crate::record::{CARRIED, Record, SLACK, Stream};

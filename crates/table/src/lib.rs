@@ -12,15 +12,23 @@
 //!
 //! The [`Plan`] decides only where work is done. No count depends on it, however poor the sample behind it.
 //! Nothing here opens a socket or starts a thread.
+//!
+//! | Step | Modules |
+//! |---|---|
+//! | Decide where things go | `layout`, `sample`, `plan` |
+//! | Cut, at the sender | `scan` finds the runs, and `cut` makes a `record` of each and a `parcel` of those |
+//! | Receive | `pile`, within the `budget` |
+//! | Count | `count` merges equal records, `unroll` counts their k-mers, and `tally` adds up |
+//! | Look up | `shard`, by its `anchors` |
+//! | Beneath them | `hash_table`, `pages`, `instructions` |
 
 mod allowance;
 mod anchors;
 mod budget;
 mod count;
-mod counts;
 mod cut;
-mod hot;
-mod kernel;
+mod hash_table;
+mod instructions;
 mod layout;
 mod pages;
 mod parcel;

@@ -9,8 +9,8 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Stretches, with_width};
 
-use crate::counts::hash;
-use crate::kernel::Instructions;
+use crate::hash_table::hash;
+use crate::instructions::Instructions;
 use crate::layout::{Layout, wire_bytes};
 use crate::plan::{Heat, Plan};
 use crate::record::kmers_max;

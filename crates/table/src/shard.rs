@@ -13,7 +13,7 @@ use thresh_rules::Around;
 
 use crate::anchors::{self, Buckets, Finder};
 use crate::budget::{Budget, Lease, Stash};
-use crate::counts::{FLAG_BITS, State, hash};
+use crate::hash_table::{FLAG_BITS, State, hash};
 use crate::plan::Place;
 use crate::record::{Stream, word_at};
 use crate::tally::Tallier;

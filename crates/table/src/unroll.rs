@@ -1,14 +1,13 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
 
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
 
 use crate::allowance::Allowance;
 use crate::budget::Budget;
-use crate::counts::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
-use crate::kernel::Instructions;
+use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
+use crate::instructions::Instructions;
 use crate::record::{Entry, HEADER_BASES, Stream, bases_at};
 use crate::tally::Tallier;
 
@@ -142,7 +141,7 @@ fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<
         #[inline(always)]
         || {
             flipped = less(reverse, forward);
-            let kmer = Kmer(std::array::from_fn(|at| select_unpredictable(flipped, reverse.0[at], forward.0[at])));
+            let kmer = forward.replaced_if(flipped, reverse);
             let base = coming as u8 & 3;
             (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
             // A record of one-word k-mers has too few to need the second word.

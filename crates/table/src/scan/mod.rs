@@ -6,11 +6,15 @@
 //! A run is spelt on the strand on which its minimizer is the lesser, so that reads from both strands give equal
 //! records. Where a tie leaves two spellings, that costs time and changes no count.
 
+mod kernel;
+
 use std::ops::Range;
 
 use thresh_dna::{Stretches, reverse_complement_word};
 
-use crate::kernel::{BLOCK, Input, Instructions, Kernel};
+pub use self::kernel::BLOCK;
+use self::kernel::{Input, Kernel};
+use crate::instructions::Instructions;
 use crate::layout::Layout;
 use crate::record::{HEADER_BASES, Header, Record, SLACK, word_at};
 
@@ -111,6 +115,7 @@ impl Block {
     fn find_runs(&mut self, flips: &[u64]) {
         let (mut junctions, mut inside) = ([[0; 4]; BLOCK / 64], 0);
         for (junctions, &flips) in junctions.iter_mut().zip(flips) {
+            // A running exclusive or turns the flips into the stretches between them.
             let bits = [1, 2, 4, 8, 16, 32].iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ inside;
             *junctions = [0, 16, 32, 48].map(|shift| (bits >> shift) as u16);
             inside = (bits as i64 >> 63) as u64;

@@ -11,6 +11,7 @@
 use std::array::from_fn;
 use std::hint::black_box;
 
+use crate::instructions::{Instructions, Set};
 use crate::layout::{Layout, rank};
 
 /// Bases in a block at most.
@@ -43,52 +44,6 @@ pub struct Runs {
     pub len: usize,
 }
 
-/// An instruction set that this processor has.
-#[derive(Clone, Copy, Debug)]
-pub struct Instructions(Set);
-
-#[derive(Clone, Copy, Debug)]
-enum Set {
-    Portable,
-    #[cfg(target_arch = "x86_64")]
-    Avx2,
-    #[cfg(target_arch = "x86_64")]
-    Avx512,
-}
-
-impl Instructions {
-    /// From the slowest to the fastest.
-    pub fn available() -> Vec<Self> {
-        #[cfg(target_arch = "x86_64")]
-        {
-            use std::arch::is_x86_feature_detected as has;
-            if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") {
-                let avx512 = has!("avx512vbmi2") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl");
-                return [Set::Portable, Set::Avx2].into_iter().chain(avx512.then_some(Set::Avx512)).map(Self).collect();
-            }
-        }
-        vec![Self(Set::Portable)]
-    }
-
-    pub fn best() -> Self {
-        Self::available().pop().expect("the portable set is always there")
-    }
-
-    /// Runs `work`, compiled for this set as far as it is inlined.
-    #[inline(always)]
-    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
-        match self.0 {
-            Set::Portable => work(),
-            // SAFETY: the set was detected.
-            #[cfg(target_arch = "x86_64")]
-            Set::Avx2 => unsafe { x86::with_avx2(work) },
-            // SAFETY: the set was detected.
-            #[cfg(target_arch = "x86_64")]
-            Set::Avx512 => unsafe { x86::with_avx512(work) },
-        }
-    }
-}
-
 /// One thread's arrays.
 pub struct Kernel {
     ranks: Ranks,
@@ -104,7 +59,7 @@ impl Kernel {
     #[inline(never)]
     pub fn find_runs(&mut self, instructions: Instructions, layout: Layout, input: Input) {
         self.runs.marks[0] = layout.nowhere() << 1;
-        match instructions.0 {
+        match instructions.set() {
             Set::Portable => self.find_runs_with(layout, input, keep_changes),
             // SAFETY: the set was detected.
             #[cfg(target_arch = "x86_64")]

@@ -1,13 +1,15 @@
 //! The sender's side: cuts a batch into super-k-mers and sorts them into one parcel for each lane.
 
+mod hot;
+
 use thresh_dna::{Stretches, with_width};
 
-use crate::hot::Combiner;
-use crate::kernel::{BLOCK, Instructions};
+use self::hot::Combiner;
+use crate::instructions::Instructions;
 use crate::parcel;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
-use crate::scan::Block;
+use crate::scan::{BLOCK, Block};
 
 /// What a batch holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

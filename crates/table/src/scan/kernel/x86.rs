@@ -7,16 +7,6 @@ use bytemuck::cast;
 use super::{Input, Kernel, LANES, Lanes, OVERHANG};
 use crate::layout::{HOME_FACTOR, Layout, RANK_FACTOR, RANK_SALT};
 
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
-    work()
-}
-
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512vbmi2,avx512bw,avx512dq,avx512vl")]
-pub fn with_avx512<T>(work: impl FnOnce() -> T) -> T {
-    work()
-}
-
 /// For each set of eight lanes, its members in ascending order.
 static MEMBERS: [[u8; 8]; 256] = {
     let (mut table, mut set) = ([[0; 8]; 256], 0);

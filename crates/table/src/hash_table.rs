@@ -172,6 +172,7 @@ fn insert<K: Pod>(slots: &mut [Slot<K>], filled: &mut [u32], mut len: usize, ent
         // SAFETY: `at` is as above, and `len` grows by at most one for each entry, for which there is room.
         let (slot, next) = unsafe { (slots.get_unchecked_mut(at), filled.get_unchecked_mut(len)) };
         len += usize::from(slot.1 == 0);
+        // Flags that are set already are cleared first, or the addition would carry them into the count.
         (*slot, *next) = (Slot(*key, (slot.1 & !(state & FLAGS)) + state), at as u32);
     }
     len

@@ -5,7 +5,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::counts::{Counts, FLAG_BITS};
+use crate::hash_table::{Counts, FLAG_BITS};
 use crate::plan::{Heat, Place, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
 

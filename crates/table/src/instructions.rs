@@ -1,0 +1,64 @@
+//! Chooses the instruction set at run time, so that one build is fast on every host.
+
+/// An instruction set that this processor has. Only detection makes one, which is what lets it be used safely.
+#[derive(Clone, Copy, Debug)]
+pub struct Instructions(Set);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Set {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+impl Instructions {
+    /// From the slowest to the fastest.
+    pub fn available() -> Vec<Self> {
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::arch::is_x86_feature_detected as has;
+            if has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt") {
+                let avx512 = has!("avx512vbmi2") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl");
+                return [Set::Portable, Set::Avx2].into_iter().chain(avx512.then_some(Set::Avx512)).map(Self).collect();
+            }
+        }
+        vec![Self(Set::Portable)]
+    }
+
+    pub fn best() -> Self {
+        Self::available().pop().expect("the portable set is always there")
+    }
+
+    #[inline(always)]
+    pub fn set(self) -> Set {
+        self.0
+    }
+
+    /// Runs `work`, compiled for this set as far as it is inlined.
+    #[inline(always)]
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        match self.0 {
+            Set::Portable => work(),
+            // SAFETY: the set was detected.
+            #[cfg(target_arch = "x86_64")]
+            Set::Avx2 => unsafe { with_avx2(work) },
+            // SAFETY: the set was detected.
+            #[cfg(target_arch = "x86_64")]
+            Set::Avx512 => unsafe { with_avx512(work) },
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512vbmi2,avx512bw,avx512dq,avx512vl")]
+fn with_avx512<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
