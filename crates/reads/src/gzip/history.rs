@@ -39,8 +39,8 @@ impl History {
 
     /// Turns the first pass's text into the true one. Leaves alone what lies beyond the second's end.
     pub fn fill_in(&self, first: &mut [u8], second: &[u8]) {
-        let (firsts, first_tail) = first[..second.len()].as_chunks_mut();
-        let (seconds, second_tail) = second.as_chunks();
+        let (firsts, first_tail) = first[..second.len()].as_chunks_mut::<32>();
+        let (seconds, second_tail) = second.as_chunks::<32>();
         self.fill_in_bytes(first_tail, second_tail);
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
