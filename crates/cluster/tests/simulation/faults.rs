@@ -15,7 +15,9 @@ pub struct Blow {
     pub number: usize,
     pub kind: Kind,
     pub ports: Vec<Port>,
-    pub until: Duration,
+    /// The other end of a broken link.
+    pub other: Port,
+    pub until: Option<Duration>,
 }
 
 pub fn choose(cluster: &Cluster, kind: Kind, victims: Victims) -> Vec<Port> {
@@ -74,11 +76,12 @@ impl Blow {
 
     /// Clients are on either side of a partition, or on both.
     fn troubles(&self, ports: usize, nodes: usize) -> Vec<Trouble> {
+        let ports = if self.until.is_some() { ports } else { nodes };
         let inside: Vec<Port> = self.ports.iter().copied().chain((nodes..ports).filter(|_| one_in(3))).collect();
         let mut outside: Vec<Port> =
             (0..ports).filter(|&port| !inside.contains(&port) && (port < nodes || one_in(2))).collect();
         if self.kind == Kind::BrokenLink {
-            outside = fastrand::choice(outside).into_iter().collect();
+            outside.retain(|&port| port == self.other);
         }
         let (inward, outward) = (Trouble::Cut(outside.clone(), inside.clone()), Trouble::Cut(inside.clone(), outside));
         match self.kind {

@@ -92,6 +92,11 @@ impl Judge {
         }
     }
 
+    pub fn can_council_spare(&self, nodes: &BTreeSet<usize>) -> bool {
+        let record = self.record.lock();
+        record.founding.is_some() && !record.lacks_quorum(nodes.clone())
+    }
+
     pub fn has_council_forgotten(&self) -> bool {
         self.record.lock().has_council_forgotten
     }
@@ -102,7 +107,7 @@ impl Judge {
         let mut record = self.record.lock();
         record.harms.push(Harm { when, node, before: disk.usable(), is_hidden });
         record.disks[node] = harm(disk);
-        if record.lacks_quorum() {
+        if record.lacks_quorum(BTreeSet::new()) {
             record.has_council_forgotten = true;
             record.excuse.get_or_insert("most voters have lost their disks");
         }
@@ -223,8 +228,8 @@ impl Judge {
 
 impl Record {
     /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
-    fn lacks_quorum(&self) -> bool {
-        let harmed: BTreeSet<usize> = self.harms.iter().map(|harm| harm.node).collect();
+    fn lacks_quorum(&self, mut harmed: BTreeSet<usize>) -> bool {
+        harmed.extend(self.harms.iter().map(|harm| harm.node));
         let is_weak = |node: &&usize| harmed.contains(node) || self.founding.iter().any(|it| it.1.contains(node));
         let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
         // While the council is being changed, its voters are not all that matters.

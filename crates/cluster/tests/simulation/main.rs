@@ -38,7 +38,9 @@ fn seeds_keep_every_promise() {
     if seeds.count() >= USUAL_SEEDS.count() {
         let phases = PHASES.map(|phase| format!("faults in phase {phase}"));
         let kinds = Kind::ALL.map(|kind| format!("faults of kind {kind:?}"));
-        let others = ["faults after the first round", "acknowledgements checked", "lookups checked"].map(String::from);
+        let others =
+            ["faults after the first round", "faults never mended", "acknowledgements checked", "lookups checked"]
+                .map(String::from);
         for what in phases.iter().chain(&kinds).chain(&others) {
             assert!(tally.get(what).is_some_and(|&times| times > 0), "no {what}");
         }

@@ -93,11 +93,28 @@ pub struct Fault {
     pub kind: Kind,
     pub victims: Victims,
     pub trigger: Trigger,
-    pub lasts: Duration,
+    /// A fault that is never mended strikes only if the job can do without its victims.
+    pub lasts: Option<Duration>,
 }
 
 pub fn draw() -> Vec<Fault> {
-    (0..pick(&[1, 2, 2, 3, 3, 4, 5, 6])).map(|number| draw_fault(number > 0 && one_in(2))).collect()
+    let mut faults: Vec<_> =
+        (0..pick(&[1, 2, 2, 3, 3, 4, 5, 6])).map(|number| draw_fault(number > 0 && one_in(2))).collect();
+    if one_in(4) {
+        let trigger = Trigger::During { phase: Phase::Ingest, odds: 30 };
+        faults.push(Fault { kind: Kind::ClientsDie, trigger, ..draw_fault(false) });
+    }
+    if one_in(2) && !faults.iter().any(|fault| fault.kind.destroys_data()) {
+        use Kind::*;
+        let kind = pick(&[Pause, Partition, Deafness, Muteness, BrokenLink, FullDisk, FailingDisk]);
+        faults.push(Fault {
+            kind,
+            victims: pick(&[Victims::AnyNode, Victims::Leader]),
+            lasts: None,
+            ..draw_fault(false)
+        });
+    }
+    faults
 }
 
 fn draw_fault(follows: bool) -> Fault {
@@ -113,6 +130,6 @@ fn draw_fault(follows: bool) -> Fault {
         kind,
         victims: pick(victims),
         trigger: if follows { Trigger::After(millis(5..=8000)) } else { Trigger::During { phase, odds } },
-        lasts: if one_in(2) { millis(1..=3000) } else { millis(2000..=15_000) },
+        lasts: Some(if one_in(2) { millis(1..=3000) } else { millis(2000..=15_000) }),
     }
 }

@@ -13,13 +13,14 @@ use crate::entropy::{millis, one_in};
 use crate::faults::{self, Blow};
 use crate::judge::Judge;
 use crate::network::Port;
-use crate::schedule::{Fault, Trigger};
+use crate::schedule::{Fault, Kind, Trigger};
 use crate::workload::LONG_PAUSE_LIMIT;
 
 /// A job must publish within this long of the end of its last fault.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 /// Stale nodes get this long to spoil a finished output.
 const AFTERMATH: Duration = Duration::from_secs(3);
+const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct World {
@@ -30,7 +31,11 @@ pub struct World {
     in_force: Vec<Blow>,
     /// When each process that is down will be started, unless a fault keeps it down.
     starts: BTreeMap<Port, Duration>,
-    /// Processes that have exited, or been lost, for good.
+    /// The victims of a fault that is never mended.
+    forsaken: BTreeSet<Port>,
+    /// Clients that have closed their streams.
+    done: BTreeSet<Port>,
+    /// Processes that have given up, or been lost, for good.
     gone: BTreeSet<Port>,
     backups: Vec<Image>,
     next_backup: Duration,
@@ -49,6 +54,8 @@ impl World {
             cluster,
             schedule: schedule.into_iter().map(|fault| (fault, None)).collect(),
             in_force: Vec::new(),
+            forsaken: BTreeSet::new(),
+            done: BTreeSet::new(),
             gone: BTreeSet::new(),
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
@@ -71,7 +78,7 @@ impl World {
                 self.conclude();
                 break;
             }
-            if let Some(excuse) = self.judge.excuse().filter(|_| self.nodes().all(|node| self.gone.contains(&node))) {
+            if let Some(excuse) = self.judge.excuse().filter(|_| self.is_deserted()) {
                 self.judge.count(format!("failed loudly: {excuse}"), 1);
                 break;
             }
@@ -84,13 +91,21 @@ impl World {
         0..self.judge.workload.nodes()
     }
 
+    fn is_deserted(&self) -> bool {
+        self.nodes().all(|node| self.gone.contains(&node) || self.forsaken.contains(&node))
+    }
+
     fn mend(&mut self) {
         let now = self.judge.now();
-        for blow in self.in_force.extract_if(.., |blow| blow.until <= now) {
+        for blow in self.in_force.extract_if(.., |blow| blow.until <= Some(now)) {
             tracing::info!("{:?} of {:?} is over", blow.kind, blow.ports);
             blow.mend(&mut self.cluster);
             for &port in blow.ports.iter().filter(|&&port| !self.cluster.is_running(port)) {
                 self.starts.insert(port, now + millis(0..=300));
+            }
+            // An old copy of a voter's disk can undo the closing of a stream. The job then asks for it again.
+            if blow.kind == Kind::OldDisk || self.judge.excuse().is_some() && one_in(2) {
+                self.starts.extend(self.done.iter().map(|&port| (port, now + RESUBMISSION)));
             }
             self.last_disturbed = now;
         }
@@ -107,13 +122,14 @@ impl World {
             if is_due && !self.cluster.is_calm.load(Relaxed) {
                 self.schedule[number].1 = Some(now);
                 let ports = faults::choose(&self.cluster, fault.kind, fault.victims);
-                self.land(Blow { number, kind: fault.kind, ports, until: now + fault.lasts });
+                let (other, until) = (fastrand::usize(self.nodes()), fault.lasts.map(|lasts| now + lasts));
+                self.land(Blow { number, kind: fault.kind, ports, other, until });
             }
         }
     }
 
     fn land(&mut self, blow: Blow) {
-        if blow.ports.is_empty() {
+        if blow.ports.is_empty() || blow.until.is_none() && !self.forsake(&blow) {
             return;
         }
         let (_, k, phase) = self.place().unwrap_or_default();
@@ -129,7 +145,19 @@ impl World {
             faults::need_of(&self.cluster, &lost).into_iter().for_each(|need| self.judge.grant_excuse(need));
         }
         blow.strike(&mut self.cluster, &self.backups);
-        self.in_force.push(blow);
+        self.last_disturbed = self.judge.now();
+        self.in_force.extend(blow.until.map(|_| blow));
+    }
+
+    /// Writes off the victims of a fault that is never mended, if the job can do without them.
+    fn forsake(&mut self, blow: &Blow) -> bool {
+        let victims = blow.ports.iter().copied().chain((blow.kind == Kind::BrokenLink).then_some(blow.other)).collect();
+        if self.judge.can_council_spare(&victims) && faults::need_of(&self.cluster, &victims).is_none() {
+            tracing::info!("nodes {victims:?} will never be mended");
+            self.judge.count("faults never mended", 1);
+            self.forsaken = victims;
+        }
+        !self.forsaken.is_empty()
     }
 
     /// That of the foremost node.
@@ -171,13 +199,14 @@ impl World {
         tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
         let is_node = self.cluster.roles[port] == Role::Node;
         let Err(reason) = exit else {
-            self.gone.insert(port);
+            self.done.insert(port);
             return is_node;
         };
         if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {
-            let may_give_up = !is_node || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
+            let may_give_up =
+                !is_node || self.forsaken.contains(&port) || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
             assert!(may_give_up, "promise 5: node {port} fails though nothing is lost: {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
         }
