@@ -110,11 +110,15 @@ impl Store {
         self.state.lock().held.range(all).map(|(_, held)| held.clone()).collect()
     }
 
-    /// Writes a copy, unless the same is already here, and does not sync it. It blocks.
+    /// Writes a copy, unless a sound one is already here, and does not sync it. It blocks.
     ///
     /// Gives `false` if the copy's epoch is over.
     pub fn put(&self, stamp: Stamp, batch: &Batch) -> io::Result<bool> {
         let is_held = |state: &State| state.held.get(&stamp.id).is_some_and(|held| held.digest == batch.digest());
+        // A copy that is damaged is forgotten by reading it, and then written afresh.
+        if is_held(&self.state.lock()) {
+            let _ = self.get(stamp.id);
+        }
         let idle = {
             let mut state = self.state.lock();
             state.check()?;
