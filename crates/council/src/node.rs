@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::archive::{Archive, Record};
+use crate::archive::{Archive, Disk, Record};
 use crate::member::Chamber;
 use crate::seat::Seat;
 use crate::survey::Survey;
@@ -82,7 +82,7 @@ impl<L: Ledger> Council<L> for RaftCouncil<L> {
         Box::pin(async move {
             let job = node.chamber.config.job;
             let reply = match unseal(job, &request) {
-                Some(Request::Probe) => Reply::Report(node.report()),
+                Some(Request::Probe) => Reply::Report(node.report_to_others()),
                 Some(Request::Recruit(id)) => node.enlist(id).await,
                 Some(Request::Seat(id, message)) => node.deliver(id, message).await,
                 None => Reply::Busy,
@@ -138,6 +138,13 @@ impl<L: Ledger> Node<L> {
         let seating = self.seating.borrow();
         let seats = self.chamber.archive.report(|id| seating.seats.contains_key(&id));
         Report { incarnation: self.chamber.config.incarnation, leader, seats, companions: seating.companions.clone() }
+    }
+
+    /// Seats that have stood down for their disk make no quorum, and must not keep dormant ones from being revived.
+    fn report_to_others(&self) -> Report {
+        let (mut report, can_write) = (self.report(), self.chamber.archive.disk() != Disk::Failing);
+        report.seats.iter_mut().for_each(|seat| seat.running &= can_write);
+        report
     }
 
     /// Surveys the others for as long as this process has a seat that it might have to take uninvited.
