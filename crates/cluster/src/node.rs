@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use thresh_council::{Council, Peers, RaftCouncil, Slate};
-use thresh_exchange::Gauges;
+use thresh_exchange::{Gauges, Interrupted};
 use thresh_reads::Batch;
 use thresh_transport::Stream;
 use tokio::sync::watch;
@@ -188,7 +188,14 @@ impl Node {
         match self.station.store.take(stamp, batch, sync).await {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
-            Err(error) => Response::Later(error.to_string()),
+            Err(error) => {
+                // The sender accuses the link, and of its two ends the leader could pick the wrong one.
+                if let Some(desk) = self.station.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == stamp.epoch)
+                {
+                    desk.interrupter.interrupt(Interrupted::Local(error.to_string()));
+                }
+                Response::Later(error.to_string())
+            }
         }
     }
 }
