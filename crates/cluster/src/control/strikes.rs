@@ -15,6 +15,17 @@ const NOTABLE_LAG: Duration = Duration::from_secs(2);
 /// The two ends of a broken link, the lesser first. A node that fails by itself is both ends.
 pub(super) type Breakage = (usize, usize);
 
+/// What has broken, given who accuses whom. Two nodes that cannot reach each other never start their teams, so both
+/// fall silent on all their other links. Those who accuse one of them, and are not accused back, have seen only that.
+pub(super) fn breakages(accusations: &BTreeSet<(usize, usize)>) -> BTreeSet<Breakage> {
+    let is_mutual = |&(by, of): &(usize, usize)| accusations.contains(&(of, by));
+    let quarrelling: BTreeSet<usize> =
+        accusations.iter().filter(|&&(by, of)| by != of && is_mutual(&(by, of))).map(|&(by, _)| by).collect();
+    let first_hand =
+        accusations.iter().filter(|&accusation| is_mutual(accusation) || !quarrelling.contains(&accusation.1));
+    first_hand.map(|&(by, of)| (by.min(of), by.max(of))).collect()
+}
+
 #[derive(Default)]
 pub(super) struct Strikes {
     struck: BTreeMap<usize, Duration>,
@@ -86,6 +97,12 @@ impl Strikes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_two_ends_of_a_broken_link_are_not_also_blamed_for_their_silence() {
+        let accusations = BTreeSet::from([(0, 3), (3, 0), (1, 0), (1, 3), (2, 3), (4, 5)]);
+        assert_eq!(breakages(&accusations), BTreeSet::from([(0, 3), (4, 5)]));
+    }
 
     #[test]
     fn a_node_cut_off_from_several_is_benched_alone_and_only_the_second_time() {

@@ -10,7 +10,7 @@ use super::{Coordinator, Effect};
 use crate::config::host_part;
 use crate::control::ledger::{Command, Ledger, View};
 use crate::control::messages::State;
-use crate::control::strikes::Breakage;
+use crate::control::strikes::breakages;
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 const GATHERING: Duration = Duration::from_secs(5);
@@ -109,15 +109,15 @@ impl Coordinator {
         if now < *since + SETTLING || !accused.iter().all(has_answered) {
             return None;
         }
-        let (mut breakages, mut causes) = (BTreeSet::<Breakage>::new(), BTreeMap::new());
+        let (mut accusations, mut causes) = (BTreeSet::new(), BTreeMap::new());
         for (node, report) in self.reports() {
             let State::Broken { accused, cause } = &report.state else { continue };
             let others = if accused.is_empty() { &[node][..] } else { accused };
-            breakages.extend(others.iter().map(|&other| (node.min(other), node.max(other))));
+            accusations.extend(others.iter().map(|&other| (node, other)));
             causes.insert(node, cause.clone());
         }
         self.complaints = None;
-        for node in self.strikes.blame(now, &breakages, self.config.node) {
+        for node in self.strikes.blame(now, &breakages(&accusations), self.config.node) {
             self.bench(now, node, causes.get(&node).map_or("others cannot reach it", String::as_str));
         }
         causes.pop_first().map(|(node, cause)| format!("node {node} reports: {cause}"))

@@ -60,7 +60,11 @@ impl Coordinator {
                 Outcome::Failed("stopped by a client".to_owned())
             })
         } else if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
-            self.time_left(now).is_zero().then(|| Outcome::Failed(format!("no headway for {limit} s: {reason}")))
+            // However short the limit, a node that breaks the team gets the two tries that it takes to find it.
+            let least = if self.pause.is_some() { Duration::ZERO } else { 3 * self.ledger.view.patience };
+            let has_had_time = self.troubled_since.is_some_and(|since| now >= since + least);
+            (has_had_time && self.time_left(now).is_zero())
+                .then(|| Outcome::Failed(format!("no headway for {limit} s: {reason}")))
         } else {
             let is_forsaken = self.is_awaiting_streams() && now > self.client_seen + self.config.pause_limit;
             is_forsaken.then(|| Outcome::Failed(format!("no client for {limit} s: {}", self.want_of_streams())))
