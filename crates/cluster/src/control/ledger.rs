@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
-use crate::source::{Declared, Extent, Source, SourceId};
+use crate::source::{Declared, Extent, Source, SourceId, hash_of};
 
 /// Older faults are forgotten, which bounds the ledger and the bulletins.
 const MOST_FAULTS: usize = 200;
@@ -120,9 +120,9 @@ impl Ledger {
         self.sources.iter().find(|source| source.id == id)
     }
 
-    /// Rises with every change to the sources, once all are declared.
-    pub(crate) fn sources_version(&self) -> usize {
-        self.sources.len() + self.sources.iter().filter(|source| source.closed.is_some()).count()
+    /// Differs whenever the sources do, even from those of a ledger that has been lost or rolled back.
+    pub(crate) fn sources_version(&self) -> u64 {
+        hash_of(&self.sources.iter().map(|source| (source.id, source.closed)).collect::<Vec<_>>())
     }
 
     /// Says how inputs differ from those that the job has committed to under `slot`.

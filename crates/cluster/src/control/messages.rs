@@ -98,7 +98,7 @@ pub(crate) struct Beat {
     pub report: Report,
     /// The edition of the last bulletin. The answer is held back while it would be the same.
     pub edition: u64,
-    pub sources_version: Option<usize>,
+    pub sources_version: Option<u64>,
 }
 
 /// What the leader tells a node.
@@ -113,7 +113,7 @@ pub(crate) struct Bulletin {
     pub roster: Roster,
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
-    pub sources_version: usize,
+    pub sources_version: u64,
     /// Left out before the first epoch, and if the node has this version.
     pub sources: Option<Arc<Vec<Source>>>,
     pub faults: Vec<Fault>,
