@@ -100,7 +100,7 @@ fn simulate(seed: u64, plant: Option<Plant>) -> Verdict {
     Verdict { digest, tally: judge.tally() }
 }
 
-/// Tokio would swallow the panic of a task. Only Raft may panic, and only once most of its voters have forgotten.
+/// Tokio would swallow the panic of a task. Only Raft may panic, and only once voters have forgotten.
 fn fail_on_panic(judge: &Arc<Judge>) {
     let judge = judge.clone();
     std::panic::set_hook(Box::new(move |panic| {

@@ -60,7 +60,10 @@ impl Blow {
             match self.kind {
                 Kind::PowerLoss => judge.disk(port).lose_power(),
                 Kind::WipedDisk | Kind::LostForGood => judge.harm(port, false, |_| Disk::default()),
-                Kind::OldDisk => judge.harm(port, false, |_| Disk::holding(backups[port].clone())),
+                Kind::OldDisk => {
+                    judge.note_old_disk();
+                    judge.harm(port, false, |_| Disk::holding(backups[port].clone()));
+                }
                 Kind::FlippedBits => judge.harm(port, true, |disk| (disk.rot(), disk).1),
                 Kind::FullDisk => judge.disk(port).set_ailment(Some(Ailment::Full)),
                 Kind::FailingDisk => judge.disk(port).set_ailment(Some(Ailment::Failing)),

@@ -97,6 +97,11 @@ impl Judge {
         record.founding.is_some() && !record.lacks_quorum(nodes.clone())
     }
 
+    pub fn note_old_disk(&self) {
+        self.record.lock().has_council_forgotten = true;
+    }
+
+    /// Whether a vote may have been cast by a seat that had forgotten its past.
     pub fn has_council_forgotten(&self) -> bool {
         self.record.lock().has_council_forgotten
     }
