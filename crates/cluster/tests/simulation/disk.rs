@@ -137,11 +137,11 @@ impl Disk {
         }
     }
 
-    /// Flips a few bits in each file.
+    /// Flips a few bits of what each file has on the disk.
     pub fn rot(&self) {
-        for file in self.0.lock().files.iter_mut().filter(|file| !file.cached.is_empty()) {
+        for file in self.0.lock().files.iter_mut().filter(|file| !file.durable.is_empty()) {
             for _ in 0..fastrand::usize(..4) {
-                let (at, bit) = (fastrand::usize(..file.cached.len()), 1 << fastrand::u8(..8));
+                let (at, bit) = (fastrand::usize(..file.durable.len()), 1 << fastrand::u8(..8));
                 file.flips.push(at);
                 [&mut file.cached, &mut file.durable]
                     .into_iter()
