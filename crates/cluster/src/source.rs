@@ -62,15 +62,25 @@ pub struct FileFacts {
 impl FileFacts {
     /// Looks at a file's two ends, unless its size and time of modification are still those of `earlier`.
     pub fn of(path: &Path, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
-        let metadata = path.metadata().ok();
-        let size = metadata.as_ref().map(|metadata| metadata.len());
-        let modified = metadata.and_then(|m| m.modified().ok()?.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        if let Some(earlier) = earlier.filter(|earlier| (Some(earlier.size), earlier.modified) == (size, modified)) {
+        let seen = size_and_time(path);
+        if let Some(earlier) = earlier.filter(|earlier| seen == Some((earlier.size, earlier.modified))) {
             return Ok(earlier);
         }
+        let modified = seen.unwrap_or_default().1;
         let input = Input::open(path)?;
         Ok(Self { size: input.size(), modified, fingerprint: input.fingerprint(), batches: input.batches(batch_size) })
     }
+
+    /// Whether the file has been written to or replaced since. One that has been removed is still as it was.
+    pub(crate) fn are_outdated(&self, path: &Path) -> bool {
+        size_and_time(path).is_some_and(|seen| seen != (self.size, self.modified))
+    }
+}
+
+fn size_and_time(path: &Path) -> Option<(u64, Duration)> {
+    let metadata = path.metadata().ok()?;
+    let modified = metadata.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Some((metadata.len(), modified.unwrap_or_default()))
 }
 
 /// How a source reaches the job.

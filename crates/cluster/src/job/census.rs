@@ -90,7 +90,11 @@ impl Census {
         }
         let batches =
             if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
-        let remedy = if source.is_stream() { "submit the stream again" } else { "start a node that can read the file" };
+        let remedy = if source.is_stream() {
+            "submit the stream again"
+        } else {
+            "let a node read the file, as it was when the job began"
+        };
         Some(format!(
             "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"
         ))

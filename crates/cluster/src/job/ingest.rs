@@ -69,7 +69,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
         let errands = census::errands(&sources, &censuses, crew.team.size());
         if errands.iter().any(|errands| !errands.is_empty()) {
             crew.reporter.set_state(State::Working);
-            read_files(crew, &sources, &censuses, &errands)?;
+            read_files(crew, &sources, &files, &censuses, &errands)?;
         } else {
             await_rest(crew, &sources, &censuses)?;
         }
@@ -107,7 +107,14 @@ fn open_desk(crew: &Crew, register: BTreeMap<BatchId, u64>) {
     })));
 }
 
-fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[Vec<Errand>]) -> Result<()> {
+/// `files` are as this member saw them for the census.
+fn read_files(
+    crew: &Crew,
+    sources: &[Source],
+    files: &[Declared],
+    censuses: &[Census],
+    errands: &[Vec<Errand>],
+) -> Result<()> {
     let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
     for &errand in &errands[crew.team.rank()] {
         match errand {
@@ -122,7 +129,10 @@ fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[V
         inputs.into_iter().map(|(source, input)| input.map(|it| (source, it))).collect();
     let inputs = inputs.map_err(|error| Halt::from(error).interrupt(crew))?;
     let copies = Copies::new(crew);
-    let save = |source: usize, ordinal, batch| copies.save(BatchId { source: sources[source].id, ordinal }, batch);
+    let save = |source: usize, ordinal, batch| {
+        ensure_unmodified(&sources[source], files)?;
+        copies.save(BatchId { source: sources[source].id, ordinal }, batch)
+    };
 
     let threads = crew.team.threads().div_ceil(wholes.len().max(1));
     crew.team.map(wholes, |source| {
@@ -141,6 +151,17 @@ fn read_files(crew: &Crew, sources: &[Source], censuses: &[Census], errands: &[V
         save(source, ordinal, batch.map_err(|error| Halt::from(error).interrupt(crew))?)
     })?;
     copies.finish()
+}
+
+/// Keeps what has just been read from being saved if it may be of another version of the file. The next census tells.
+fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
+    let name = &source.declared.name;
+    match files.iter().find(|file| file.name == *name).map(|file| &file.supply) {
+        Some(Supply::File(facts)) if facts.are_outdated(Path::new(name)) => {
+            Err(Interrupted::Local(format!("{source} was modified while it was being read")))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn read_whole(

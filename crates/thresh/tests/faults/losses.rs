@@ -21,6 +21,11 @@ fn remove_the_file(job: &Job) {
     fs::remove_file(job.path(FILE)).unwrap();
 }
 
+fn restore_the_file(job: &Job) {
+    fs::write(job.path("restored"), SAMPLE.text(FILE)).unwrap();
+    fs::rename(job.path("restored"), job.path(FILE)).unwrap();
+}
+
 #[test]
 fn it_names_the_batches_and_the_nodes_and_fails_after_the_stated_time() {
     let limit = Duration::from_secs(10);
@@ -70,9 +75,20 @@ fn it_carries_on_from_the_files_if_they_are_there() {
 fn it_goes_on_when_a_missing_file_is_put_back() {
     let mut job = lose_two(Setup::nodes(5).without_stream(), remove_the_file);
     job.await_pause(FILE);
-    fs::write(job.path("restored"), SAMPLE.text(FILE)).unwrap();
-    fs::rename(job.path("restored"), job.path(FILE)).unwrap();
+    restore_the_file(&job);
     job.survives_losing(&[3, 4]);
+}
+
+#[test]
+fn a_file_that_is_overwritten_while_it_is_read_is_not_mixed_with_its_former_self() {
+    let mut job = Setup::nodes(3).without_stream().start();
+    job.run_until(job.all(), Spot::INGEST);
+    let other: Vec<u8> = SAMPLE.text(FILE).iter().map(|&byte| if byte == b'T' { b'G' } else { byte }).collect();
+    fs::write(job.path(FILE), other).unwrap();
+    job.release_all();
+    job.await_pause(FILE);
+    restore_the_file(&job);
+    job.succeeds();
 }
 
 #[test]
