@@ -30,7 +30,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 /// The pause after a node that is not the leader doubles from this up to [`STAGGER`].
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
-/// A node that finds no leader says so this often, and gives up after it if it has met another version.
+/// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
+/// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -145,6 +146,9 @@ impl Follower {
                 // Seconds are counted one by one, so that time for which this process was stopped does not count.
                 () = sleep_until(next_second) => {
                     (seconds, next_second) = (seconds + 1, Instant::now() + SECOND);
+                    if seconds >= REMINDER_SECONDS && self.progress.report().published && !self.config.terms.serve {
+                        return Ok(Bulletin { outcome: Some(Outcome::Published), ..self.bulletin.borrow().clone() });
+                    }
                     if seconds >= self.leaderless_limit() || seconds >= REMINDER_SECONDS && other_version.is_some() {
                         return Err(other_version.unwrap_or_else(|| self.want_of_leader(&search, seconds)));
                     }
