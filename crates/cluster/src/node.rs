@@ -185,7 +185,8 @@ impl Node {
         let Ok(batch) = Batch::decode(batch) else {
             return Response::Later("a copy was damaged on its way".to_owned());
         };
-        match self.station.store.take(stamp, batch, sync).await {
+        let limit = self.station.bulletin.borrow().roster.disk_patience();
+        match self.station.store.take(stamp, batch, sync, limit).await {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {

@@ -12,6 +12,9 @@ use super::ledger::Outcome;
 use crate::config::Location;
 use crate::source::{Declared, Source};
 
+/// No link is given up after a shorter silence.
+pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(6);
+
 /// The time between a node's beats. It grows with the job so that the leader hears at most a thousand a second.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
@@ -131,6 +134,11 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
+    /// How long saving a batch may take. A busy disk is slower than any link.
+    pub fn disk_patience(&self) -> Duration {
+        4 * self.patience.max(LEAST_PATIENCE)
+    }
+
     /// The node number of each rank of the team.
     pub fn members(&self, nodes: usize) -> Vec<usize> {
         (0..nodes).filter(|node| self.absent.binary_search(node).is_err()).collect()

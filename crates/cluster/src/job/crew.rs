@@ -23,9 +23,6 @@ use crate::store::Store;
 use crate::store::copier::{Copier, partners};
 use crate::store::desk::Desk;
 
-/// A copy may have to wait for a busy disk, so it gets this many times a link's patience.
-const COPY_PATIENCE: u32 = 4;
-
 /// The parts of a node that outlast its epochs.
 pub(crate) struct Station {
     pub config: Arc<Config>,
@@ -72,7 +69,7 @@ impl Crew {
             epoch: roster.epoch,
             partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),
             turn: AtomicUsize::new(0),
-            limit: COPY_PATIENCE * roster.patience,
+            limit: roster.disk_patience(),
         };
         Ok(Self { station, team, roster, members, locations, copier: Arc::new(copier), reporter })
     }

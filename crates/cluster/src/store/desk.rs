@@ -50,8 +50,8 @@ impl Desk {
             return Response::Later("no second host is left to hold a copy".to_owned());
         }
         let stamp = Stamp { id, epoch: self.copier.epoch, first: true };
-        let (here, there) =
-            tokio::join!(biased; self.store.take(stamp, batch.clone(), true), self.copier.copy(id, &batch, true));
+        let here = self.store.take(stamp, batch.clone(), true, self.copier.limit);
+        let (here, there) = tokio::join!(biased; here, self.copier.copy(id, &batch, true));
         match here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time)) {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),

@@ -16,10 +16,12 @@ mod segment;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 pub(crate) use segment::Stamp;
 use thresh_reads::{Batch, Summary};
+use tokio::time::{Instant, timeout_at};
 
 use crate::platform::{File, Platform};
 use crate::source::{BatchId, SourceId};
@@ -67,6 +69,7 @@ struct State {
     segments_made: usize,
     unsynced: Vec<Arc<dyn File>>,
     has_unsynced_names: bool,
+    syncing_since: Option<Instant>,
     failure: Option<String>,
 }
 
@@ -179,6 +182,7 @@ impl Store {
     /// Makes durable all that was put before the call. Callers that come together share one sync.
     pub async fn sync(self: &Arc<Self>) -> io::Result<()> {
         let (store, turn) = (self.clone(), self.syncing.clone().lock_owned().await);
+        self.state.lock().syncing_since = Some(Instant::now());
         let sync = move || {
             let _turn = turn;
             let (files, names) = {
@@ -189,6 +193,7 @@ impl Store {
             let synced = files.iter().try_for_each(|file| file.sync().inspect_err(|_| file.uncache()));
             let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
             let mut state = store.state.lock();
+            state.syncing_since = None;
             state.failure = state.failure.take().or(synced.err().map(|error| error.to_string()));
             state.check()
         };
@@ -196,13 +201,19 @@ impl Store {
     }
 
     /// [`Store::put`] for tasks, followed by a sync if asked for.
-    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, sync: bool) -> io::Result<bool> {
-        let store = self.clone();
-        let is_in_time = self.platform.scheduler.offload(move || store.put(stamp, &batch)).await?;
-        if is_in_time && sync {
-            self.sync().await?;
-        }
-        Ok(is_in_time)
+    ///
+    /// A disk may hang instead of failing. `limit` runs from the start of the sync under way, so that is waited out once.
+    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, sync: bool, limit: Duration) -> io::Result<bool> {
+        let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
+        let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
+        let taken = async {
+            let is_in_time = self.platform.scheduler.offload(move || store.put(stamp, &batch)).await?;
+            if is_in_time && sync {
+                self.sync().await?;
+            }
+            Ok(is_in_time)
+        };
+        timeout_at(deadline, taken).await.map_err(hung)?
     }
 }
 

@@ -107,6 +107,21 @@ fn the_job_goes_on_without_a_leader_whose_disk_fails_to_sync() {
 }
 
 #[test]
+fn the_job_goes_on_without_a_leader_whose_disk_hangs() {
+    is_done_without(DiskFault::SyncsHang);
+}
+
+#[test]
+fn a_job_that_has_published_ends_well_though_no_disk_has_room_to_record_that() {
+    let mut job = Setup { pause_limit: 20, ..Setup::nodes(3) }.start();
+    job.run_until([0], Spot::PUBLISH);
+    job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::Full)).collect());
+    job.release_all();
+    job.succeeds();
+    assert!(job.has_seen(&Event::DiskFailed(DiskFault::Full)));
+}
+
+#[test]
 fn a_job_whose_disks_are_all_full_says_so_and_resumes_once_there_is_room() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(3).without_stream() }.start();
     job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::Full)).collect());

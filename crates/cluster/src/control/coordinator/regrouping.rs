@@ -9,7 +9,7 @@ use thresh_report::Fault;
 use super::{Coordinator, Effect};
 use crate::config::host_part;
 use crate::control::ledger::{Command, Ledger, View};
-use crate::control::messages::State;
+use crate::control::messages::{LEAST_PATIENCE, State};
 use crate::control::strikes::breakages;
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
@@ -85,7 +85,7 @@ impl Coordinator {
         if !is_due || members.len() < self.config.terms.copies() {
             return None;
         }
-        let least_patience = Duration::from_secs(6) + 20 * Duration::from_millis(members.len() as u64);
+        let least_patience = LEAST_PATIENCE + 20 * Duration::from_millis(members.len() as u64);
         let patience =
             (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
         let spans_hosts = self.spans_hosts();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use thresh_cluster::{Disk, File};
 
-use super::{DiskFault, Event, RIG};
+use super::{DiskFault, Event, POLL, RIG};
 
 pub struct Unreliable(pub Arc<dyn Disk>);
 
@@ -60,6 +60,9 @@ impl File for UnreliableFile {
 
     fn sync(&self) -> io::Result<()> {
         let bytes = self.sound.size()?;
+        while unless(DiskFault::SyncsHang).is_err() {
+            std::thread::sleep(100 * POLL);
+        }
         unless(DiskFault::SyncsFail).and_then(|()| self.sound.sync())?;
         RIG.record(Event::Synced { file: self.name.clone(), bytes });
         Ok(())

@@ -57,6 +57,7 @@ pub enum DiskFault {
     /// Writes stop halfway.
     Full,
     SyncsFail,
+    SyncsHang,
     ReadsFail,
 }
 
