@@ -5,7 +5,7 @@ use std::time::Duration;
 
 /// A link or node that breaks again within this time is taken to be at fault, and not just unlucky.
 const REMEMBERED: Duration = Duration::from_secs(120);
-/// A node's first time on the bench. Each further one is twice as long.
+/// A node's first time on the bench. Each further one is twice as long, so that in the end any job has the time to finish.
 const FIRST_BENCHING: Duration = Duration::from_secs(5);
 /// No node is left out for slowness before all the others have waited this long for it.
 const LEAST_LAG: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ pub(super) fn breakages(accusations: &BTreeSet<(usize, usize)>) -> BTreeSet<Brea
 #[derive(Default)]
 pub(super) struct Strikes {
     struck: BTreeMap<usize, Duration>,
-    /// How often each node has been benched, and until when it last was.
+    /// How often each node has been benched, and since when it last was.
     benched: BTreeMap<usize, (u32, Duration)>,
     lag: BTreeMap<usize, Duration>,
 }
@@ -76,14 +76,15 @@ impl Strikes {
     }
 
     pub fn bench(&mut self, now: Duration, node: usize) {
-        let (times, until) = self.benched.entry(node).or_default();
-        *until = now + FIRST_BENCHING * (1 << (*times).min(4));
-        *times += 1;
+        let (times, since) = self.benched.entry(node).or_default();
+        (*times, *since) = (*times + 1, now);
         self.lag.remove(&node);
     }
 
-    pub fn is_benched(&self, now: Duration, node: usize) -> bool {
-        self.benched.get(&node).is_some_and(|&(_, until)| now < until)
+    /// A job that cannot go on anyway has nothing to lose by trying a node again soon.
+    pub fn is_benched(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
+        let term = |times: u32| FIRST_BENCHING * if is_job_paused { 1 } else { 2u32.saturating_pow(times - 1) };
+        self.benched.get(&node).is_some_and(|&(times, since)| now < since + term(times))
     }
 
     /// A new process has no past.
@@ -102,6 +103,14 @@ mod tests {
     fn the_two_ends_of_a_broken_link_are_not_also_blamed_for_their_silence() {
         let accusations = BTreeSet::from([(0, 3), (3, 0), (1, 0), (1, 3), (2, 3), (4, 5)]);
         assert_eq!(breakages(&accusations), BTreeSet::from([(0, 3), (4, 5)]));
+    }
+
+    #[test]
+    fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
+        let mut strikes = Strikes::default();
+        (0..10).for_each(|_| strikes.bench(Duration::ZERO, 1));
+        assert!(strikes.is_benched(Duration::from_secs(2000), 1, false));
+        assert!(!strikes.is_benched(Duration::from_secs(6), 1, true));
     }
 
     #[test]

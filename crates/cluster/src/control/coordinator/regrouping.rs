@@ -37,6 +37,10 @@ impl Coordinator {
         self.leave_out(node, why);
     }
 
+    pub(super) fn is_benched(&self, now: Duration, node: usize) -> bool {
+        self.strikes.is_benched(now, node, self.pause.is_some())
+    }
+
     fn leave_out(&mut self, node: usize, why: &str) {
         if self.ledger.view.members.contains_key(&node) {
             self.lost.entry(node).or_insert_with(|| why.to_owned());
@@ -73,8 +77,7 @@ impl Coordinator {
         let mut members = old.members.clone();
         members.retain(|node, _| !self.lost.contains_key(node));
         let kept = members.len();
-        let available =
-            self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.strikes.is_benched(now, node));
+        let available = self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.is_benched(now, node));
         members.extend(available.map(|(&node, follower)| (node, follower.incarnation)));
 
         let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));

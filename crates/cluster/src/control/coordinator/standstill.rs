@@ -21,7 +21,7 @@ impl Coordinator {
                 list_numbers(undeclared)
             ));
         }
-        let is_usable = |node: &usize| self.followers.contains_key(node) && !self.strikes.is_benched(now, *node);
+        let is_usable = |node: &usize| self.followers.contains_key(node) && !self.is_benched(now, *node);
         let missing = || {
             let missing: Vec<usize> = (0..self.nodes()).filter(|node| !is_usable(node)).collect();
             let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", self.departures.get(node)?)));
