@@ -86,6 +86,7 @@ impl Node {
             budget: Arc::new(Workload::of(&config, 0).budget(config.memory, &config.spill_dir)),
             observer: platform.observer.clone(),
             desk: watch::Sender::new(None),
+            backlog: Mutex::default(),
             shelf: Mutex::default(),
             logbook: Mutex::new(Logbook::new()),
             leader_messages: Arc::default(),
@@ -142,6 +143,10 @@ impl Node {
             Request::Copy { epoch, id, batch, sync } => {
                 self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await
             }
+            Request::Relieve { scatter, batch, rank } => match &*station.backlog.lock() {
+                Some(backlog) if backlog.grant(scatter, batch, rank) => Response::Done,
+                _ => Response::Refused("the batch is taken".to_owned()),
+            },
             Request::Reach(source) => {
                 Response::Reach(station.store.holdings(source).last().map_or(0, |held| held.stamp.id.ordinal + 1))
             }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::messages::{Beat, Bulletin};
 use crate::control::status::Status;
 use crate::job::lookup::Directory;
+use crate::job::relief::ScatterId;
 use crate::source::{BatchId, Extent, SourceId};
 
 /// What a connection is for. It is the dialler's second frame, after its version.
@@ -46,6 +47,8 @@ pub(crate) enum Request {
     Reach(SourceId),
     /// To any node: hold the second copy of a batch.
     Copy { epoch: u64, id: BatchId, batch: Bytes, sync: bool },
+    /// To a batch's scanner: leave it to the member of this rank.
+    Relieve { scatter: ScatterId, batch: usize, rank: usize },
     /// To any node: who owns which k-mers.
     Directory,
     /// To an owner: the counts of k-mers, each with its place under that plan.

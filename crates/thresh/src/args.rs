@@ -153,6 +153,8 @@ pub enum Mechanism {
     DirectSending,
     /// Large teams send in two hops
     Relaying,
+    /// Nodes that are done cut batches for slower ones
+    Relief,
     /// Counted shards are copied to a second node
     Spares,
 }

@@ -13,6 +13,8 @@ use crate::args::{Job, Mechanism};
 use crate::state::{SECRET, STATE, StateDir};
 use crate::{machine, memory};
 
+/// With fewer batches for each node, asking to help costs more than it can save.
+const RELIEF_FROM_BATCHES: usize = 64;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 pub fn state_dir(job: &Job) -> Result<StateDir> {
@@ -69,6 +71,7 @@ pub fn configure(
             parts: cluster.parts,
             routing,
             remedies,
+            relief_from: uses(Mechanism::Relief).then_some(RELIEF_FROM_BATCHES),
             spare_shards: uses(Mechanism::Spares),
         },
         node: 0,

@@ -73,6 +73,7 @@ impl Milestone {
             summary: reads.summary.clone(),
             batches: reads.batches + self.batches as usize,
             to_scan: reads.to_scan.iter().copied().chain(carried).collect(),
+            to_assist: reads.to_assist.clone(),
             carried: Some(self.source),
         }
     }

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::lookup::Shelf;
 use super::record::Logbook;
+use super::relief::Backlog;
 use crate::config::{Config, Location};
 use crate::control::ledger::Outcome;
 use crate::control::messages::{Bulletin, Phase, Roster, State};
@@ -35,6 +36,7 @@ pub(crate) struct Station {
     pub budget: Arc<Budget>,
     pub observer: Arc<dyn Observer>,
     pub desk: watch::Sender<Option<Arc<Desk>>>,
+    pub backlog: Mutex<Option<Arc<Backlog>>>,
     pub shelf: Mutex<Option<Arc<Shelf>>>,
     pub logbook: Mutex<Logbook>,
     pub leader_messages: Arc<AtomicU64>,

@@ -39,6 +39,8 @@ pub(super) struct Reads {
     pub batches: usize,
     /// This member's share, each with its number among all.
     pub to_scan: Vec<(usize, BatchId)>,
+    /// Batches of other members' shares that it holds too: the scanner's rank, the number, and the batch.
+    pub to_assist: Vec<(usize, usize, BatchId)>,
     /// The source whose batches are not reads, but the contigs of the round before.
     pub carried: Option<SourceId>,
 }
@@ -278,6 +280,8 @@ fn seal(crew: &Crew, holdings: &[Held], roll: Roll) -> Result<Reads> {
         first_numbers.insert(source, batches);
         batches += extent.batches as usize;
     }
-    let to_scan = roll.to_scan.into_iter().map(|id| (first_numbers[&id.source] + id.ordinal as usize, id)).collect();
-    Ok(Reads { manifest: hash_of(&roll.extents), summary, batches, to_scan, carried: None })
+    let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
+    let to_scan = roll.to_scan.into_iter().map(|id| (number(id), id)).collect();
+    let to_assist = roll.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
+    Ok(Reads { manifest: hash_of(&roll.extents), summary, batches, to_scan, to_assist, carried: None })
 }

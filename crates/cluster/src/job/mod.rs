@@ -13,6 +13,7 @@ pub mod lookup;
 mod placement;
 pub mod publish;
 pub mod record;
+pub mod relief;
 mod roll;
 mod room;
 mod scatter;

@@ -27,6 +27,8 @@ struct Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Order {
     Scan,
+    /// The member of this rank scans it, and may need help.
+    Assist(usize),
     /// No other host holds it.
     Copy,
     /// It was never acknowledged, and other reads have since been saved under its name.
@@ -40,6 +42,8 @@ pub(super) struct Roll {
     pub register: BTreeMap<BatchId, u64>,
     /// Each batch is scanned by exactly one member. Ascending.
     pub to_scan: Vec<BatchId>,
+    /// Batches that it holds and others scan, each with its scanner. Ascending.
+    pub to_assist: Vec<(BatchId, usize)>,
     pub to_copy: Vec<BatchId>,
     /// Of all that the team holds.
     pub extents: BTreeMap<SourceId, Extent>,
@@ -65,11 +69,13 @@ pub(super) fn call(crew: &Crew, holdings: &[Held]) -> Result<Roll> {
     for (order, id) in send(team, orders)? {
         match order {
             Order::Scan => roll.to_scan.push(id),
+            Order::Assist(scanner) => roll.to_assist.push((id, scanner)),
             Order::Copy => roll.to_copy.push(id),
             Order::Forget => crew.station.store.forget(id),
         }
     }
     roll.to_scan.sort_unstable();
+    roll.to_assist.sort_unstable();
     register.iter().for_each(|(id, &digest)| roll.extents.entry(id.source).or_default().add(id.ordinal, digest));
     roll.extents = team.all_reduce(roll.extents, |mut all, more| {
         more.into_iter().for_each(|(source, extent)| all.entry(source).or_default().merge(extent));
@@ -97,7 +103,8 @@ fn decide(mut claims: Vec<Claim>, locations: &[Location], firsts_are_even: bool)
         let cost = |claim: &&Claim| (!(firsts_are_even && claim.first), scans[claim.holder], !claim.first);
         let scanner = sound.iter().min_by_key(cost).expect("the latest claim is sound").holder;
         scans[scanner] += 1;
-        orders.push((scanner, (Order::Scan, id)));
+        let order_for = |holder| if holder == scanner { Order::Scan } else { Order::Assist(scanner) };
+        orders.extend(sound.iter().map(|claim| (claim.holder, (order_for(claim.holder), id))));
         if locations.len() > 1 && !sound.iter().any(|claim| are_apart(scanner, claim.holder)) {
             orders.push((scanner, (Order::Copy, id)));
         }
@@ -128,7 +135,16 @@ mod tests {
         let (register, orders) = decide(claims.to_vec(), &locations, true);
         assert_eq!(register.into_values().collect::<Vec<_>>(), [5, 6, 8]);
         let (scan, copy, forget) = (Order::Scan, Order::Copy, Order::Forget);
-        let expected = [(0, scan, 0), (0, scan, 1), (0, copy, 1), (0, forget, 2), (2, scan, 2), (2, copy, 2)];
+        let expected = [
+            (0, scan, 0),
+            (2, Order::Assist(0), 0),
+            (0, scan, 1),
+            (1, Order::Assist(0), 1),
+            (0, copy, 1),
+            (0, forget, 2),
+            (2, scan, 2),
+            (2, copy, 2),
+        ];
         assert_eq!(orders, expected.map(|(holder, order, ordinal)| (holder, (order, id(ordinal)))));
     }
 }

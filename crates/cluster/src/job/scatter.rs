@@ -18,6 +18,8 @@ use thresh_table::{Budget, Cutter, Origin, Pile, Plan, Routes};
 use super::crew::Crew;
 use super::ingest::Reads;
 use super::placement::{Means, Stock};
+use super::relief::{Backlog, Offers};
+use crate::source::BatchId;
 
 /// A parcel's tag is its intake's index above its batch's number.
 const BATCH_BITS: u32 = 48;
@@ -103,21 +105,39 @@ pub(super) fn scatter(
         lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
     }
     let lanes_for = |batch| if lacking.contains(batch) { &to_all } else { &to_new };
-    let batches: Vec<_> = reads.to_scan.iter().filter(|&&(number, _)| !lanes_for(number).ends.is_empty()).collect();
+    let is_needed = |number| !lanes_for(number).ends.is_empty();
+    let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
+
+    let id = (crew.roster.epoch, reads.manifest, plan.k());
+    let backlog = Backlog::new(id, batches.iter().map(|&(number, _)| number));
+    *crew.station.backlog.lock() = Some(backlog.clone());
+    let held = reads.to_assist.iter().copied().filter(|&(_, number, _)| is_needed(number));
+    let mut offers = Offers::new(crew, id, reads.batches, held);
 
     crew.reporter.expect(batches.len());
     team.exchange_into(Arc::new(Intakes(intakes)), |post| {
-        let cut = |(cutter, spans): &mut (Cutter, Vec<_>), index: usize| {
-            let &(number, id) = batches[index];
+        let cut = |(cutter, spans): &mut (Cutter, Vec<_>), (number, id): (usize, BatchId)| {
             let (batch, lanes) = (crew.station.store.get(id)?, lanes_for(number));
             let origin = if reads.carried == Some(id.source) { Origin::Carried } else { Origin::Reads };
             cutter.cut(batch.stretches(spans), origin, &lanes.routes, |lane, parcel| {
                 let (owner, intake) = lanes.ends[lane as usize];
                 post.send(owner, (intake as u64) << BATCH_BITS | number as u64, parcel)
-            })?;
+            })
+        };
+        let tools = || (Cutter::new(plan), Vec::new());
+        team.for_each(batches.len(), tools, |tools, index| {
+            if backlog.grant(id, batches[index].0, team.rank()) {
+                cut(tools, batches[index])?;
+            }
             crew.reporter.advance();
             Ok(())
-        };
-        team.for_each(batches.len(), || (Cutter::new(plan), Vec::new()), cut).map(drop)
+        })?;
+        loop {
+            let granted = offers.take()?;
+            if granted.is_empty() {
+                return Ok(());
+            }
+            team.for_each(granted.len(), tools, |tools, index| cut(tools, granted[index]))?;
+        }
     })
 }

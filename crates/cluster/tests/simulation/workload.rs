@@ -55,6 +55,7 @@ impl Workload {
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             remedies: Remedies::default(),
+            relief_from: Some(0),
             spare_shards: one_in(2),
         };
         let reads = draw_reads();

@@ -1,0 +1,101 @@
+//! Lets a member that has cut all its batches take over some of a slower one's, of which it holds the second copy.
+//!
+//! A scanner works through its [`Backlog`] from the front. Helpers ask for single batches, from the back, and stop
+//! asking a scanner at its first refusal. Each batch is granted to one member for good, so a request may be repeated.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Interrupted, Result};
+
+use super::crew::Crew;
+use crate::source::BatchId;
+use crate::wire::{Request, Response};
+
+/// Names one scatter: the epoch, the manifest of the input, and k.
+pub(crate) type ScatterId = (u64, u64, usize);
+
+/// A batch with its number among all.
+type Numbered = (usize, BatchId);
+
+/// The batches that this member is to cut in one scatter.
+pub(crate) struct Backlog {
+    id: ScatterId,
+    /// By the batch's number: the rank that has taken it, if one has.
+    takers: Mutex<BTreeMap<usize, Option<usize>>>,
+}
+
+impl Backlog {
+    pub(super) fn new(id: ScatterId, batches: impl Iterator<Item = usize>) -> Arc<Self> {
+        Arc::new(Self { id, takers: Mutex::new(batches.map(|batch| (batch, None)).collect()) })
+    }
+
+    /// Whether it falls to `rank` to cut this batch.
+    pub fn grant(&self, id: ScatterId, batch: usize, rank: usize) -> bool {
+        id == self.id && self.takers.lock().get_mut(&batch).is_some_and(|taker| *taker.get_or_insert(rank) == rank)
+    }
+}
+
+/// What this member could cut for others.
+pub(super) struct Offers<'a> {
+    crew: &'a Crew,
+    id: ScatterId,
+    /// By the rank of each scanner that has not refused yet, in the order of numbers.
+    queues: BTreeMap<usize, Vec<Numbered>>,
+}
+
+impl<'a> Offers<'a> {
+    /// `held` gives each batch's scanner and number, in the order of numbers. The job has `batches` in all.
+    pub fn new(
+        crew: &'a Crew,
+        id: ScatterId,
+        batches: usize,
+        held: impl Iterator<Item = (usize, usize, BatchId)>,
+    ) -> Self {
+        let is_worthwhile = crew.config().terms.relief_from.is_some_and(|least| batches >= least * crew.team.size());
+        let mut queues = BTreeMap::<usize, Vec<_>>::new();
+        for (scanner, number, batch) in held.filter(|_| is_worthwhile) {
+            queues.entry(scanner).or_default().push((number, batch));
+        }
+        Self { crew, id, queues }
+    }
+
+    /// Asks every scanner for one batch, and gives those that were granted. None are once there is no more to do.
+    pub fn take(&mut self) -> Result<Vec<Numbered>> {
+        let next_of = |(scanner, queue): (&usize, &mut Vec<_>)| Some((*scanner, queue.pop()?));
+        let asked: Vec<(usize, Numbered)> = self.queues.iter_mut().filter_map(next_of).collect();
+        let requests = asked.iter().map(|&(scanner, (batch, _))| self.ask(scanner, batch));
+        let answers = self.crew.team.wait(futures_util::future::try_join_all(requests))??;
+        let mut granted = Vec::new();
+        for ((scanner, batch), is_granted) in asked.into_iter().zip(answers) {
+            if is_granted {
+                granted.push(batch);
+            } else {
+                self.queues.remove(&scanner);
+            }
+        }
+        Ok(granted)
+    }
+
+    /// With no answer, the batch may have been granted to no avail, so the scatter cannot be completed.
+    async fn ask(&self, scanner: usize, batch: usize) -> Result<bool> {
+        let (crew, request) = (self.crew, Request::Relieve { scatter: self.id, batch, rank: self.crew.team.rank() });
+        match crew.station.bulk.call_within(crew.copier.limit, crew.members[scanner], &request).await {
+            Ok(answer) => Ok(matches!(answer, Response::Done)),
+            Err(error) => Err(Interrupted::Link { peer: scanner, cause: error.to_string() }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_granted_to_one_member_however_often_it_asks() {
+        let backlog = Backlog::new((2, 0, 31), [4, 5].into_iter());
+        let asks = [((1, 0, 31), 5, 3), ((2, 0, 31), 5, 7), ((2, 0, 31), 5, 7), ((2, 0, 31), 5, 3), ((2, 0, 31), 6, 3)];
+        assert_eq!(asks.map(|(id, batch, rank)| backlog.grant(id, batch, rank)), [false, true, true, false, false]);
+    }
+}
