@@ -74,3 +74,13 @@ fn the_work_of_a_very_slow_node_moves_elsewhere() {
     job.release_all();
     assert_eq!(job.survives_losing(&[2]).per_node.len(), 3);
 }
+
+#[test]
+fn a_slow_barrier_names_the_node_that_it_waits_for() {
+    let mut job = Setup::nodes(4).start();
+    job.run_until([2], Spot::SCATTER);
+    assert_eq!(job.await_status("a node is waited for", |status| !status.waiting_for.is_empty()).waiting_for, [2]);
+    eventually("the log names it", || job.node(0).output().contains("waiting for node 2 on").then_some(()));
+    job.release_all();
+    job.succeeds();
+}
