@@ -61,18 +61,18 @@ impl Link {
         mut stream: impl AsyncRead + Unpin,
         values: &mpsc::Sender<Vec<u8>>,
     ) -> Result<std::convert::Infallible> {
-        let mut sequence = Sequence::default();
+        let (mut sequence, mut ended) = (Sequence::default(), 0);
         loop {
             let prefix = self.receive(&mut stream, frame::PREFIX).await?;
             let len = u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes"));
             let bytes = self.receive(&mut stream, len as usize).await?;
             match sequence.arrive(self.parse(&bytes)?.number, &bytes) {
-                Arrival::Due => self.handle(&bytes, values).await?,
+                Arrival::Due => self.handle(&bytes, &mut ended, values).await?,
                 Arrival::NotDue => continue,
                 Arrival::Lost => return Err(self.broken("a frame went missing")),
             }
             while let Some(bytes) = sequence.release() {
-                self.handle(&bytes, values).await?;
+                self.handle(&bytes, &mut ended, values).await?;
             }
         }
     }
@@ -93,12 +93,16 @@ impl Link {
         Ok(bytes)
     }
 
-    async fn handle(&self, bytes: &[u8], values: &mpsc::Sender<Vec<u8>>) -> Result<()> {
+    /// `ended` is the last step whose end mark has come on this link.
+    async fn handle(&self, bytes: &[u8], ended: &mut u32, values: &mpsc::Sender<Vec<u8>>) -> Result<()> {
         let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
         match kind {
             Kind::Ping => return Ok(()),
             Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
             Kind::Parcels | Kind::End => {}
+        }
+        if step <= *ended {
+            return Err(self.broken("a frame after the end of its step"));
         }
         let mut opened = self.switch.opened.subscribe();
         if *opened.wait_for(|&opened| opened >= step).await.expect("the switch outlives its links") != step {
@@ -110,6 +114,7 @@ impl Link {
             self.switch.route(step, parcel.ok_or_else(|| self.broken("a malformed parcel"))?).await?;
         }
         if kind == Kind::End {
+            *ended = step;
             self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop));
         }
         Ok(())

@@ -1,0 +1,28 @@
+//! A node starts whatever its files of batches hold, even records whose checksums are forged.
+#![no_main]
+
+use std::sync::Arc;
+
+use thresh_cluster::{Folder, Node, Platform};
+use thresh_exchange::Threads;
+use thresh_transport::{Gate, Secret};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What precedes the record, its source, ordinal, epoch and rank among the copies, a false length, and its batch.
+type Record<'a> = (&'a [u8], [u64; 4], Option<u64>, &'a [u8]);
+
+static GATE: std::sync::LazyLock<Gate> = std::sync::LazyLock::new(|| Gate::new(&Secret::from_bytes(b"unused")));
+
+libfuzzer_sys::fuzz_target!(|records: Vec<Record>| {
+    let mut segment = Vec::new();
+    for (rubble, stamp, false_length, body) in records {
+        let (digest, length) = (xxh3_64(body), false_length.unwrap_or(8 + body.len() as u64));
+        let fields = stamp.into_iter().chain([length, digest]).flat_map(u64::to_le_bytes);
+        let header: Vec<u8> = b"thresh\x00\x01".iter().copied().chain(fields).collect();
+        segment.extend([rubble, &header, &xxh3_64(&header).to_le_bytes(), &digest.to_le_bytes(), body].concat());
+    }
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("batches-0-1"), segment).unwrap();
+    let platform = Platform::new(Arc::new(GATE.clone()), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
+    thresh_fuzz::hurried_runtime().block_on(Node::start(thresh_fuzz::configure(folder.path()), platform)).unwrap();
+});
