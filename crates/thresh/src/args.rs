@@ -9,6 +9,9 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use thresh_rules::Options;
 
+/// Four times the largest job that has been tested.
+pub const MOST_NODES: usize = 4096;
+
 /// Stands among the peers for a node that was never started. Connections to it are refused at once.
 pub const NOWHERE: &str = "127.0.0.1:0";
 
@@ -68,7 +71,7 @@ struct MinCount(Option<u64>);
 #[command(next_help_heading = "Cluster")]
 pub struct Cluster {
     /// Nodes to start on this machine [default: one for every 4 cores, from 3 to 8]
-    #[arg(long, value_name = "N", conflicts_with = "peers", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    #[arg(long, value_name = "N", conflicts_with = "peers", value_parser = clap::value_parser!(u16).range(1..=MOST_NODES as i64))]
     pub nodes: Option<u16>,
 
     /// Threads of each node [default: its share of the cores]
@@ -246,7 +249,7 @@ fn parse_min_count(text: &str) -> Result<MinCount, String> {
 }
 
 /// A bare K, M, G or T is a power of 1024, as it is for Slurm.
-fn parse_size(text: &str) -> Result<u64, String> {
+pub fn parse_size(text: &str) -> Result<u64, String> {
     let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
     let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);
     size.map(|size| size.0).ok_or_else(|| "give a size such as 512M or 60G".to_owned())

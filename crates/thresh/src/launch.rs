@@ -79,7 +79,8 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let listeners: Vec<_> = (0..nodes).map(|_| thresh_transport::listen("127.0.0.1:0")).collect::<Result<_, _>>()?;
     let peers: Vec<_> = listeners.iter().map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<_>>()?;
     let secret_file = setup::secret_file(job, &state)?;
-    let config = setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, nodes)?;
+    let config =
+        setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
     output::prepare(&job.assembly)?;
     memory::prepare_children(&config);

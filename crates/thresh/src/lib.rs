@@ -9,6 +9,7 @@ mod machine;
 mod member;
 mod memory;
 mod output;
+mod plan;
 mod setup;
 mod slurm;
 mod state;
@@ -61,6 +62,8 @@ enum Command {
     /// Assemble reads, on nodes started here or as one node of a job that spans hosts
     #[command(after_help = WAYS_TO_ASSEMBLE)]
     Assemble(args::Job),
+    /// Estimate the nodes, memory and disk that an assembly will need
+    Plan(plan::Args),
     /// Assemble reads in one process, plainly: the definition of the right answer
     Reference(args::Reference),
     /// Make a synthetic genome with known repeats and errors, and its reads
@@ -108,6 +111,7 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
             _ => launch::run(&job, log),
         },
         Command::LaunchedNode(args) => launch::run_child(&args, refit),
+        Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
         Command::Submit(args) => client::submit::run(&args),

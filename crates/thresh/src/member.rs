@@ -54,7 +54,7 @@ pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[rank])).count();
     state.ensure_room(&inputs, 1, peers.len())?;
     let secret_file = setup::secret_file(job, &state)?;
-    let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, neighbours)?;
+    let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, setup::Share::among(neighbours))?;
 
     if !is_rejoining {
         output::prepare(&job.assembly)?;

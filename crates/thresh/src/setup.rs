@@ -37,14 +37,20 @@ pub fn secret_file(job: &Job, state: &StateDir) -> Result<PathBuf> {
     Ok(std::path::absolute(path)?)
 }
 
-/// The configuration that all nodes on this machine share. There are `neighbours` of them.
-pub fn configure(
-    job: &Job,
-    peers: Vec<String>,
-    inputs: Vec<Declared>,
-    secret: &[u8],
-    neighbours: usize,
-) -> Result<Config> {
+/// What one node has of its machine, unless the user says otherwise.
+pub struct Share {
+    pub cores: usize,
+    pub memory: u64,
+}
+
+impl Share {
+    pub fn among(nodes: usize) -> Self {
+        Self { cores: (machine::cores() / nodes).max(1), memory: machine::memory() / 10 * 9 / nodes as u64 }
+    }
+}
+
+/// The configuration that all nodes on this machine have in common.
+pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &[u8], share: Share) -> Result<Config> {
     let cluster = &job.cluster;
     ensure!(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
@@ -83,8 +89,8 @@ pub fn configure(
         inputs,
         out: std::path::absolute(&job.assembly.out)?,
         spill_dir: PathBuf::new(),
-        threads: cluster.threads.map_or((machine::cores() / neighbours).max(1), usize::from),
-        memory: cluster.memory.unwrap_or(machine::memory() / 10 * 9 / neighbours as u64),
+        threads: cluster.threads.map_or(share.cores, usize::from),
+        memory: cluster.memory.unwrap_or(share.memory),
         send_budget: 0,
         pause_limit: Duration::from_secs(cluster.pause_limit),
     };

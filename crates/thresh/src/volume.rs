@@ -10,8 +10,8 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 
 /// A file's first batch, and how many times its size the whole is.
 pub struct Volume {
-    pub sample: Batch,
-    pub scale: f64,
+    sample: Batch,
+    scale: f64,
 }
 
 enum Stop {
@@ -40,6 +40,10 @@ impl Volume {
         // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
         let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
         Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0) })
+    }
+
+    pub fn bases(&self) -> u64 {
+        (self.sample.summary().bases as f64 * self.scale) as u64
     }
 
     /// The bytes of one copy of all its batches.

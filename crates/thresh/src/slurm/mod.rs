@@ -16,6 +16,7 @@ use self::meeting::{Card, Meeting};
 pub use self::step::{Step, allocated_cores, allocated_memory};
 use crate::args::Job;
 use crate::member::{self, DECLARED, Member};
+use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
 
@@ -61,8 +62,8 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     }
 
     let identity = [&secret[..], &roster.lineage.to_le_bytes()].concat();
-    let mut config = setup::configure(job, roster.peers.clone(), inputs, &identity, step.tasks_here)?;
-    config.threads = job.cluster.threads.map_or(step.cores.min(machine::cores()), usize::from);
+    let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };
+    let mut config = setup::configure(job, roster.peers.clone(), inputs, &identity, share)?;
     config.location.host = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
     let member = Member { config, rank: step.task, state, listener, secret_file, shows_progress };
