@@ -43,8 +43,10 @@ const MOST_SEND_BYTES: usize = 16 << 20;
 const GRAPH_PER_FRAGMENT_BYTE: [f64; 2] = [3.5, 9.0];
 /// Bytes of super-k-mers for each byte of fragments, in a repetitive genome at 40x.
 const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
-/// Bytes of super-k-mers for each byte that is kept for lookups, with its index.
-const WIRE_PER_KEPT_BYTE: f64 = 1.5;
+/// Kept shards take a byte for each base of the reads at this k. Fewer super-k-mers repeat as k grows, so their size
+/// is in proportion to k, until most of them are whole reads.
+const K_OF_A_KEPT_BYTE: u64 = 80;
+const K_OF_WHOLE_READS: usize = 105;
 const READ_BASES: u64 = 150;
 const GREATEST_K: usize = 127;
 
@@ -91,7 +93,7 @@ impl Workload {
 
     /// With this much it writes nothing to disk but the batches.
     pub fn liked(&self) -> u64 {
-        let kept = if self.keeps_shards() { (self.pile_bytes() as f64 / WIRE_PER_KEPT_BYTE) as u64 } else { 0 };
+        let kept = if self.keeps_shards() { self.kept_bytes() } else { 0 };
         let counting = self.pile_bytes() + self.work_bytes(shard_bytes(self.k(), self.kmers(), self.nodes));
         let walking = self.graph_bytes(self.fragment_bytes()) + kept.max(self.fragment_bytes());
         self.floor() + counting.max(walking)
@@ -127,6 +129,11 @@ impl Workload {
 
     fn keeps_shards(&self) -> bool {
         !self.options.unitigs || self.options.min_count.is_none()
+    }
+
+    /// In the last round, which keeps the most.
+    fn kept_bytes(&self) -> u64 {
+        self.bases / self.nodes as u64 * self.greatest_k().min(K_OF_WHOLE_READS) as u64 / K_OF_A_KEPT_BYTE
     }
 
     fn fragment_bytes(&self) -> u64 {
