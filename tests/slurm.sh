@@ -57,7 +57,8 @@ expect_reference() {
 }
 
 expect_no_scratch() { [[ -z $(ls scratch) ]] || fail "scratch is left: $(find scratch)"; }
-wipe_scratch() { rm -r scratch/thresh-*; }
+wipe_all() { rm -r scratch/thresh-*; }
+wipe_most() { rm -r scratch/thresh-*/node-[0-3]; }
 
 # An open stream holds each job in mid-run until its fault has happened.
 a_job_outlives_a_task_and_then_a_node() {
@@ -75,12 +76,14 @@ a_job_outlives_a_task_and_then_a_node() {
 }
 
 a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped() {
-    start_example wiped "$first" --stream late
-    thresh submit -o wiped --stream late --no-close "$second" > /dev/null
-    requeue wiped wipe_scratch
-    thresh submit -o wiped --stream late "$second" > /dev/null
-    expect_reference wiped
-    expect_no_scratch
+    for wipe in wipe_all wipe_most; do
+        start_example $wipe "$first" --stream late
+        thresh submit -o $wipe --stream late --no-close "$second" > /dev/null
+        requeue $wipe $wipe
+        thresh submit -o $wipe --stream late "$second" > /dev/null
+        expect_reference $wipe
+        expect_no_scratch
+    done
 }
 
 a_requeued_job_resumes_from_a_shared_state() {

@@ -47,6 +47,8 @@ const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
 /// is in proportion to k, until most of them are whole reads.
 const K_OF_A_KEPT_BYTE: u64 = 80;
 const K_OF_WHOLE_READS: usize = 105;
+/// Kept shards are made while the budget is at its fullest, so some go to disk even if all would fit in the end.
+const MOST_DISPLACED_BYTES: u64 = 128 * MIB;
 const READ_BASES: u64 = 150;
 const GREATEST_K: usize = 127;
 
@@ -91,12 +93,18 @@ impl Workload {
         self.minimum_for(self.fragment_bytes())
     }
 
-    /// With this much it writes nothing to disk but the batches.
+    /// With this much it writes little to disk but the batches.
     pub fn liked(&self) -> u64 {
         let kept = if self.keeps_shards() { self.kept_bytes() } else { 0 };
         let counting = self.pile_bytes() + self.work_bytes(shard_bytes(self.k(), self.kmers(), self.nodes));
         let walking = self.graph_bytes(self.fragment_bytes()) + kept.max(self.fragment_bytes());
         self.floor() + counting.max(walking)
+    }
+
+    /// What it writes to disk besides the batches, if it has this much memory and no more than it would like.
+    pub fn spilled(&self, memory: u64) -> u64 {
+        let displaced = if self.keeps_shards() { (self.kept_bytes() * 3 / 5).min(MOST_DISPLACED_BYTES) } else { 0 };
+        self.liked().saturating_sub(memory).max(displaced)
     }
 
     /// The minimum of a node whose fragments have this size.

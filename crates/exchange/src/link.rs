@@ -128,3 +128,24 @@ impl Link {
         Interrupted::Link { peer: self.switch.ports[self.port].peer, cause: cause.to_string() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Grid, Routing, Setup, Team, Threads};
+
+    #[test]
+    fn one_link_cannot_end_a_step_for_another() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().unwrap();
+        let _within = runtime.enter();
+        let (near, mut far): (Vec<_>, Vec<_>) = (0..2).map(|_| tokio::io::duplex(1024)).unzip();
+        for number in 0..2 {
+            let mut end = frame::begin(0);
+            frame::seal(&mut end, number, 1, Kind::End);
+            runtime.block_on(far[0].write_all(&end)).unwrap();
+        }
+        let (grid, patience, scheduler) = (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));
+        let setup = Setup { rank: 0, grid, threads: 1, send_budget: 4096, patience, scheduler, gauges: Arc::default() };
+        assert!(matches!(Team::new(setup, near).exchange(|_| Ok(())), Err(Interrupted::Link { peer: 1, .. })));
+    }
+}

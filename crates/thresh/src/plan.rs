@@ -46,10 +46,10 @@ struct Plan {
     bases: u64,
     nodes: usize,
     threads: usize,
-    /// With this much, nothing is spilled to disk.
+    /// With this much, little is spilled to disk.
     memory_bytes: u64,
     least_memory_bytes: u64,
-    /// The saved batches, and what is spilled for want of memory.
+    /// The saved batches, and what is spilled.
     disk_bytes: u64,
     /// The smallest job that can run at all.
     fewest_nodes: usize,
@@ -86,7 +86,7 @@ impl Plan {
         };
         let (liked, least_memory_bytes) = (workload(nodes).liked(), workload(nodes).minimum());
         let saved = volumes.iter().map(Volume::packed_bytes).sum::<u64>() * nodes.min(2) as u64 / nodes as u64;
-        let disk_bytes = saved + liked.saturating_sub(memory);
+        let disk_bytes = saved + workload(nodes).spilled(memory);
         Ok(Self {
             bases,
             nodes,

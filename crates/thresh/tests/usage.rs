@@ -169,6 +169,28 @@ fn status_and_the_log_show_phase_nodes_and_faults() {
 }
 
 #[test]
+fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory() {
+    let bench = Bench::new();
+    let reads = bench.simulate("--genome-size 1M");
+    bench.write("all.fq.gz", common::gzip(reads.iter().map(|name| bench.read(name)).collect::<String>().as_bytes()));
+    let plan = |args: &str| {
+        bench.write("plan.json", bench.run(&format!("plan {OPTIONS} --json {args} all.fq.gz")));
+        bench.json("plan.json")
+    };
+    let roomy = plan("--memory 1G");
+    bench.run(&format!("assemble {OPTIONS} --nodes 3 --keep-state --batch-size 1M -o out all.fq.gz"));
+    let files = (0..3).flat_map(|node| fs::read_dir(bench.path(&format!("out/state/node-{node}"))).unwrap());
+    let disk = files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / 3;
+    for (name, used) in [("bases", bench.json("out/run.json")["bases"].as_u64().unwrap()), ("disk_bytes", disk)] {
+        assert!(roomy[name].as_u64().unwrap().abs_diff(used) < used / 10, "{name} is {used}: {roomy}");
+    }
+    assert_eq!(roomy["nodes"], 3);
+    let tight = plan(&format!("--memory {}", roomy["memory_bytes"].as_u64().unwrap() - 1));
+    assert!(tight["nodes"].as_u64() > Some(3) || tight["disk_bytes"].as_u64() > roomy["disk_bytes"].as_u64());
+    assert!(bench.fail("plan --memory 1M all.fq.gz").contains("give more --memory"));
+}
+
+#[test]
 fn completions_know_the_options() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(Bench::new().run(&format!("completions {shell}")).contains("min-count"));

@@ -6,9 +6,9 @@ pub mod query;
 pub mod status;
 pub mod submit;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::Client;
@@ -17,6 +17,9 @@ use thresh_transport::{Gate, Secret};
 use crate::args::peer_list;
 use crate::machine;
 use crate::state::{PEERS, SECRET, STATE};
+
+/// A script may start a client right after its job, before that has written down its addresses.
+const START_UP: Duration = Duration::from_secs(3);
 
 /// How to reach a job.
 #[derive(clap::Args)]
@@ -50,11 +53,21 @@ impl Contact {
         let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some();
         ensure!(is_named, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
         let in_state = |name| state.clone().unwrap_or_default().join(name);
-        let peers = self.peers.clone().unwrap_or_else(|| format!("@{}", in_state(PEERS).display()));
+        let peers = self.peers.clone().unwrap_or_else(|| {
+            await_file(&in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
+            format!("@{}", in_state(PEERS).display())
+        });
         let peers =
             peer_list(&peers).context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
         let gate = Gate::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
         let client = Client::new(Arc::new(gate), &peers, Duration::from_secs(self.timeout));
         machine::runtime(machine::cores().min(8))?.block_on(command(Arc::new(client)))
+    }
+}
+
+fn await_file(path: &Path, limit: Duration) {
+    let began = Instant::now();
+    while !path.exists() && began.elapsed() < limit {
+        std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -76,8 +76,8 @@ fn describe(status: &Status, units_per_second: Option<f64>) -> String {
     for node in status.waiting_for.iter().map(|&node| &status.nodes[node]) {
         parts.push(format!("waiting for node {} on {}", node.node, node.host.as_deref().unwrap_or("an unknown host")));
     }
-    if status.total > 0 {
-        parts.push(format!("{}%", (100 * status.done / status.total).min(100)));
+    if let Some(percent) = (100 * status.done).checked_div(status.total) {
+        parts.push(format!("{}%", percent.min(100)));
     }
     if let Some(rate) = units_per_second {
         parts.push(match status.phase {
