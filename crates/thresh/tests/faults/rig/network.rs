@@ -94,18 +94,23 @@ impl Route {
         mut chance: fastrand::Rng,
     ) {
         let mut in_flight = FuturesUnordered::new();
-        let (mut sent, mut latest) = (0, 0);
+        let (mut sent, mut latest, mut echo) = (0, 0, None);
         loop {
             tokio::select! {
                 biased;
                 Some((number, frame)) = in_flight.next() => {
-                    if number < latest {
-                        RIG.record(Event::Overtaken(stepper::phase()));
+                    // Delays reorder nothing where each frame waits for an answer, so each also comes again after the next.
+                    let is_echoed = number > latest && RIG.script().is_garbling;
+                    let late = if is_echoed { echo.replace((number, Vec::clone(&frame))) } else { None };
+                    for (number, frame) in [(number, frame)].into_iter().chain(late) {
+                        if number < latest {
+                            RIG.record(Event::Overtaken(stepper::phase()));
+                        }
+                        latest = latest.max(number);
+                        self.await_open().await;
+                        // The other direction passes on the news that the receiver has closed.
+                        drop(write_frame(&mut writer, &[&frame]).await);
                     }
-                    latest = latest.max(number);
-                    self.await_open().await;
-                    // The other direction passes on the news that the receiver has closed.
-                    drop(write_frame(&mut writer, &[Vec::as_slice(&frame)]).await);
                 }
                 Some(frame) = frames.recv(), if in_flight.len() < FRAMES_IN_FLIGHT => {
                     // The greeting is part of the handshake.
