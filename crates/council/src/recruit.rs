@@ -87,10 +87,9 @@ impl Recruiter<'_> {
     fn wanted(&self, membership: &Membership, candidates: &[Candidate]) -> Option<BTreeSet<SeatId>> {
         let hosts: BTreeMap<_, _> = candidates.iter().map(|candidate| (candidate.rank, candidate.host)).collect();
         let is_working = |id: &SeatId| *id == self.id || self.is_working(*id, hosts.contains_key(&id.rank));
-        if membership.voter_ids().all(|id| is_working(&id))
-            && membership.voter_ids().any(|id| !hosts.contains_key(&id.rank))
-        {
-            // Nothing is broken, and the spread over hosts cannot be judged yet.
+        let is_sound = membership.voter_ids().all(|id| is_working(&id));
+        if hosts.is_empty() || is_sound && membership.voter_ids().any(|id| !hosts.contains_key(&id.rank)) {
+            // The spread over hosts cannot be judged yet. Dropping seeds that are merely late could leave one host a majority.
             return None;
         }
         let latest_voters = membership.get_joint_config().iter().rev().flatten().copied();

@@ -56,6 +56,19 @@ fn a_host_is_lost_with_all_its_nodes(spot: Spot) {
     job.survives_losing(&[0, 1]);
 }
 
+#[test]
+fn founders_that_start_late_do_not_leave_one_host_a_majority_of_the_votes() {
+    let mut job = on_three_hosts().prepare();
+    (0..3).for_each(|node| job.start_node(node));
+    job.await_pause("have not joined");
+    assert_eq!(job.await_status("there is a leader", |_| true).voters.len(), 5);
+    (3..6).for_each(|node| job.start_node(node));
+    job.await_first_team();
+    job.run_until([0], Spot::INGEST);
+    job.kill([0, 1]);
+    job.survives_losing(&[0, 1]);
+}
+
 /// Any two of these nodes share streamed batches, so each loss is survived only if the last was made good.
 #[test]
 fn second_copies_and_voters_are_restored_so_that_node_after_node_can_be_lost() {

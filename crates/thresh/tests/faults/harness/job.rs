@@ -51,11 +51,16 @@ impl Setup {
 
     /// Returns with the first team formed and held at [`Spot::START`].
     pub fn start(self) -> Job {
-        let mut job = Job::new(self);
-        job.change(|script| script.holds = job.all().map(|node| (node, Spot::START)).collect());
+        let mut job = self.prepare();
         job.start_all();
-        job.all().for_each(|node| _ = job.await_hold(node));
-        job.await_whole_council();
+        job.await_first_team();
+        job
+    }
+
+    /// Starts no node.
+    pub fn prepare(self) -> Job {
+        let job = Job::new(self);
+        job.change(|script| script.holds = job.all().map(|node| (node, Spot::START)).collect());
         job
     }
 
@@ -243,6 +248,12 @@ impl Job {
             }
             holds(&status).then_some(status)
         })
+    }
+
+    #[track_caller]
+    pub fn await_first_team(&self) {
+        self.all().for_each(|node| _ = self.await_hold(node));
+        self.await_whole_council();
     }
 
     /// Until then, one more loss may be one too many.
