@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::leader::is_gone;
 use super::ledger::{Ledger, Outcome};
-use super::messages::{Beat, Bulletin, Hello, beat_interval};
+use super::messages::{Beat, Bulletin, Hello, State, beat_interval};
 use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
@@ -194,8 +194,12 @@ impl Follower {
                 self.config.node
             );
         }
+        let trouble = match self.progress.report().state {
+            State::Broken { cause, .. } => format!(" (its last trouble: {cause})"),
+            _ => String::new(),
+        };
         format!(
-            "node {} has found no leader for {} s, and gives up after {} s: most of nodes {:?} must be up and within reach, \
+            "node {} has found no leader for {} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and within reach, \
              with their state folders; start them, or run the same command again on all",
             self.config.node,
             seconds,
