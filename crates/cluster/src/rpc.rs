@@ -186,8 +186,11 @@ impl Line {
     }
 }
 
+/// The size is found first, since growing the buffer would copy a batch again.
 fn encode(message: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("messages can be encoded")
+    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_io(message, Vec::with_capacity(size)));
+    encoded.expect("messages can be encoded")
 }
 
 async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {

@@ -87,7 +87,7 @@ impl<K: Pod> Counts<K> {
         assert!(slots <= 1 << 32, "a table has fewer than 2^31 keys");
         self.bits = slots.ilog2();
         if self.slots.len() < slots {
-            self.slots = Pages::zeroed(slots);
+            self.slots = Pages::touched(slots);
             self.filled = vec![0; slots / 2 + 1];
         }
     }

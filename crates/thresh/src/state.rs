@@ -95,7 +95,11 @@ impl StateDir {
 
     /// Removes these nodes' folders, side by side because they are large.
     pub fn remove_nodes(&self, nodes: std::ops::Range<usize>) {
-        nodes.into_par_iter().for_each(|node| drop(fs::remove_dir_all(self.node(node))));
+        nodes.into_par_iter().map(|node| self.node(node)).for_each(|folder| {
+            let files: Vec<_> = fs::read_dir(&folder).into_iter().flatten().flatten().collect();
+            files.par_iter().for_each(|file| drop(fs::remove_file(file.path())));
+            let _ = fs::remove_dir_all(folder);
+        });
     }
 
     /// Removes the folders of nodes that are not running, and then the rest if nothing else is left.
