@@ -5,8 +5,6 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
-#[cfg(target_arch = "x86_64")]
-const CACHE_LINE: usize = 64;
 const SMALL_PAGE: usize = 4 << 10;
 pub const HUGE_PAGE: usize = 2 << 20;
 /// Arrays of this size or more are mapped, so that dropping one gives its memory back to the system at once.
@@ -80,44 +78,4 @@ pub fn prefetch<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
-}
-
-/// Copies bytes that will not be read for a long time. Whole cache lines go straight to memory, without being fetched
-/// from it first and without evicting anything.
-pub fn copy_past_cache(target: &mut [u8], source: &[u8]) {
-    assert_eq!(target.len(), source.len());
-    #[cfg(target_arch = "x86_64")]
-    if source.len() >= 8 * CACHE_LINE {
-        use std::arch::x86_64::{__m128i, _mm_sfence, _mm_stream_si128};
-        let start = target.as_ptr().align_offset(CACHE_LINE);
-        let end = start + (source.len() - start) / CACHE_LINE * CACHE_LINE;
-        target[..start].copy_from_slice(&source[..start]);
-        target[end..].copy_from_slice(&source[end..]);
-        let slots: &mut [__m128i] = bytemuck::cast_slice_mut(&mut target[start..end]);
-        // SAFETY: every x86-64 processor has both instructions, each slot is aligned and ours to write, and the fence
-        // comes before anything else can touch them.
-        unsafe {
-            for (slot, bytes) in slots.iter_mut().zip(source[start..end].as_chunks::<16>().0) {
-                _mm_stream_si128(slot, bytemuck::cast(*bytes));
-            }
-            _mm_sfence();
-        }
-        return;
-    }
-    target.copy_from_slice(source);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_copy_past_the_cache_is_a_plain_copy_at_any_alignment() {
-        let source: Vec<u8> = (0..700).map(|at| (at % 251 + 1) as u8).collect();
-        for (start, len) in (0..64).flat_map(|start| [0, 511, 512, 575, 700].map(|len| (start, len))) {
-            let mut target = vec![0; 800];
-            copy_past_cache(&mut target[start..][..len], &source[..len]);
-            assert_eq!(target, [&vec![0; start], &source[..len], &vec![0; 800 - start - len]].concat());
-        }
-    }
 }

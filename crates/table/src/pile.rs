@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Extent, Lease};
-use crate::pages::{HUGE_PAGE, Pages, copy_past_cache};
+use crate::pages::{HUGE_PAGE, Pages};
 use crate::parcel;
 use crate::plan::Plan;
 use crate::record::SLACK;
@@ -131,7 +131,7 @@ impl Chunk {
     fn append(&mut self, records: &[u8]) -> bool {
         let fits = self.len + records.len() + SLACK <= self.bytes.len();
         if fits {
-            copy_past_cache(&mut self.bytes[self.len..][..records.len()], records);
+            self.bytes[self.len..][..records.len()].copy_from_slice(records);
             self.len += records.len();
         }
         fits
