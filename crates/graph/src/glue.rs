@@ -11,6 +11,8 @@
 //! - *Work.* A piece is sent once, when it is made, so n pieces cost fewer than 2n records. Bases are sent again at
 //!   each level above them, but at two bits each they weigh less than the bookkeeping that would keep them still
 //!   (`journal/joining.md`).
+//! - *The tail.* The last rounds move almost nothing, yet each costs a frame on every link. So the last few pieces all
+//!   go to one node, which does those rounds alone.
 //! - *No conflicts.* A piece is in exactly one bucket at a time, and nothing depends on the order of arrival.
 
 use thresh_dna::Kmer;
@@ -19,6 +21,9 @@ use thresh_exchange::{Result, Team};
 use crate::mail::{self, Inbox, Outbox, Routes};
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
+
+/// One node glues so many words for each member in about the time that the team takes for an empty round.
+const LAST_WORDS_PER_NODE: usize = 128;
 
 /// What the pieces share at their open ends.
 #[derive(Clone, Copy)]
@@ -40,19 +45,18 @@ impl Seams {
 
     /// Sends a piece to its next seam, or finishes it.
     #[inline]
-    fn dispatch<const W: usize>(self, piece: &Piece, outcome: &mut Outcome, outbox: &mut Outbox) -> Result<()> {
+    fn dispatch<const W: usize>(self, piece: &Piece, finished: &mut Vec<Word>, outbox: &mut Outbox) -> Result<()> {
         let Self { k, overlap } = self;
         if piece.open == [false; 2] {
-            piece::write_linear::<W>(&mut outcome.finished, piece.sequence, piece.total_count, k);
+            piece::write_linear::<W>(finished, piece.sequence, piece.total_count, k);
             return Ok(());
         }
         let ends = [Seam::<W>::at(piece, 0, overlap), Seam::at(piece, 1, overlap)];
         if piece.open[0] & piece.open[1] & (ends[0].key == ends[1].key) {
             let period = piece.sequence.bases() - overlap;
-            piece::write_cycle::<W>(&mut outcome.finished, piece.sequence, period, piece.total_count, k);
+            piece::write_cycle::<W>(finished, piece.sequence, period, piece.total_count, k);
             return Ok(());
         }
-        outcome.sent = true;
         outbox.push_by_hash(Seam::more_urgent(piece.open, ends).hash, piece.record)
     }
 }
@@ -60,8 +64,8 @@ impl Seams {
 /// One node's state between rounds.
 pub(crate) struct Gluing {
     seams: Seams,
-    /// What the last round made here.
-    outcomes: Vec<Outcome>,
+    /// Lists of the unitigs that have been finished here.
+    finished: Vec<Vec<Word>>,
     arrived: Inbox,
 }
 
@@ -69,48 +73,66 @@ impl Gluing {
     /// Sends the pieces in some lists of records to their first seams.
     pub fn begin<const W: usize>(team: &Team, seams: Seams, lists: Vec<&[Word]>) -> Result<Self> {
         let routes = Routes::for_lists(team, &lists)?;
-        let (outcomes, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
-            let mut outcome = Outcome::default();
-            Piece::read_all(list).try_for_each(|piece| seams.dispatch::<W>(&piece, &mut outcome, outbox))?;
-            Ok(outcome)
+        let (finished, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
+            let mut finished = Vec::new();
+            Piece::read_all(list).try_for_each(|piece| seams.dispatch::<W>(&piece, &mut finished, outbox))?;
+            Ok(finished)
         })?;
-        Ok(Self { seams, outcomes, arrived })
+        Ok(Self { seams, finished, arrived })
     }
 
-    /// Runs rounds until no piece is open. Gives the unitigs that were finished on this node, and the number of rounds.
+    /// Runs rounds until no piece is open. Gives the unitigs that were finished on this node, and the number of rounds
+    /// that took an exchange.
     pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(Vec<Vec<Word>>, u32)> {
         let (seams, routes) = (self.seams, self.arrived.routes);
         let mut waiting = vec![Vec::new(); routes.buckets_per_node];
-        let (mut finished, mut rounds) = (Vec::new(), 0);
+        let mut rounds = 0;
         loop {
-            let sent = self.outcomes.iter().any(|outcome| outcome.sent);
-            finished.extend(self.outcomes.drain(..).map(|outcome| outcome.finished).filter(|list| !list.is_empty()));
-            if !team.all_reduce(sent, |left, right| left | right)? {
-                assert!(waiting.iter().all(Vec::is_empty), "every seam has two pieces");
-                return Ok((finished, rounds));
+            let own = (self.arrived.words(), waiting.iter().map(Vec::len).sum::<usize>());
+            let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
+            if moving == 0 {
+                assert_eq!(at_rest, 0, "every seam has two pieces");
+                break;
+            }
+            rounds += 1;
+            if moving + at_rest <= LAST_WORDS_PER_NODE * team.size() {
+                self.finish_on_one_node::<W>(team, &waiting)?;
+                break;
             }
             let work = waiting.iter_mut().zip(self.arrived.buckets()).filter(|(_, runs)| !runs.is_empty()).collect();
-            (self.outcomes, self.arrived) =
+            let (finished, arrived) =
                 mail::shuffle(team, routes, work, |(waiting, runs), outbox| meet::<W>(seams, waiting, &runs, outbox))?;
-            rounds += 1;
+            self.finished.extend(finished.into_iter().filter(|list| !list.is_empty()));
+            self.arrived = arrived;
         }
+        Ok((self.finished, rounds))
+    }
+
+    fn finish_on_one_node<const W: usize>(&mut self, team: &Team, waiting: &[Vec<Word>]) -> Result<()> {
+        let lists = self.arrived.buckets().into_iter().flatten().chain(waiting.iter().map(Vec::as_slice)).collect();
+        let (_, mut arrived) = mail::shuffle(team, Routes::ONE_BUCKET, lists, |list, outbox| {
+            Piece::read_all(list).try_for_each(|piece| outbox.push(0, piece.record))
+        })?;
+        let mut waiting = Vec::new();
+        while !arrived.is_empty() {
+            let runs = arrived.buckets().concat();
+            let (finished, next) = mail::shuffle_alone(|outbox| meet::<W>(self.seams, &mut waiting, &runs, outbox))?;
+            self.finished.push(finished);
+            arrived = next;
+        }
+        assert!(waiting.is_empty(), "every seam has two pieces");
+        Ok(())
     }
 }
 
-/// What one round made of one bucket.
-#[derive(Default)]
-struct Outcome {
-    finished: Vec<Word>,
-    sent: bool,
-}
-
 /// Pairs the pieces that came to a bucket with each other and with those that wait there, and glues the pairs.
+/// Gives the unitigs that this finishes.
 fn meet<const W: usize>(
     seams: Seams,
     waiting: &mut Vec<Word>,
     runs: &[&[Word]],
     outbox: &mut Outbox,
-) -> Result<Outcome> {
+) -> Result<Vec<Word>> {
     let mut parts = vec![&waiting[..]];
     parts.extend(runs);
     let present = parts.concat();
@@ -120,14 +142,14 @@ fn meet<const W: usize>(
     *waiting = Vec::new();
     single.into_iter().for_each(|visit| waiting.extend_from_slice(visitor(visit).0.record));
 
-    let (mut outcome, mut record) = (Outcome::default(), Vec::new());
+    let (mut finished, mut record) = (Vec::new(), Vec::new());
     for [left, right] in pairs {
         record.clear();
         write_glued(&mut record, visitor(left), visitor(right), seams.overlap);
-        seams.dispatch::<W>(&Piece::read(&record), &mut outcome, outbox)?;
+        seams.dispatch::<W>(&Piece::read(&record), &mut finished, outbox)?;
     }
-    outcome.finished.shrink_to_fit();
-    Ok(outcome)
+    finished.shrink_to_fit();
+    Ok(finished)
 }
 
 /// An open end of a piece.

@@ -29,6 +29,9 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
+    /// Everything goes to the first node.
+    pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1 };
+
     /// Buckets that suit `words` words, over the whole team.
     pub fn for_words(team: &Team, words: u64) -> Self {
         let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
@@ -68,7 +71,11 @@ pub(crate) struct Outbox<'a> {
     sorted: Vec<Word>,
 }
 
-impl Outbox<'_> {
+impl<'a> Outbox<'a> {
+    fn new(routes: Routes, send: &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync)) -> Self {
+        Self { routes, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
+    }
+
     /// Sends a record, sooner or later.
     #[inline]
     pub fn push(&mut self, address: Address, record: &[Word]) -> Result<()> {
@@ -142,6 +149,11 @@ impl Inbox {
         self.parcels.is_empty()
     }
 
+    /// Its size.
+    pub fn words(&self) -> usize {
+        self.parcels.iter().map(|parcel| parcel.bytes.len() / size_of::<Word>()).sum()
+    }
+
     /// The runs of each of this node's buckets.
     pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
         let mut buckets = vec![Vec::new(); self.routes.buckets_per_node];
@@ -157,6 +169,19 @@ impl Inbox {
     }
 }
 
+/// A shuffle among no nodes but this one, which has a single bucket.
+pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -> Result<(T, Inbox)> {
+    let parcels = Mutex::new(Vec::new());
+    let send = |from, bytes: &[u8]| {
+        parcels.lock().push(Parcel { from, tag: 0, bytes: bytes.to_vec() });
+        Ok(())
+    };
+    let mut outbox = Outbox::new(Routes::ONE_BUCKET, &send);
+    let result = produce(&mut outbox)?;
+    outbox.flush()?;
+    Ok((result, Inbox { routes: Routes::ONE_BUCKET, parcels: parcels.into_inner() }))
+}
+
 /// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
 pub(crate) fn shuffle<I: Send, T: Send>(
     team: &Team,
@@ -167,10 +192,9 @@ pub(crate) fn shuffle<I: Send, T: Send>(
     let mut results = Vec::new();
     let parcels = team.exchange(|post| {
         let send = |rank, bytes: &[u8]| post.send(rank, 0, bytes);
-        let fresh = || Outbox { routes, send: &send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() };
         let idle = Mutex::new(Vec::new());
         results = team.map(items, |item| {
-            let mut outbox = idle.lock().pop().unwrap_or_else(fresh);
+            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(routes, &send));
             let result = produce(item, &mut outbox);
             idle.lock().push(outbox);
             result
