@@ -28,6 +28,8 @@ const BYTES_PER_LINK: u64 = 192 << 10;
 const BYTES_PER_THREAD: u64 = 10 * MIB;
 /// The same for each further word in a k-mer.
 const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
+/// What a thread needs besides to inflate a slice of a gzip file.
+const BYTES_PER_INFLATER: u64 = 16 * MIB;
 /// What each of a thread's two hash tables may take without asking.
 const TABLE_BYTES: u64 = 2 * MIB;
 /// The tables count at full speed in this many times the size of a shard.
@@ -115,6 +117,11 @@ impl Workload {
     /// What is left of `memory` for the table and the graph.
     pub(crate) fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
         Budget::new(memory.saturating_sub(self.overhead()), spill_dir).with_tables_of(TABLE_BYTES as usize)
+    }
+
+    /// The threads that may inflate compressed files in parallel, which they do before the table needs any memory.
+    pub(crate) fn inflating_threads(&self, memory: u64) -> usize {
+        self.threads.min((memory.saturating_sub(self.overhead()) / BYTES_PER_INFLATER) as usize)
     }
 
     /// What the threads would like for counting shards of this size.

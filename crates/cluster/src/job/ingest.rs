@@ -21,6 +21,7 @@ use super::crew::Crew;
 use super::roll::{self, Roll};
 use crate::control::ledger::Outcome;
 use crate::control::messages::{Bulletin, Phase, State};
+use crate::memory::Workload;
 use crate::source::{BatchId, Declared, Extent, FileFacts, Source, SourceId, Supply, hash_of};
 use crate::store::Held;
 use crate::store::desk::Desk;
@@ -136,7 +137,8 @@ fn read_files(
         copies.save(BatchId { source: sources[source].id, ordinal }, batch)
     };
 
-    let threads = crew.team.threads().div_ceil(wholes.len().max(1));
+    let inflating = Workload::of(crew.config(), 0).inflating_threads(crew.config().memory);
+    let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
     crew.team.map(wholes, |source| {
         let is_wanted = |ordinal| !censuses[source].holds(ordinal);
         read_whole(

@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use super::crew::Crew;
 use super::ingest::Reads;
 use super::table::Counted;
+use crate::config::Config;
 use crate::control::messages::Phase;
+use crate::memory::mebibytes;
 use crate::rpc::VERSION;
 
 /// Lengths below this are tallied in an array.
@@ -130,8 +132,13 @@ fn own_load(crew: &Crew, barrier: Duration) -> NodeLoad {
     let mut logbook = station.logbook.lock();
     logbook.end_phase(crew.roster.epoch, team.time_at_barriers());
     let (cpu, peak_rss_bytes) = resources_used();
+    let Config { node, memory, .. } = *crew.config();
+    if peak_rss_bytes > memory {
+        let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
+        tracing::warn!("node {node} took {peak} of memory, though it was given {memory}; try a smaller --batch-size");
+    }
     NodeLoad {
-        node: crew.config().node,
+        node,
         host: crew.config().location.host.clone(),
         messages: team.gauges().sent().0,
         connections: team.peers().len(),
