@@ -104,10 +104,11 @@ fn simulate(seed: u64, plant: Option<Plant>) -> Verdict {
 fn fail_on_panic(judge: &Arc<Judge>) {
     let judge = judge.clone();
     std::panic::set_hook(Box::new(move |panic| {
-        eprintln!("{}", panic.to_string().replace('\n', " "));
-        if !(panic.location().is_some_and(|it| it.file().contains("openraft")) && judge.has_council_forgotten()) {
-            std::process::exit(1);
+        if panic.location().is_some_and(|it| it.file().contains("openraft")) && judge.has_council_forgotten() {
+            return judge.count("assertions of Raft's, after voters had forgotten", 1);
         }
+        eprintln!("{}", panic.to_string().replace('\n', " "));
+        std::process::exit(1);
     }));
 }
 

@@ -112,6 +112,12 @@ impl Disk {
         })
     }
 
+    /// What a process would read.
+    pub fn written(&self) -> Image {
+        let volume = self.0.lock();
+        volume.names.iter().map(|(name, &file)| (name.clone(), volume.files[file].cached.clone())).collect()
+    }
+
     fn image(&self, view: impl Fn(&Content) -> Vec<u8>) -> Image {
         let volume = self.0.lock();
         let names = volume.name_history.first().unwrap_or(&volume.names);

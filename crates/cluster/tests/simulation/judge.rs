@@ -110,7 +110,9 @@ impl Judge {
     pub fn harm(&self, node: usize, is_hidden: bool, harm: impl FnOnce(Disk) -> Disk) {
         let (disk, when) = (self.disk(node), self.now());
         let mut record = self.record.lock();
-        record.harms.push(Harm { when, node, before: disk.usable(), is_hidden });
+        // Bits can flip between the sync of a batch and that of its file's name.
+        let before = if is_hidden { disk.written() } else { disk.usable() };
+        record.harms.push(Harm { when, node, before, is_hidden });
         record.disks[node] = harm(disk);
         if record.lacks_quorum(BTreeSet::new()) {
             record.has_council_forgotten = true;
@@ -132,7 +134,12 @@ impl Judge {
             record.excuse.get_or_insert("both copies of a batch are lost");
         }
         let lately_harmed = record.harms.iter().filter(|harm| harm.when >= submitted);
-        holders.extend(lately_harmed.filter(|harm| self.holds(&harm.before, input, ordinal)).map(|harm| harm.node));
+        // A header can be synced, and damaged, before the rest of its batch is.
+        let held = |harm: &&Harm| {
+            self.holds(&harm.before, input, ordinal)
+                || harm.is_hidden && self.holds(&record.disks[harm.node].durable(), input, ordinal)
+        };
+        holders.extend(lately_harmed.filter(held).map(|harm| harm.node));
         let hosts: BTreeSet<_> = holders.iter().map(|&node| self.workload.hosts[node]).collect();
         let has_two_hosts = self.workload.hosts.iter().any(|&host| host > 0);
         assert!(
