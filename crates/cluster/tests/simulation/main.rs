@@ -47,6 +47,26 @@ fn seeds_keep_every_promise() {
     }
 }
 
+/// A seed keeps its job and its faults as the code changes, though not their exact timing.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let by_cause: [(&str, &[u64]); _] = [
+        ("a failed sync left a batch in memory only", &[341, 1476, 1897, 2486]),
+        ("a batch sent again met a damaged copy", &[1734, 4710, 5874]),
+        ("a restart forgot the second host", &[1307, 1709, 2067, 2294]),
+        ("a stream with no second host waited for ever", &[682]),
+        ("a manifest outlived its parts", &[1213, 1399]),
+        ("a client met a team of nobody", &[3135, 8025, 8475]),
+        ("each damaged copy cost an epoch", &[4258]),
+        ("a voter with a full disk passed for running", &[287, 1746, 2291, 2420, 2545, 2758, 5650]),
+        ("the partner of a full disk was blamed", &[5586]),
+        ("both ends of a broken link were left out", &[5478]),
+        ("the job failed while it looked for a broken link", &[2588, 5772]),
+        ("a node kept the sources of a lost ledger", &[3054]),
+    ];
+    campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect());
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let runs = |seed| [(); 2].map(|()| campaign::run(seed, None));
