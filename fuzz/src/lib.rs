@@ -113,6 +113,7 @@ pub fn configure(folder: &Path) -> Config {
             parts: false,
             routing: Routing::Auto,
             remedies: Remedies { combine: true, split: true, weigh: true },
+            relief_from: None,
             spare_shards: true,
         },
         node: 0,
