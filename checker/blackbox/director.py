@@ -22,7 +22,7 @@ class Stalled(Exception):
 def play(thresh, schedule, folder, partitions):
     """Returns the events, which are also in the folder's history.jsonl."""
     history = History(folder / "history.jsonl")
-    facts = dict(hosts=schedule.hosts, ending=schedule.ending)
+    facts = dict(hosts=schedule.hosts, ending=schedule.ending, serve=schedule.serve)
     workload = prepare(thresh, schedule.workload, schedule.assembly, history, **facts)
     secret = folder / "secret"
     secret.touch(mode=0o600)
@@ -44,7 +44,8 @@ def play(thresh, schedule, folder, partitions):
 
 
 def _options(schedule):
-    options = ["--serve", "--threads", "1", "--memory", "256M", *schedule.assembly]
+    options = ["--threads", "1", "--memory", "256M", *schedule.assembly]
+    options += ["--serve"] if schedule.serve else []
     options += ["--batch-size", schedule.batch_size, "--pause-limit", str(schedule.pause_limit)]
     return options + [f"--stream={name}" for name in schedule.workload["streams"]]
 
@@ -58,7 +59,8 @@ class Director:
         *early, last = job.workload.streams
         self._streams = [Stream(job, name, self._dice.uniform(4, 9)) for name in early]
         self._streams.append(Stream(job, last, 60))
-        job.background(job.keep_looking_up)
+        if schedule.serve:
+            job.background(job.keep_looking_up)
         self._faults = Faults(nodes, network, self._streams, job.history, self._dice)
         self._settled = False
 
@@ -67,10 +69,11 @@ class Director:
             self._reach(episode.moment)
             time.sleep(episode.delay)
             self._suffer(episode.faults)
+            if episode.moment in ("last close", "published") and not self._schedule.serve:
+                break  # the job may be over
             self._settle()
-        {"finish": self._finish, "overwhelm": self._overwhelm, "abandon": self._abandon}[
-            self._schedule.ending
-        ]()
+        endings = dict(finish=self._finish, overwhelm=self._overwhelm, abandon=self._abandon)
+        endings[self._schedule.ending]()
 
     def _reach(self, moment):
         if moment != "start" and not self._settled:
@@ -80,7 +83,7 @@ class Director:
         if moment in ("last close", "published"):
             self._close(self._streams)
         if moment == "published":
-            self._wait("the contigs", lambda: (self._job.status() or {}).get("published"))
+            self._wait("the contigs", self._nodes.have_published, 0.01)
 
     def _close(self, streams):
         for stream in streams:
@@ -123,8 +126,10 @@ class Director:
 
     def _finish(self):
         self._reach("published")
-        self._wait("a lookup of every k-mer", lambda: self._job.look_up_everything(timeout=20))
-        self._job.stop()
+        if self._schedule.serve:
+            self._wait("word of the contigs", self._has_published)
+            self._wait("a lookup of every k-mer", lambda: self._job.look_up_everything(timeout=20))
+            self._job.stop()
         self._wait_for_exits()
 
     def _overwhelm(self):
@@ -133,7 +138,7 @@ class Director:
         time.sleep(self._dice.uniform(0, 4))
         heal()
         self._streams[-1].hurry()
-        self._wait("an end", lambda: (self._job.status() or {}).get("published"))
+        self._wait("an end", self._has_published)
         if self._job.look_up_everything(timeout=20):
             self._job.stop()
         self._wait_for_exits()
@@ -144,12 +149,15 @@ class Director:
         self._streams[-1].abandon()
         self._wait_for_exits()
 
+    def _has_published(self):
+        return (self._job.status() or {}).get("published")
+
     def _wait_for_exits(self):
         self._wait("the nodes to exit", lambda: not self._nodes.running())
 
     def _wait(self, what, happened, interval=0.2):
         deadline = time.monotonic() + PATIENCE
         while not happened():
-            if not self._nodes.running() or time.monotonic() > deadline:
+            if time.monotonic() > deadline or not (self._nodes.running() or happened()):
                 raise Stalled(what)
             time.sleep(interval)

@@ -1,6 +1,6 @@
 """The record of a job: one JSON object on each line, with `event` and `at` (seconds).
 
-job           workload, assembly (options), hosts (by rank, if known), ending
+job           workload, assembly (options), hosts (by rank, if known), ending, serve
 offered       stream, reads: a client is about to be given that many of the stream's true reads
 ended         stream: a client is about to be given the end of the stream
 saved         stream, ordinal, reads, altered: an acknowledgement, perhaps of altered content

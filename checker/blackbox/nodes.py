@@ -39,6 +39,9 @@ class Nodes:
         with self._lock:
             return sorted(self._processes)
 
+    def have_published(self):
+        return any((out / "contigs.fa").exists() for out in self._all_outs)
+
     def start(self, ranks):
         self._history.add("awake", nodes=list(ranks))
         with self._lock:

@@ -142,12 +142,14 @@ def finishes_when_it_must(events, job, workload):
     if not must_finish(events, job):
         return
     for ended in select(events, "node_exit"):
-        if ended["code"] != 0 and not _excused(events, ended):
+        if ended["code"] != 0 and not _excused(events, job, ended):
             yield f"node {ended['node']} gave up on survivable faults: {ended.get('said')}"
     for stalled in select(events, "stalled"):
         yield f"no progress after survivable faults: waited in vain for {stalled['waiting_for']}"
-    if not select(events, "output") or not select(events, "lookup"):
-        yield "no contigs or no lookups, though every fault was survivable"
+    if not select(events, "output"):
+        yield "no contigs, though every fault was survivable"
+    elif job["serve"] and not select(events, "lookup"):
+        yield "no lookup was answered, though every fault was survivable"
 
 
 def must_finish(events, job):
@@ -165,9 +167,13 @@ def must_finish(events, job):
     return True
 
 
-def _excused(events, ended):
-    """A node may refuse a finished OUT. One observed from afar may have been the fault's victim."""
-    return "said" not in ended or "holds a finished assembly" in ended["said"]
+def _excused(events, job, ended):
+    """Whether a node may fail although its job does not."""
+    if "said" not in ended:
+        return True  # gathered from afar, where it is not known whom the faults hit
+    outputs = select(events, "output")
+    missed_the_end = not job["serve"] and outputs and outputs[0]["at"] < ended["at"]
+    return missed_the_end or "holds a finished assembly" in ended["said"]
 
 
 def _disk_losses(events):

@@ -9,7 +9,8 @@ from .history import History
 def record(thresh, peers, secret_file, description, assembly, seconds, patience, stop, path):
     """Submits the streams, which close one after another over `seconds`, and keeps looking up."""
     history = History(path)
-    workload = prepare(thresh, description, assembly, history, hosts=[], ending="unknown")
+    facts = dict(hosts=[], ending="unknown", serve=True)
+    workload = prepare(thresh, description, assembly, history, **facts)
     workload.counts  # counted now, so that the clients are not held up later
     job = Job([thresh], peers, secret_file, workload, history)
     try:

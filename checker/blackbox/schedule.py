@@ -38,6 +38,7 @@ class Schedule:
     shared_out: bool
     episodes: list
     ending: str  # finish; overwhelm: too many disks go; abandon: a client dies for good
+    serve: bool  # if not, there are no lookups, and faults can fall on the job's own exit
 
     @property
     def pause_limit(self):
@@ -63,6 +64,7 @@ def draw(seed):
         shared_out=dice.random() < 0.5,
         episodes=_episodes(dice, len(layout)) if ending == "finish" else [],
         ending=ending,
+        serve=ending == "overwhelm" or dice.random() < 0.75,
     )
 
 
@@ -95,7 +97,8 @@ def _episodes(dice, hosts):
         if dice.random() < 0.4:
             faults.append(_fault(dice, kinds, ["own"]))
         if client_kinds and moment != "start":
-            faults.insert(dice.randint(0, len(faults)), _fault(dice, client_kinds, ["own"]))
+            earliest = 0 if moment == "ingest" else 1  # the other moments are too brief to share
+            faults.insert(dice.randint(earliest, len(faults)), _fault(dice, client_kinds, ["own"]))
         hosts -= any(fault.disk == "gone" for fault in faults)
         episodes.append(Episode(moment, _delay(dice, moment), faults))
     return episodes
@@ -114,6 +117,6 @@ def _fault(dice, kinds, disks):
 
 
 def _delay(dice, moment):
-    """All phases after ingest pass within a second of the last close."""
-    longest = {"start": 0.3, "ingest": 2, "first close": 0.02, "last close": 0.8, "published": 0.5}
-    return round(longest[moment] * dice.random() ** 2, 3)
+    """The phases after ingest pass in 10 to 300 ms, so delays are drawn evenly by magnitude."""
+    longest = {"start": 0.5, "ingest": 2, "first close": 0.02, "last close": 0.25, "published": 0.5}
+    return round(longest[moment] / 100 ** dice.random(), 4)
