@@ -9,6 +9,8 @@ import subprocess
 import threading
 import time
 
+from .promises import FINISHED_OUT
+
 TOTALS = ("reads", "bases", "kmers_total", "kmers_distinct")
 
 
@@ -24,7 +26,7 @@ class Nodes:
     def __init__(self, command, schedule, network, folder, history):
         self._command, self._network = command, network
         self._folder, self._history = folder, history
-        self.hosts = schedule.hosts
+        self.hosts, self._serve = schedule.hosts, schedule.serve
         self.ranks = range(len(self.hosts))
         self._out = [folder / ("out" if schedule.shared_out else f"out-{r}") for r in self.ranks]
         self._all_outs = set(self._out)
@@ -49,9 +51,6 @@ class Nodes:
                 self._processes[rank] = self._spawn(rank)
 
     def _spawn(self, rank):
-        if (self._out[rank] / "contigs.fa").exists():  # thresh refuses a finished OUT
-            self._out[rank] = self._folder / f"out-again-{len(self._all_outs)}"
-            self._all_outs.add(self._out[rank])
         own = ["--rank", str(rank), "--host", self.hosts[rank], "--out", self._out[rank]]
         own += ["--state-dir", self._disk(rank).parent]
         command = self._network.node_prefix(rank) + self._command + own
@@ -110,8 +109,7 @@ class Nodes:
         while not self._closing.wait(0.05):
             with self._lock:
                 self._reap()
-                outs = list(self._all_outs)
-            for digest in set(map(_digest, outs)) - self._digests - {None}:
+            for digest in set(map(_digest, self._all_outs)) - self._digests - {None}:
                 self._digests.add(digest)
                 self._history.add("output", sha256=digest)
 
@@ -121,6 +119,14 @@ class Nodes:
                 said = last_words(self._log(rank).read_text(errors="replace")[-4000:])
                 self._history.add("node_exit", node=rank, code=process.returncode, said=said)
                 del self._processes[rank]
+                if self._serve and FINISHED_OUT in said:
+                    self._start_with_new_out(rank)
+
+    def _start_with_new_out(self, rank):
+        """Takes the advice of a node that found its OUT finished and no job to rejoin."""
+        self._out[rank] = self._folder / f"out-again-{len(self._all_outs)}"
+        self._all_outs = self._all_outs | {self._out[rank]}
+        self._processes[rank] = self._spawn(rank)
 
     def close(self):
         """Ends what still runs, and records the results that are left."""

@@ -13,6 +13,8 @@ from collections import Counter
 from .history import select
 from .workload import Workload, canonical, count_kmers
 
+FINISHED_OUT = "holds a finished assembly"
+
 
 def check(events):
     """Returns a list of (promise, what was seen), empty if all were kept."""
@@ -168,12 +170,12 @@ def must_finish(events, job):
 
 
 def _excused(events, job, ended):
-    """Whether a node may fail although its job does not."""
+    """A node may find that the job has published and exited, or refuse to overwrite its OUT."""
     if "said" not in ended:
         return True  # gathered from afar, where it is not known whom the faults hit
     outputs = select(events, "output")
-    missed_the_end = not job["serve"] and outputs and outputs[0]["at"] < ended["at"]
-    return missed_the_end or "holds a finished assembly" in ended["said"]
+    came_late = not job["serve"] and outputs and outputs[0]["at"] < ended["at"]
+    return came_late or FINISHED_OUT in ended["said"]
 
 
 def _disk_losses(events):
