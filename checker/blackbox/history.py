@@ -12,6 +12,7 @@ asleep/awake  nodes: they are certainly stopped or dead; they may run again
 settled       every running node has been a member of one epoch for a while
 stalled       waiting_for: something did not happen in time
 node_exit     node, code, said: a node ended by itself
+panic         node, said: found in its log at the end
 stop          the job is about to be told to stop
 output        sha256 of a contigs.fa that was seen; at the end also spectrum and totals
 reference     sha256 and contigs of `thresh reference`

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,7 @@ import time
 
 from .promises import FINISHED_OUT
 
+NEW_PROCESS = "--- started ---"
 TOTALS = ("reads", "bases", "kmers_total", "kmers_distinct")
 
 
@@ -55,6 +57,7 @@ class Nodes:
         own += ["--state-dir", self._disk(rank).parent]
         command = self._network.node_prefix(rank) + self._command + own
         with open(self._log(rank), "a") as log:
+            print(NEW_PROCESS, file=log, flush=True)
             return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def kill(self, ranks):
@@ -116,7 +119,7 @@ class Nodes:
     def _reap(self):
         for rank, process in list(self._processes.items()):
             if process.poll() is not None:
-                said = last_words(self._log(rank).read_text(errors="replace")[-4000:])
+                said = last_words(self._log(rank).read_text().rpartition(NEW_PROCESS)[2])
                 self._history.add("node_exit", node=rank, code=process.returncode, said=said)
                 del self._processes[rank]
                 if self._serve and FINISHED_OUT in said:
@@ -133,6 +136,9 @@ class Nodes:
         self._closing.set()
         self._watcher.join()
         self.kill(self.running())
+        for rank in filter(lambda rank: self._log(rank).exists(), self.ranks):
+            for said in re.findall(".*panicked.*\n?.*", self._log(rank).read_text()):
+                self._history.add("panic", node=rank, said=said)
         for out in sorted(self._all_outs):
             if _digest(out):
                 self._history.add("output", **describe_results(out))

@@ -131,6 +131,8 @@ def ends_are_honest(events, job, workload):
             yield f"node {node} exited 0, and there are no contigs"
         if code != 0 and said is not None and not said.startswith("error"):
             yield f"node {node} exited {code} with no explanation: {said}"
+    for panic in select(events, "panic"):
+        yield f"node {panic['node']} broke an invariant: {panic['said']}"
     for stalled in select(events, "stalled"):
         if stalled.get("running") and not must_finish(events, job):
             yield f"nodes {stalled['running']} neither finished nor gave up"
