@@ -103,7 +103,8 @@ def _tally(events):
     """What a history exercised, so that a pass can be seen to mean something."""
     seen = Counter()
     for fault in select(events, "fault"):
-        seen[f"fault: {fault['kind']}" + (f", disk {fault['disk']}" if "disk" in fault else "")] += 1
+        disk = f", disk {fault['disk']}" if "disk" in fault else ""
+        seen[f"fault: {fault['kind']}{disk}"] += 1
     for settled in select(events, "settled")[-1:]:
         seen.update(f"noticed by the job in: {fault['phase']}" for fault in settled["noticed"])
     seen["acknowledgements"] = len(select(events, "saved"))

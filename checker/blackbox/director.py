@@ -55,7 +55,7 @@ class Director:
         self._schedule, self._nodes, self._job = schedule, nodes, job
         self._dice = random.Random(f"victims {schedule.seed}")
         nodes.start(nodes.ranks)
-        # The last stream trickles, which keeps the job in ingest and under load until it is hurried.
+        # The last stream trickles, which keeps the job in ingest, under load, until it is hurried.
         *early, last = job.workload.streams
         self._streams = [Stream(job, name, self._dice.uniform(4, 9)) for name in early]
         self._streams.append(Stream(job, last, 60))

@@ -88,7 +88,8 @@ class Nodes:
         """Copies each folder as a backup would, while its node runs."""
         for rank in self.ranks:
             shutil.rmtree(self._old_disk(rank), ignore_errors=True)
-            subprocess.run(["cp", "-a", self._disk(rank), self._old_disk(rank)], capture_output=True)
+            copy = ["cp", "-a", self._disk(rank), self._old_disk(rank)]
+            subprocess.run(copy, capture_output=True)
 
     def damage(self, rank, disk, dice):
         """Makes a dead node's folder old, corrupt or empty."""
