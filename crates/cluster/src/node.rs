@@ -79,6 +79,7 @@ impl Node {
         let station = Arc::new(Station {
             config: config.clone(),
             store: Arc::new(store),
+            caller: caller.clone(),
             bulk,
             bulletin: bulletin.subscribe(),
             gauges: gauges.clone(),

@@ -28,6 +28,7 @@ use crate::store::desk::Desk;
 pub(crate) struct Station {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
+    pub caller: Arc<Caller>,
     /// Its connections are apart from those of beats and the council, which must not queue behind batches.
     pub bulk: Arc<Caller>,
     pub bulletin: watch::Receiver<Bulletin>,
@@ -68,6 +69,8 @@ impl Crew {
         let locations = team.all_gather(station.config.location.clone())?;
         let copier = Copier {
             caller: station.bulk.clone(),
+            prober: station.caller.clone(),
+            patience: roster.patience,
             epoch: roster.epoch,
             partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),
             turn: AtomicUsize::new(0),

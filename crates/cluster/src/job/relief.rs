@@ -81,7 +81,7 @@ impl<'a> Offers<'a> {
     /// With no answer, the batch may have been granted to no avail, so the scatter cannot be completed.
     async fn ask(&self, scanner: usize, batch: usize) -> Result<bool> {
         let (crew, request) = (self.crew, Request::Relieve { scatter: self.id, batch, rank: self.crew.team.rank() });
-        match crew.station.bulk.call_within(crew.copier.limit, crew.members[scanner], &request).await {
+        match crew.copier.call(crew.members[scanner], &request).await {
             Ok(answer) => Ok(matches!(answer, Response::Done)),
             Err(error) => Err(Interrupted::Link { peer: scanner, cause: error.to_string() }),
         }

@@ -1,5 +1,6 @@
 //! Where a node's second copies go, and their way there.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,11 +30,15 @@ pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
 /// Sends the second copies of one epoch.
 pub(crate) struct Copier {
     pub caller: Arc<Caller>,
+    /// On whose connections nothing waits for a disk.
+    pub prober: Arc<Caller>,
     pub epoch: u64,
     /// Each partner's rank and node number. Empty if the job has one node.
     pub partners: Vec<(usize, usize)>,
     pub turn: AtomicUsize,
     pub limit: Duration,
+    /// That of a link.
+    pub patience: Duration,
 }
 
 impl Copier {
@@ -44,13 +49,24 @@ impl Copier {
         }
         let (peer, node) = self.partners[self.turn.fetch_add(1, Relaxed) % self.partners.len()];
         let request = Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), sync };
-        let cause = match self.caller.call_within(self.limit, node, &request).await {
+        let cause = match self.call(node, &request).await {
             Ok(Response::Done) => return Ok(()),
             Ok(Response::Later(cause)) => cause,
             Ok(other) => format!("an unexpected answer, {other:?}"),
             Err(error) => error.to_string(),
         };
         Err(Interrupted::Link { peer, cause })
+    }
+
+    /// Waits long for a busy member, but not for one that is out of reach, which no link of the team may show.
+    pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
+        let probes = async {
+            loop {
+                tokio::time::sleep(self.patience / 4).await;
+                self.prober.call_within(self.patience, node, &Request::Ping).await?;
+            }
+        };
+        tokio::select! { biased; answer = self.caller.call_within(self.limit, node, request) => answer, lost = probes => lost }
     }
 }
 
