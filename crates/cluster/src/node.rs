@@ -72,7 +72,7 @@ impl Node {
             seeds: seeds(&config.terms.peers).into_iter().map(|seed| seed as u32).collect(),
             job: config.job_id,
         };
-        let council_file = Arc::new(CouncilFile::new(platform.clone()));
+        let council_file = Arc::new(CouncilFile::open(platform.clone())?);
         let council = council(seat, Arc::new(CouncilCalls(caller.clone())), council_file.clone());
 
         let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());

@@ -45,12 +45,17 @@ impl Peers for CouncilCalls {
 /// The council's file in the node's folder.
 pub(crate) struct CouncilFile {
     platform: Platform,
+    found: Option<Vec<u8>>,
     failure: Arc<Mutex<Option<String>>>,
 }
 
 impl CouncilFile {
-    pub fn new(platform: Platform) -> Self {
-        Self { platform, failure: Arc::default() }
+    /// The council would take a file that it cannot read to be empty, and write over seats that may yet be needed.
+    pub fn open(platform: Platform) -> io::Result<Self> {
+        let found = read_log(&*platform.disk).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read `{LOG}`: {error}; mend the disk, or remove that file"))
+        })?;
+        Ok(Self { platform, found, failure: Arc::default() })
     }
 
     /// Why the last write failed, if it did. The node cannot vote meanwhile.
@@ -61,12 +66,7 @@ impl CouncilFile {
 
 impl Slate for CouncilFile {
     fn load(&self) -> io::Result<Option<Vec<u8>>> {
-        if !self.platform.disk.list()?.iter().any(|name| name == LOG) {
-            return Ok(None);
-        }
-        let file = self.platform.disk.open(LOG)?;
-        let mut blob = vec![0; file.size()? as usize];
-        file.read_at(0, &mut blob).map(|()| Some(blob))
+        Ok(self.found.clone())
     }
 
     fn store(&self, blob: Vec<u8>) -> BoxFuture<io::Result<()>> {
@@ -77,6 +77,15 @@ impl Slate for CouncilFile {
             replaced
         }))
     }
+}
+
+fn read_log(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+    if !disk.list()?.iter().any(|name| name == LOG) {
+        return Ok(None);
+    }
+    let file = disk.open(LOG)?;
+    let mut blob = vec![0; file.size()? as usize];
+    file.read_at(0, &mut blob).map(|()| Some(blob))
 }
 
 fn replace_log(disk: &dyn Disk, blob: &[u8]) -> io::Result<()> {

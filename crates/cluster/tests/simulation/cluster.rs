@@ -17,6 +17,7 @@ use crate::process::{Coroutines, Process, programs_have_run};
 
 /// Frames arrive between turns. Turns are long while no program runs, which makes waiting cheap.
 const IDLE_TURN: Duration = Duration::from_millis(25);
+pub const CANNOT_START: &str = "cannot start";
 const TURNS_UNTIL_IDLE: u32 = 6;
 const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -111,7 +112,10 @@ impl Cluster {
             let started = Node::start_with(config, platform, |config, peers, slate| {
                 window.lock().council.insert(Arc::new(RaftCouncil::start(config, peers, slate))).clone()
             });
-            let node = started.await.expect("its folder can be listed");
+            let node = match started.await {
+                Ok(node) => node,
+                Err(error) => return window.lock().exit = Some(Err(format!("{CANNOT_START}: {error}"))),
+            };
             let server = node.clone();
             tokio::spawn(async move {
                 while let Some(stream) = incoming.recv().await {

@@ -96,6 +96,10 @@ impl Disk {
         self.0.lock().ailment = ailment;
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.0.lock().ailment == Some(Ailment::Failing)
+    }
+
     /// What would surely survive a loss of power.
     pub fn durable(&self) -> Image {
         self.image(|file| file.durable.clone())

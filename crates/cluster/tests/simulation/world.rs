@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thresh_cluster::Phase;
 
-use crate::cluster::{Cluster, Place, Role};
+use crate::cluster::{CANNOT_START, Cluster, Place, Role};
 use crate::disk::Image;
 use crate::entropy::{millis, one_in};
 use crate::faults::{self, Blow};
@@ -202,7 +202,10 @@ impl World {
             self.done.insert(port);
             return is_node;
         };
-        if is_node && self.judge.excuse().is_some() {
+        if reason.starts_with(CANNOT_START) {
+            assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
+            self.starts.insert(port, self.judge.now() + millis(500..=2000));
+        } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {
             let may_give_up =
