@@ -24,7 +24,7 @@
 //!
 //! - An old copy of a disk that is revived, because no quorum was running, may undo commands.
 //! - If a majority of the voters' disks are lost and some seat survives, the council waits for ever.
-//! - A majority of the seeds, all with empty disks, found a new ledger if none of the nodes that they ask shows a
+//! - A majority of the seeds, all with empty disks or logs, found a new ledger if none of those that they ask shows a
 //!   trace of the old one in time. They ask the seeds and 32 more nodes, which are also the first to be recruited.
 
 mod api;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_cluster::{Client, Node, Observer, Outcome, Phase, Platform};
-use thresh_council::{Council, RaftCouncil};
+use thresh_council::{Council, Ledger as _, RaftCouncil};
 
 use crate::clients;
 use crate::entropy::pick;
@@ -168,6 +168,12 @@ impl Cluster {
     /// That of each node that is up.
     pub fn places(&self) -> impl Iterator<Item = Place> {
         self.running.values().filter_map(|(_, window)| window.lock().place)
+    }
+
+    /// The nodes whose councils know of the job.
+    pub fn informed(&self) -> Vec<Port> {
+        let knows = |window: &Window| window.council.as_ref().is_some_and(|it| it.watch().borrow().ledger.is_founded());
+        self.running.iter().filter(|(_, (_, window))| knows(&window.lock())).map(|(&port, _)| port).collect()
     }
 
     /// The node that leads in the latest term, and its voters.

@@ -30,6 +30,8 @@ struct Record {
     voters: Vec<usize>,
     /// When there first was a leader, and the nodes that had no log a moment later. They start as learners.
     founding: Option<(Duration, BTreeSet<usize>)>,
+    /// The nodes whose councils have ever known of the job.
+    informed: BTreeSet<usize>,
     has_council_forgotten: bool,
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
@@ -82,9 +84,10 @@ impl Judge {
         self.record.lock().excuse.get_or_insert(excuse);
     }
 
-    pub fn set_voters(&self, voters: Vec<usize>) {
+    pub fn see_council(&self, voters: Vec<usize>, informed: Vec<usize>) {
         let record = &mut *self.record.lock();
         record.voters = voters;
+        record.informed.extend(informed);
         let (founded, latecomers) =
             record.founding.get_or_insert_with(|| (record.now, (0..record.disks.len()).collect()));
         if record.now < *founded + FOUNDING {
@@ -242,7 +245,9 @@ impl Record {
     /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
     fn lacks_quorum(&self, mut harmed: BTreeSet<usize>) -> bool {
         harmed.extend(self.harms.iter().map(|harm| harm.node));
-        let is_weak = |node: &&usize| harmed.contains(node) || self.founding.iter().any(|it| it.1.contains(node));
+        let is_weak = |node: &&usize| {
+            harmed.contains(node) || !self.informed.contains(node) || self.founding.iter().any(|it| it.1.contains(node))
+        };
         let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
         // While the council is being changed, its voters are not all that matters.
         harmed.len() > spare(self.disks.len()) || self.voters.iter().filter(is_weak).count() > spare(self.voters.len())

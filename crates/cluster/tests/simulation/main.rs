@@ -63,6 +63,8 @@ fn seeds_that_once_failed_pass() {
         ("both ends of a broken link were left out", &[5478]),
         ("the job failed while it looked for a broken link", &[2588, 5772]),
         ("a node kept the sources of a lost ledger", &[3054]),
+        ("a copy to a partner out of reach waited as if for a disk", &[17775, 18540, 24883]),
+        ("a council file that could not be read was written over", &[21471]),
     ];
     campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect());
 }

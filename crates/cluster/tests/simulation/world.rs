@@ -180,7 +180,7 @@ impl World {
             self.epoch = (epoch, now);
         }
         if let Some((_, voters)) = self.cluster.leader() {
-            self.judge.set_voters(voters);
+            self.judge.see_council(voters, self.cluster.informed());
         }
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
