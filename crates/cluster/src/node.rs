@@ -18,6 +18,7 @@ use crate::control::coordinator::Event;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
 use crate::control::ledger::{Ledger, Outcome};
+use crate::control::messages::GATHERING;
 use crate::control::progress::Progress;
 use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
@@ -32,7 +33,8 @@ use crate::wire::{Purpose, Request, Response};
 
 /// A batch that comes while the team is forming waits this long for the desk to open.
 const DESK_WAIT: Duration = Duration::from_millis(500);
-/// After the end, members of the council stay this long, so that whoever has yet to hear of it can.
+/// After the end, members of the council stay this long, so that whoever has yet to hear of it can. Those
+/// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
 /// No stream has more batches. It bounds the census, which has a bit for each.
 const MOST_BATCHES: u64 = 1 << 26;
@@ -115,7 +117,8 @@ impl Node {
         on_end(&outcome);
         let is_voter = self.council.watch().borrow().voters.contains(&(self.station.config.node as u32));
         if is_voter && peers.len() > 1 {
-            tokio::time::sleep(LINGER).await;
+            let was_turned_away = self.station.bulletin.borrow().edition == 0;
+            tokio::time::sleep(if was_turned_away { GATHERING } else { LINGER }).await;
         }
         outcome
     }

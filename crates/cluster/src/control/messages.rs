@@ -12,6 +12,8 @@ use super::ledger::Outcome;
 use crate::config::Location;
 use crate::source::{Declared, Source};
 
+/// The first team waits this long after the latest arrival for nodes that have not come.
+pub(crate) const GATHERING: Duration = Duration::from_secs(5);
 /// No link is given up after a shorter silence.
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(6);
 

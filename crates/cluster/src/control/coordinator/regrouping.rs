@@ -9,11 +9,9 @@ use thresh_report::Fault;
 use super::{Coordinator, Effect};
 use crate::config::host_part;
 use crate::control::ledger::{Command, Ledger, View};
-use crate::control::messages::{LEAST_PATIENCE, State};
+use crate::control::messages::{GATHERING, LEAST_PATIENCE, State};
 use crate::control::strikes::breakages;
 
-/// The first team waits this long after the latest arrival for nodes that have not come.
-const GATHERING: Duration = Duration::from_secs(5);
 /// Complaints about one fault come from many nodes, and the culprit is found from them all.
 const SETTLING: Duration = Duration::from_millis(300);
 
