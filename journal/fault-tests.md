@@ -28,6 +28,7 @@ edges: files, disks, and the start and the end of a job.
 | A node came back, was listed as a voter, and the next loss left no leader | Its old seat was listed, and its new one had not been committed | The status says whether the council is whole |
 | Contigs in place, and every node exited with 1 | No disk had room to record the end | A node that has seen them published needs no leader to end |
 | With all disks full, the last word was "no leader" | The cause was only in the log | The error names the disk |
+| With a changed input, one node said "no leader" after 100 s | It started a second late, and the others had been refused and had left | They stay for as long as a first team would wait |
 | A node could not rejoin a job that serves lookups | OUT held a finished assembly, and `--force` would have removed it | It asks whether that job is still running |
 | With `--parts`, the spectrum was lost with the first host | Only rank 0 wrote it | It goes wherever the manifest does |
 | Recovery seemed to receive 23% more than an undisturbed run | A pile that outlived its epoch was counted in both | Count what each attempt adds |
@@ -40,6 +41,10 @@ at 80 s, so that one hopeless node of three could have restarted a longer round 
 **Tests that were wrong.** A node held inside a wait reports that it is waiting, so it was never taken for a laggard; that
 test now holds it before the first wait. Random delays seldom reorder anything in `count`, where each frame waits for an
 answer; every frame is now also sent again after the next.
+
+**Can they fail?** Acknowledging after one copy fails all six tests that `saving` then had. Not syncing the second copy
+failed none: by the time of the power cut, later syncs had covered for it. So a seventh looks at what is synced after
+each acknowledgement, and catches it.
 
 **What remains.**
 

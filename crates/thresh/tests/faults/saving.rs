@@ -2,7 +2,17 @@
 //!
 //! These clients never send an acknowledged batch again, so the contigs are right only if none was lost.
 
-use crate::harness::{Job, Setup, Stream};
+use crate::harness::{Job, SAMPLE, Setup, Stream};
+
+#[test]
+fn each_batch_is_synced_on_two_nodes_by_the_time_it_is_acknowledged() {
+    let job = Setup::nodes(3).run();
+    let stream = job.stream();
+    for (ordinal, batch) in SAMPLE.batches.iter().enumerate() {
+        stream.save([ordinal]);
+        assert!(job.durable_copies(batch.bytes()) >= 2, "batch {ordinal}");
+    }
+}
 
 #[test]
 fn acknowledged_batches_outlive_a_power_cut_that_also_takes_a_disk() {

@@ -35,15 +35,28 @@ impl Job {
     /// Kills every node at once, and takes back all that they had written of batches but not synced.
     pub fn cut_power(&mut self) {
         self.kill(self.all());
-        let mut synced = BTreeMap::new();
-        for (node, event) in self.events() {
-            if let Event::Synced { file, bytes } = event {
-                synced.insert(self.disk(node).join(file), bytes);
-            }
-        }
+        let synced = self.synced_sizes();
         for (path, file) in self.all().flat_map(|node| self.segments(node)) {
             file.set_len(synced.get(&path).copied().unwrap_or(0)).unwrap();
         }
+    }
+
+    /// How many nodes would still have these bytes if the power were cut now.
+    pub fn durable_copies(&self, bytes: &[u8]) -> usize {
+        let synced = self.synced_sizes();
+        let holds = |(path, _): &(PathBuf, File)| {
+            let size = synced.get(path).copied().unwrap_or(0) as usize;
+            fs::read(path).unwrap()[..size].windows(bytes.len()).any(|window| window == bytes)
+        };
+        self.all().filter(|&node| self.segments(node).iter().any(holds)).count()
+    }
+
+    fn synced_sizes(&self) -> BTreeMap<PathBuf, u64> {
+        let size = |(node, event)| match event {
+            Event::Synced { file, bytes } => Some((self.disk(node).join(file), bytes)),
+            _ => None,
+        };
+        self.events().into_iter().filter_map(size).collect()
     }
 
     /// Flips a bit every few batches, in place, so that a running node meets the damage too.
