@@ -34,6 +34,8 @@ const BYTES_PER_INFLATER: u64 = 16 * MIB;
 const TABLE_BYTES: u64 = 2 * MIB;
 /// The tables count at full speed in this many times the size of a shard.
 const WORK_PER_SHARD_BYTE: u64 = 2;
+/// What an allocator wastes grows with what it is asked for, so part of the budget is never filled.
+pub(crate) const BUDGET_PER_SLACK_BYTE: u64 = 16;
 /// No node is started with a smaller budget, so a graph of this size always fits.
 const LEAST_BUDGET: u64 = 4 * MIB;
 
@@ -100,7 +102,7 @@ impl Workload {
         let kept = if self.keeps_shards() { self.kept_bytes() } else { 0 };
         let counting = self.pile_bytes() + self.work_bytes(shard_bytes(self.k(), self.kmers(), self.nodes));
         let walking = self.graph_bytes(self.fragment_bytes()) + kept.max(self.fragment_bytes());
-        self.floor() + counting.max(walking)
+        self.floor() + counting.max(walking) * BUDGET_PER_SLACK_BYTE / (BUDGET_PER_SLACK_BYTE - 1)
     }
 
     /// What it writes to disk besides the batches, if it has this much memory and no more than it would like.

@@ -1,28 +1,37 @@
 //! Keeps this process within `--memory`, as far as that is up to the allocator and the command line.
 //!
 //! By default the allocator takes huge pages and keeps what is freed for a second, which is fast but can double what
-//! is resident. A node that has no such slack turns both off.
+//! is resident. A node that has no such slack does without the first, and with far less of the second.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Observer, Workload, mebibytes};
+use thresh_cluster::{Config, Observer, Phase, Workload, mebibytes};
 
 use crate::machine;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// Reading alone leaves the allocator with up to this many times the least that a node needs.
-const READING_SLACK: u64 = 4;
+/// Long enough for a buffer to be used again for the next frame or batch.
+const THRIFTY_DELAY_MILLISECONDS: std::ffi::c_long = 3;
+/// Reading leaves the allocator with about a node's floor, which it does not give back if it turns thrifty only then.
+/// With this many times the floor, that fits in the part of the budget that is never filled.
+const READING_SLACK: u64 = 16;
 
 /// Makes the allocator thrifty when the node asks for it.
-pub struct Thrift;
+#[derive(Default)]
+pub struct Thrift {
+    is_on: AtomicBool,
+}
 
 impl Thrift {
     /// Begins at once if the node could not even read its input otherwise.
     pub fn new(config: &Config) -> Self {
+        let thrift = Self::default();
         if is_short(config) {
-            Self.run_short();
+            thrift.run_short();
         }
-        Self
+        thrift
     }
 }
 
@@ -30,10 +39,15 @@ impl Observer for Thrift {
     fn run_short(&self) {
         shun_huge_pages();
         // SAFETY: the option is one word that other threads only read, and either value is valid for them.
-        // Collecting touches only memory that is free.
-        unsafe {
-            libmimalloc_sys::mi_option_set(PURGE_DELAY, 0);
-            libmimalloc_sys::mi_collect(true);
+        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, THRIFTY_DELAY_MILLISECONDS) };
+        self.is_on.store(true, Relaxed);
+        give_back();
+    }
+
+    /// What one phase has freed is seldom what the next can use.
+    fn enter(&self, _: u64, _: usize, _: Phase) {
+        if self.is_on.load(Relaxed) {
+            give_back();
         }
     }
 }
@@ -49,6 +63,11 @@ pub fn prepare_children(config: &Config) {
 
 fn is_short(config: &Config) -> bool {
     config.memory < READING_SLACK * Workload::of(config, 0).floor()
+}
+
+fn give_back() {
+    // SAFETY: collecting touches only memory that is free.
+    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 fn shun_huge_pages() {

@@ -9,7 +9,7 @@ use thresh_table::{Lease, Plan};
 
 use super::crew::Crew;
 use crate::control::ledger::Outcome;
-use crate::memory::{Workload, mebibytes};
+use crate::memory::{BUDGET_PER_SLACK_BYTE, Workload, mebibytes};
 
 /// A node that is short of memory asks for this much more than it has worked out, since others may have more to hold.
 const MARGIN_PERCENT: u64 = 10;
@@ -32,8 +32,9 @@ impl<'a> Room<'a> {
             crew.station.observer.run_short();
         }
         let work_bytes = workload.work_bytes(plan.shard_bytes());
-        crew.station.budget.keep_free(work_bytes.min(crew.station.budget.bytes_max() * 3 / 4));
-        Self { crew, workload, work_bytes, own_shards: own_shards as u64, made: Mutex::default() }
+        let room = Self { crew, workload, work_bytes, own_shards: own_shards as u64, made: Mutex::default() };
+        room.keep_free(work_bytes.min(crew.station.budget.bytes_max() * 3 / 4));
+        room
     }
 
     /// Takes note of a shard's fragments.
@@ -41,7 +42,7 @@ impl<'a> Room<'a> {
         let mut made = self.made.lock();
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
         let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        self.crew.station.budget.keep_free(to_come.max(self.work_bytes));
+        self.keep_free(to_come.max(self.work_bytes));
     }
 
     /// Counts new fragments against the budget, for as long as the lease is held.
@@ -66,6 +67,11 @@ impl<'a> Room<'a> {
             mebibytes(needed),
             mebibytes(config.memory),
         ))))
+    }
+
+    fn keep_free(&self, bytes: u64) {
+        let budget = &self.crew.station.budget;
+        budget.keep_free(bytes + budget.bytes_max() / BUDGET_PER_SLACK_BYTE);
     }
 
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {
