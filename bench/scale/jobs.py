@@ -47,8 +47,11 @@ class Run:
     def imbalance(self, figure):
         return self.most(figure) / (self.total(figure) / len(self.each(figure)))
 
-    def phase(self, *names):
-        return sum(phase["seconds"] for phase in self.report["phases"] if phase["phase"] in names)
+    def timeline(self):
+        """The seconds before the first phase, in each phase, and after the last."""
+        phases = self.report["phases"]
+        seconds = [phases[0]["start_seconds"], *(phase["seconds"] for phase in phases)]
+        return [*seconds, self.wall - sum(seconds)]
 
 
 class Bench:

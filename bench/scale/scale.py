@@ -37,7 +37,7 @@ def prepare(bench, args):
 
 
 def curve(bench, args):
-    """What more nodes cost."""
+    """What more nodes cost. The phases are start, ingest, scatter, count, link, join, publish and exit."""
     for nodes in args.nodes or [1, 8, 64, 256, 1000]:
         run = bench.run("wheat", nodes)
         yield {
@@ -50,7 +50,7 @@ def curve(bench, args):
             "os_MiB": run.peak_rss / MIB,
             "send_MiB": run.most("peak_send_buffer_bytes") / MIB,
             **inserts(run),
-            "phases": "/".join(f"{phase['seconds']:.1f}" for phase in run.report["phases"]),
+            "phases": "/".join(f"{seconds:.1f}" for seconds in run.timeline()),
         }
 
 

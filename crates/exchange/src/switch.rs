@@ -12,6 +12,8 @@ use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
 /// Larger frames save nothing, and fall out of the cache on their way through TLS.
 const LARGEST_FRAME: usize = 256 << 10;
+/// A frame that outgrows this is likely to be filled.
+const SMALL_FRAME: usize = 4 << 10;
 
 /// A frame under construction, or on its way to a link's writer.
 pub(crate) struct Outgoing {
@@ -134,6 +136,10 @@ impl Switch {
             port.send(full);
         }
         let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Parcels, parcel.size()));
+        if outgoing.frame.len() + parcel.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
+            // Growing by steps would copy it at each, and leave the allocator blocks of every size.
+            outgoing.frame.reserve_exact(self.frame_size.saturating_sub(outgoing.frame.len()));
+        }
         parcel.write(&mut outgoing.frame);
         match &mut outgoing.claim {
             Some(claim) => claim.permit.merge(permit),

@@ -12,6 +12,8 @@ const PARTITION_KMERS: u64 = 200_000;
 const SHARD_BYTES: u64 = 8 << 20;
 const CACHED_SHARD_BITS: u32 = 10;
 const SHARDS_PER_NODE: u64 = 16;
+/// Beyond this, a finer balance does not repay what each further stream costs every sender.
+const BALANCING_SHARD_BITS_MAX: u32 = 12;
 /// A parcel names a shard in two bytes.
 const SHARD_BITS_MAX: u32 = 16;
 /// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
@@ -42,6 +44,7 @@ impl Layout {
         let load = total_kmers.saturating_mul(k.div_ceil(32) as u64);
         let home_bits = bits_for(load / PARTITION_KMERS);
         let shard_bits = bits_for(SHARDS_PER_NODE * nodes.max(1) as u64)
+            .min(BALANCING_SHARD_BITS_MAX)
             .max(bits_for(wire_bytes(k, total_kmers) / SHARD_BYTES).min(CACHED_SHARD_BITS))
             .max(home_bits.saturating_sub(PARTITION_BITS_MAX + 1))
             .min(SHARD_BITS_MAX);

@@ -23,11 +23,15 @@ impl<T: Pod> Pages<T> {
         mapped.unwrap_or_else(|| Self::Allocated(vec![T::zeroed(); len]))
     }
 
-    /// For an array that is read before it is written. Each page would first be the system's shared page of zeros, and
-    /// replacing that interrupts every other thread of the process.
+    /// For an array that will be used throughout. One call for all its pages costs less than a fault for each, above all
+    /// if they are read first: replacing the system's shared page of zeros interrupts every other thread of the process.
     pub fn touched(len: usize) -> Self {
         let mut pages = Self::zeroed(len);
         if let Self::Mapped { map, start, bytes } = &mut pages {
+            #[cfg(target_os = "linux")]
+            if map.advise_range(memmap2::Advice::PopulateWrite, *start, *bytes).is_ok() {
+                return pages;
+            }
             map[*start..][..*bytes].iter_mut().step_by(SMALL_PAGE).for_each(|byte| *byte = 0);
         }
         pages

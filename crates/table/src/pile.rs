@@ -124,7 +124,7 @@ struct Chunk {
 
 impl Chunk {
     fn new(capacity: usize, lease: Option<Lease>) -> Self {
-        Self { bytes: Pages::zeroed(capacity), len: 0, _lease: lease }
+        Self { bytes: Pages::touched(capacity), len: 0, _lease: lease }
     }
 
     /// Appends all the records, or none if they do not fit.

@@ -63,7 +63,7 @@ impl Plan {
         self.layout.k
     }
 
-    /// The number of shards, at least 16 for each node.
+    /// The number of shards, 16 or more for each node, or 4 in the largest teams.
     pub fn shards(&self) -> usize {
         self.layout.shards()
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Outcome};
@@ -146,14 +147,20 @@ impl Children {
             outcomes.next().map(|outcome| sender.send(outcome))
         });
         let mut children = Self { state: state.clone(), peers, log, outcome_pipe, processes: Vec::new() };
-        for (node, listener) in listeners.into_iter().enumerate() {
-            let child = children.spawn(node, listener)?;
-            children.processes.push((child, 0));
+        let started: Vec<_> =
+            listeners.into_par_iter().enumerate().map(|(node, listener)| children.spawn(node, listener)).collect();
+        let mut all_started = Ok(());
+        for child in started {
+            match child {
+                Ok(child) => children.processes.push((child, 0)),
+                Err(error) => all_started = Err(error),
+            }
         }
+        all_started?;
         Ok((children, outcome))
     }
 
-    /// A child is killed when the thread that started it ends, so this must be called on the main thread.
+    /// A child is killed when the thread that started it ends, so only the main thread and the global pool may call this.
     fn spawn(&self, node: usize, listener: TcpListener) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
         command

@@ -6,6 +6,7 @@ use thresh_dna::{Stretches, with_width};
 
 use self::hot::Combiner;
 use crate::instructions::Instructions;
+use crate::layout::wire_bytes;
 use crate::parcel;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
@@ -32,6 +33,9 @@ impl Origin {
         }
     }
 }
+
+/// A stream starts with this many times the room that its shard is expected to take.
+const ROOM_FACTOR: f64 = 1.5;
 
 const SKIPPED: u8 = 0;
 const COLD: u8 = 1;
@@ -141,6 +145,7 @@ impl<const W: usize> Sort for Sorter<W> {
     fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
         let Self { block, wanted, outlet } = self;
         outlet.clear();
+        outlet.make_room(stretches, routes);
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
@@ -167,6 +172,19 @@ impl<const W: usize> Outlet<W> {
                 stream.shrink_to_fit();
             }
             stream.clear();
+        }
+    }
+
+    /// Sizes the streams for the first batch. With thousands of shards, growing them costs as much as filling them.
+    fn make_room(&mut self, stretches: Stretches, routes: &Routes) {
+        if self.batch_bytes_max > 0 {
+            return;
+        }
+        let (k, weights) = (self.plan.k(), &self.plan.weights);
+        let kmers: usize = stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(k)).sum();
+        let bytes_per_weight = ROOM_FACTOR * wire_bytes(k, kmers as u64) as f64 / weights.iter().sum::<u64>() as f64;
+        for (shard, stream) in self.streams.iter_mut().enumerate().filter(|&(shard, _)| routes.routed[shard]) {
+            stream.reserve_exact((bytes_per_weight * weights[shard] as f64) as usize);
         }
     }
 
