@@ -30,6 +30,22 @@ fn each_host_brings_its_own_reads_and_the_output_arrives_in_one_place() {
     assert!(["out1", "out2", "out3"].iter().all(|out| bench.list(out).is_empty()));
 }
 
+/// Nodes of one host write straight into the draft of the first, if they can open it.
+#[test]
+fn a_leftover_in_another_folder_of_the_same_host_is_not_taken_for_the_draft() {
+    let (bench, peers) = (Bench::new(), peer_addresses(3));
+    bench.write_shares_of_reads(3);
+    bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
+    std::fs::create_dir(bench.path("out1")).unwrap();
+    bench.write("out1/.draft-1-contigs.fa", "");
+    let place = format!("--peers {} --secret-file secret", peers.join(","));
+    let start = |rank| bench.start(&format!("assemble {place} --rank {rank} {OPTIONS} -o out{rank} {rank}.fq"));
+    for mut node in [0, 1, 2].map(start) {
+        assert!(node.0.wait().unwrap().success());
+    }
+    bench.assert_same("out0", "expected", "with a leftover");
+}
+
 #[test]
 fn a_host_with_other_options_is_refused_by_name_and_may_try_again() {
     let (bench, peers) = (Bench::new(), peer_addresses(3));

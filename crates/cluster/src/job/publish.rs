@@ -163,10 +163,12 @@ fn write(crew: &Crew, text: &Text) -> Result<Document> {
         }
         files.insert(rank, created[&name].clone());
     }
-    let sizes = team.all_gather(text.sizes.iter().sum::<u64>())?;
+    let own = (text.sizes.iter().sum::<u64>(), config.incarnation);
+    let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
     let start = if config.terms.parts { 0 } else { sizes[..team.rank()].iter().sum() };
     let shares_draft = !config.terms.parts && crew.locations[0].host == config.location.host;
-    let draft = shares_draft.then(|| File::options().write(true).open(draft(crew, &name_of(0, 0))).ok()).flatten();
+    let open_draft = || File::options().write(true).open(draft_by(crew, incarnations[0], text.name)).ok();
+    let draft = shares_draft.then(open_draft).flatten();
 
     let crc32 = deliver(crew, text, start, Files(files), draft.as_ref(), &holders[team.rank()])?;
     let syncing = crew.station.scheduler.offload(move || created.values().try_for_each(|file| file.sync_data()));
@@ -228,11 +230,11 @@ fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
     whole.finalize()
 }
 
-/// Drafts the small files. Hosts may share a folder, so each writer has drafts of its own.
+/// Drafts the small files.
 fn draft_summaries(crew: &Crew, spectrum: &Spectrum, manifest: &Manifest) -> io::Result<()> {
-    write_synced(&own_draft(crew, SPECTRUM), spectrum_tsv(spectrum).as_bytes())?;
+    write_synced(&draft(crew, SPECTRUM), spectrum_tsv(spectrum).as_bytes())?;
     if crew.config().terms.parts {
-        write_synced(&own_draft(crew, MANIFEST), &serde_json::to_vec_pretty(manifest)?)?;
+        write_synced(&draft(crew, MANIFEST), &serde_json::to_vec_pretty(manifest)?)?;
     }
     Ok(())
 }
@@ -248,11 +250,13 @@ fn name_parts(crew: &Crew, manifest: &Manifest) -> io::Result<()> {
 }
 
 fn draft(crew: &Crew, name: &str) -> PathBuf {
-    crew.config().out.join(epoch_prefix(crew, DRAFT_PREFIX) + name)
+    draft_by(crew, crew.config().incarnation, name)
 }
 
-fn own_draft(crew: &Crew, name: &str) -> PathBuf {
-    draft(crew, &format!("{}-{name}", crew.config().node))
+/// A draft is named for the process that makes it. Hosts may share a folder, and nodes of one host may not: what an
+/// earlier job has left in one must never be taken for the draft of rank 0.
+fn draft_by(crew: &Crew, incarnation: u64, name: &str) -> PathBuf {
+    crew.config().out.join(format!("{}{incarnation:x}-{name}", epoch_prefix(crew, DRAFT_PREFIX)))
 }
 
 /// Renames this epoch's drafts into place. Those of earlier epochs go first, so that a stale member that wakes up here
@@ -261,14 +265,13 @@ fn reveal(crew: &Crew) -> io::Result<()> {
     let (terms, out) = (&crew.config().terms, &crew.config().out);
     let folder = File::open(out)?;
     clear_earlier(crew, DRAFT_PREFIX)?;
-    fs::rename(own_draft(crew, SPECTRUM), out.join(SPECTRUM))?;
+    fs::rename(draft(crew, SPECTRUM), out.join(SPECTRUM))?;
     if terms.options.gfa && !terms.parts {
         fs::rename(draft(crew, GRAPH), out.join(GRAPH))?;
     }
     folder.sync_all()?;
-    let (last_draft, last_name) =
-        if terms.parts { (own_draft(crew, MANIFEST), MANIFEST) } else { (draft(crew, CONTIGS), CONTIGS) };
-    fs::rename(last_draft, out.join(last_name))?;
+    let last = if terms.parts { MANIFEST } else { CONTIGS };
+    fs::rename(draft(crew, last), out.join(last))?;
     folder.sync_all()
 }
 
