@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     stream: String,
 
-    /// Leave the stream open
+    /// Leave the stream open. These must still be all of its reads: a later submit can only repeat them
     #[arg(long)]
     no_close: bool,
 
