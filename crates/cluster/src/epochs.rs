@@ -14,13 +14,13 @@ use thresh_transport::Stream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::control::messages::{Bulletin, Roster, State};
 use crate::control::progress::{Progress, Reporter};
 use crate::job::crew::{Crew, Station};
 use crate::job::{self, Memory};
 use crate::platform::Network;
+use crate::protocol::Purpose;
+use crate::protocol::messages::{Bulletin, Roster, State};
 use crate::rpc;
-use crate::wire::Purpose;
 
 /// Where a link that a peer has dialled meets this node's wish for it, whichever comes first.
 #[derive(Default)]

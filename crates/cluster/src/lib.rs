@@ -1,14 +1,18 @@
 //! A node of a job, and its clients.
 //!
+//! Each module imports only from those below it.
+//!
 //! | Module | What it is for |
 //! |---|---|
-//! | `job` | The program that takes reads to contigs, run by every member of a team |
-//! | `store` | Saved batches, on this node and on a second |
-//! | `control` | Who is in the team, and whether the job is over |
+//! | `node`, `client` | The two ends of every request |
 //! | `epochs` | Forms each team, and runs the program on it |
+//! | `job` | The program that takes reads to contigs, run by every member of a team |
+//! | `control` | Who is in the team, and whether the job is over |
+//! | `store` | Saved batches, on this node and on a second |
+//! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
+//! | `protocol` | What is said, and the ledger |
 //! | `memory` | What a node needs, and how it divides what it has |
-//! | `node`, `client` | The two ends of the requests in `wire`, which travel by `rpc` |
-//! | `platform` | The network, disk and threads beneath it all |
+//! | `config`, `source` | What a job is, and where its reads come from |
 
 mod client;
 mod config;
@@ -18,18 +22,18 @@ mod job;
 mod memory;
 mod node;
 mod platform;
+mod protocol;
 mod rpc;
 mod source;
 mod store;
-mod wire;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, Location, Terms};
-pub use control::ledger::{Command, Ledger, Outcome};
-pub use control::messages::Phase;
-pub use control::status::{NodeStatus, Pause, Role, Status};
 pub use job::publish::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
 pub use memory::{Workload, mebibytes};
 pub use node::Node;
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
+pub use protocol::ledger::{Command, Ledger, Outcome};
+pub use protocol::messages::Phase;
+pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use source::{Declared, Extent, FileFacts, Source, Supply};

@@ -17,8 +17,6 @@ use crate::config::Config;
 use crate::control::coordinator::Event;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
-use crate::control::ledger::{Ledger, Outcome};
-use crate::control::messages::GATHERING;
 use crate::control::progress::Progress;
 use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
@@ -26,10 +24,12 @@ use crate::job::crew::Station;
 use crate::job::record::Logbook;
 use crate::memory::Workload;
 use crate::platform::Platform;
+use crate::protocol::ledger::{Ledger, Outcome};
+use crate::protocol::messages::GATHERING;
+use crate::protocol::{Purpose, Request, Response};
 use crate::rpc::{self, Caller};
 use crate::source::BatchId;
 use crate::store::{Stamp, Store};
-use crate::wire::{Purpose, Request, Response};
 
 /// A batch that comes while the team is forming waits this long for the desk to open.
 const DESK_WAIT: Duration = Duration::from_millis(500);

@@ -10,7 +10,7 @@ use futures_util::future::BoxFuture;
 use thresh_exchange::Scheduler;
 use thresh_transport::{Gate, Stream};
 
-use crate::control::messages::Phase;
+use crate::protocol::messages::Phase;
 
 /// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
 pub trait Network: Send + Sync {

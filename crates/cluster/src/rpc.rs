@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::platform::Network;
-use crate::wire::{Purpose, Request, Response};
+use crate::protocol::{Purpose, Request, Response};
 
 /// Nodes of different versions refuse each other.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -7,8 +7,8 @@ use futures_util::future::join_all;
 use thresh_dna::Kmer;
 
 use super::{Client, ClientError, PROMPT};
-use crate::job::lookup::{Directory, write_key};
-use crate::wire::{Request, Response};
+use crate::protocol::directory::{Directory, write_key};
+use crate::protocol::{Request, Response};
 
 impl Client {
     /// The length of the table's k-mers. It waits for counting to end.

@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 pub use submit::Submission;
 use tokio::time::{Instant, sleep};
 
-use crate::control::ledger::Outcome;
-use crate::control::messages::Bulletin;
-use crate::control::status::Status;
-use crate::job::lookup::Directory;
 use crate::platform::Network;
+use crate::protocol::directory::Directory;
+use crate::protocol::ledger::Outcome;
+use crate::protocol::messages::Bulletin;
+use crate::protocol::status::Status;
+use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
-use crate::wire::{Request, Response};
 
 /// The limit on a call that needs no disk. Each retry gets a little longer, in case the job is merely busy.
 const PROMPT: Duration = Duration::from_millis(1500);

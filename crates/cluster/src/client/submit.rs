@@ -8,9 +8,9 @@ use futures_util::future::join_all;
 use thresh_reads::Batch;
 
 use super::{Client, ClientError, PROMPT};
+use crate::protocol::{Request, Response};
 use crate::source::{BatchId, Extent, Source};
 use crate::store::desk::registrar;
-use crate::wire::{Request, Response};
 
 /// The first limit on saving a batch, which waits for two disks.
 const SAVING: Duration = Duration::from_secs(4);

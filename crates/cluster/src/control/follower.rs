@@ -15,13 +15,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::leader::is_gone;
-use super::ledger::{Ledger, Outcome};
-use super::messages::{Beat, Bulletin, Hello, State, beat_interval};
 use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
+use crate::protocol::ledger::{Ledger, Outcome};
+use crate::protocol::messages::{Beat, Bulletin, Hello, State, beat_interval};
+use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
-use crate::wire::{Request, Response};
 
 /// How late the leader's answer may be before other nodes are tried.
 const OVERDUE: Duration = Duration::from_millis(1000);

@@ -13,12 +13,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use super::coordinator::{Coordinator, Effect, Event, Unheard};
-use super::ledger::{Command, Ledger};
-use super::messages::{Beat, Bulletin, beat_interval};
 use crate::config::Config;
+use crate::protocol::ledger::{Command, Ledger};
+use crate::protocol::messages::{Beat, Bulletin, beat_interval};
+use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
 use crate::source::{Extent, SourceId};
-use crate::wire::{Request, Response};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A beat that comes during an election waits this long for its result.

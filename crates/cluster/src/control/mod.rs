@@ -1,6 +1,6 @@
 //! Who is in the job, and whether it is over.
 //!
-//! The [`ledger`] holds the few facts that must outlive any node, and the council replicates it. The council's leader
+//! The [ledger](crate::protocol::ledger) holds the few facts that must outlive any node, and the council replicates it. The council's leader
 //! runs the [`coordinator`], which hears every node's beat and starts a new *epoch* whenever the team has to change.
 //! Each node [follows](follower) the leader's bulletins.
 //!
@@ -10,10 +10,7 @@
 pub mod coordinator;
 pub mod follower;
 pub mod leader;
-pub mod ledger;
 mod liveness;
-pub mod messages;
 pub mod progress;
 pub mod seat;
-pub mod status;
 mod strikes;

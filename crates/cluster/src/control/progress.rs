@@ -5,9 +5,9 @@ use std::sync::Arc;
 use thresh_exchange::Gauges;
 use tokio::sync::watch;
 
-use super::ledger::Outcome;
-use super::messages::{Phase, Report, State};
 use crate::platform::Observer;
+use crate::protocol::ledger::Outcome;
+use crate::protocol::messages::{Phase, Report, State};
 
 pub(crate) struct Progress {
     /// Only a change of state wakes the watchers.

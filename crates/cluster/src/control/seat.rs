@@ -9,8 +9,8 @@ use thresh_council::{BoxFuture, Peers, Rank, Slate};
 
 use crate::config::host_part;
 use crate::platform::{Disk, Platform};
+use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
-use crate::wire::{Request, Response};
 
 const LOG: &str = "council";
 const NEXT_LOG: &str = "council.next";

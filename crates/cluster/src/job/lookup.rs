@@ -6,30 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use thresh_dna::{Kmer, with_width};
-use thresh_table::{Place, Plan, Shard};
+use thresh_dna::with_width;
+use thresh_table::Shard;
 
-/// Who owns which k-mers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Directory {
-    pub epoch: u64,
-    pub plan: Arc<Plan>,
-    /// Of the plan and the reads.
-    pub digest: u64,
-    /// The node number of each shard's owner.
-    pub owners: Vec<u32>,
-}
+use crate::protocol::directory::{Directory, read_keys};
 
 pub(crate) struct Shelf {
     pub directory: Directory,
     pub shards: BTreeMap<u32, Arc<Shard>>,
-}
-
-/// Appends a key of a lookup.
-pub(crate) fn write_key<const W: usize>(keys: &mut Vec<u8>, place: Place, kmer: Kmer<W>) {
-    keys.extend_from_slice(bytemuck::bytes_of(&place));
-    keys.extend_from_slice(bytemuck::bytes_of(&kmer));
 }
 
 impl Shelf {
@@ -42,11 +26,7 @@ impl Shelf {
     }
 
     fn counts<const W: usize>(&self, keys: &[u8]) -> Result<Vec<u64>, String> {
-        let read_key = |key: &[u8]| {
-            let (place, kmer) = key.split_at(size_of::<Place>());
-            (bytemuck::pod_read_unaligned::<Place>(place), bytemuck::pod_read_unaligned::<Kmer<W>>(kmer))
-        };
-        let keys: Vec<_> = keys.chunks_exact(size_of::<Place>() + size_of::<Kmer<W>>()).map(read_key).collect();
+        let keys = read_keys::<W>(keys);
         let mut counts = Vec::with_capacity(keys.len());
         for keys in keys.chunk_by(|a, b| a.0.shard == b.0.shard) {
             let shard = self.shards.get(&keys[0].0.shard).ok_or("another node owns these k-mers")?;

@@ -29,8 +29,8 @@ use self::crew::Crew;
 use self::ingest::{Reads, Unchanged};
 use self::record::Findings;
 use self::table::Table;
-use crate::control::ledger::Outcome;
-use crate::control::messages::{Phase, State};
+use crate::protocol::ledger::Outcome;
+use crate::protocol::messages::{Phase, State};
 
 /// What a node keeps in memory from one epoch to the next.
 #[derive(Default)]

@@ -22,8 +22,8 @@ use thresh_rules::format::spectrum_tsv;
 use super::crew::Crew;
 use super::ingest::Reads;
 use super::record::{self, Findings};
-use crate::control::ledger::Outcome;
-use crate::control::messages::Phase;
+use crate::protocol::ledger::Outcome;
+use crate::protocol::messages::Phase;
 
 /// The name of the contigs.
 pub const CONTIGS: &str = "contigs.fa";

@@ -15,8 +15,8 @@ use super::crew::Crew;
 use super::ingest::Reads;
 use super::table::Counted;
 use crate::config::Config;
-use crate::control::messages::Phase;
 use crate::memory::mebibytes;
+use crate::protocol::messages::Phase;
 use crate::rpc::VERSION;
 
 /// Lengths below this are tallied in an array.

@@ -10,11 +10,8 @@ use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
 
 use super::crew::Crew;
+use crate::protocol::{Request, Response, ScatterId};
 use crate::source::BatchId;
-use crate::wire::{Request, Response};
-
-/// Names one scatter: the epoch, the manifest of the input, and k.
-pub(crate) type ScatterId = (u64, u64, usize);
 
 /// A batch with its number among all.
 type Numbered = (usize, BatchId);

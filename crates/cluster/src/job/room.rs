@@ -8,8 +8,8 @@ use thresh_graph::Fragments;
 use thresh_table::{Lease, Plan};
 
 use super::crew::Crew;
-use crate::control::ledger::Outcome;
 use crate::memory::{BUDGET_PER_SLACK_BYTE, Workload, mebibytes};
+use crate::protocol::ledger::Outcome;
 
 /// A node that is short of memory asks for this much more than it has worked out, since others may have more to hold.
 const MARGIN_PERCENT: u64 = 10;

@@ -16,11 +16,12 @@ use thresh_table::{Budget, Counter, Lease, Plan, Sample, Shard, Stash, Tally};
 
 use super::crew::Crew;
 use super::ingest::Reads;
-use super::lookup::{Directory, Shelf};
+use super::lookup::Shelf;
 use super::placement::{self, IntakeStock, Means, Stock};
 use super::room::Room;
 use super::scatter::{self, Intake};
-use crate::control::messages::Phase;
+use crate::protocol::directory::Directory;
+use crate::protocol::messages::Phase;
 use crate::source::hash_of;
 
 /// A member's sample is drawn from at least this many of its batches, evenly spaced, since input may be sorted.

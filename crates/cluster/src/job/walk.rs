@@ -11,7 +11,7 @@ use thresh_table::{Place, Plan};
 
 use super::crew::Crew;
 use super::table::{Counted, Table};
-use crate::control::messages::Phase;
+use crate::protocol::messages::Phase;
 
 /// Only the contigs of the last round are filtered: the next round can use the others.
 pub(super) fn walk<const W: usize>(

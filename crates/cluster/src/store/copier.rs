@@ -9,9 +9,9 @@ use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
 use crate::config::Location;
+use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
 use crate::source::BatchId;
-use crate::wire::{Request, Response};
 
 /// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
 const MOST_PARTNERS: usize = 16;

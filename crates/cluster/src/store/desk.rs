@@ -12,8 +12,8 @@ use thresh_reads::Batch;
 
 use super::copier::Copier;
 use super::{Stamp, Store};
+use crate::protocol::Response;
 use crate::source::{BatchId, Source, hash_of};
-use crate::wire::Response;
 
 /// The rank that registers a batch, in a team of `size`.
 pub(crate) fn registrar(id: BatchId, size: usize) -> usize {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Coordinator, Effect, Follower, Unheard};
-use crate::control::ledger::Command;
-use crate::control::messages::{Beat, Hello, Report};
+use crate::protocol::ledger::Command;
+use crate::protocol::messages::{Beat, Hello, Report};
 use crate::source::{Declared, Supply, hash_of};
 
 impl Coordinator {

@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::ledger::{Command, Ledger};
 use super::liveness::Liveness;
-use super::messages::{Phase, Report, State, beat_interval};
 use super::strikes::Strikes;
 use crate::config::{Config, Location};
+use crate::protocol::ledger::{Command, Ledger};
+use crate::protocol::messages::{Phase, Report, State, beat_interval};
 use crate::source::Declared;
 
 /// A leader is replaced only after a silence, which counts against it as a member too.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::Coordinator;
-use crate::control::ledger::{Ledger, View};
-use crate::control::messages::{Bulletin, Phase, Roster};
-use crate::control::status::{NodeStatus, Pause, Role, Status};
+use crate::protocol::ledger::{Ledger, View};
+use crate::protocol::messages::{Bulletin, Phase, Roster};
+use crate::protocol::status::{NodeStatus, Pause, Role, Status};
 use crate::source::hash_of;
 
 impl Coordinator {

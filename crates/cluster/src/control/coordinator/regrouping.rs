@@ -8,9 +8,9 @@ use thresh_report::Fault;
 
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::control::ledger::{Command, Ledger, View};
-use crate::control::messages::{GATHERING, LEAST_PATIENCE, State};
 use crate::control::strikes::breakages;
+use crate::protocol::ledger::{Command, Ledger, View};
+use crate::protocol::messages::{GATHERING, LEAST_PATIENCE, State};
 
 /// Complaints about one fault come from many nodes, and the culprit is found from them all.
 const SETTLING: Duration = Duration::from_millis(300);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::Coordinator;
-use crate::control::ledger::{Command, Outcome};
-use crate::control::messages::State;
+use crate::protocol::ledger::{Command, Outcome};
+use crate::protocol::messages::State;
 use crate::source::list_numbers;
 
 impl Coordinator {

@@ -1,15 +1,22 @@
-//! What nodes and clients say to each other, besides the parcels of a team.
+//! What nodes and clients say to each other, besides the parcels of a team. It is all plain data.
 //!
 //! Every request may be repeated, delayed or overtaken without harm.
+
+pub mod directory;
+pub mod ledger;
+pub mod messages;
+pub mod status;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::control::messages::{Beat, Bulletin};
-use crate::control::status::Status;
-use crate::job::lookup::Directory;
-use crate::job::relief::ScatterId;
+use self::directory::Directory;
+use self::messages::{Beat, Bulletin};
+use self::status::Status;
 use crate::source::{BatchId, Extent, SourceId};
+
+/// Names one scatter: the epoch, the manifest of the input, and k.
+pub(crate) type ScatterId = (u64, u64, usize);
 
 /// What a connection is for. It is the dialler's second frame, after its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
