@@ -138,6 +138,11 @@ impl Source {
         self.declared.supply == Supply::Stream
     }
 
+    /// Whether it is a stream that no client has closed yet.
+    pub(crate) fn is_open(&self) -> bool {
+        self.is_stream() && self.closed.is_none()
+    }
+
     pub(crate) fn facts(&self) -> Option<&FileFacts> {
         if let Supply::File(facts) = &self.declared.supply { Some(facts) } else { None }
     }

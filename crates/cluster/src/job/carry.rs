@@ -10,8 +10,8 @@ use thresh_reads::{Batch, BatchBuilder};
 
 use super::copies::Copies;
 use super::crew::Crew;
+use super::findings::Findings;
 use super::ingest::Reads;
-use super::record::Findings;
 use super::roll;
 use crate::source::{BatchId, SourceId, hash_of};
 
@@ -40,7 +40,7 @@ pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Find
     let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
     let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
 
-    let (copies, next_k) = (Copies::new(crew), findings.later_ks[findings.rounds.len() - 1]);
+    let (copies, next_k) = (Copies::new(crew), findings.next_k());
     let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk, next_k)).map(|()| id))?;
     copies.finish()?;
     crew.barrier()?;

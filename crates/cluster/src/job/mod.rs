@@ -3,21 +3,23 @@
 //! Each epoch runs it from the top. Everything after the saved batches is a pure function of them, so each step begins
 //! by asking what the members already hold, and does only what is missing. Starting, recovering from a fault and
 //! resuming after a restart are thus the same code.
+//!
+//! ```text
+//! ingest -> count -> walk -> publish
+//!             ^        |
+//!             +- carry +      once for each further k
+//! ```
+//!
+//! Every step works with a `crew`. `ingest` and `carry` both save batches, by `copies` and a `roll` call.
 
 mod carry;
-mod census;
 mod copies;
+mod count;
 pub mod crew;
+mod findings;
 mod ingest;
-pub mod lookup;
-mod placement;
 pub mod publish;
-pub mod record;
-pub mod relief;
 mod roll;
-mod room;
-mod scatter;
-mod table;
 mod walk;
 
 use thresh_dna::with_width;
@@ -25,10 +27,10 @@ use thresh_exchange::Result;
 use thresh_graph::Contigs;
 
 use self::carry::Milestone;
+use self::count::Table;
 use self::crew::Crew;
+use self::findings::Findings;
 use self::ingest::{Reads, Unchanged};
-use self::record::Findings;
-use self::table::Table;
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Phase, State};
 
@@ -68,7 +70,7 @@ fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -
     loop {
         let (table, input, k) = match &before {
             None => (&mut memory.first_table, reads, first_k),
-            Some((findings, input)) => (&mut memory.later_table, input, findings.later_ks[findings.rounds.len() - 1]),
+            Some((findings, input)) => (&mut memory.later_table, input, findings.next_k()),
         };
         let counted = with_width!(k, W => table.count::<W>(crew, input, k))?;
         let mut findings = before.map_or_else(|| Findings::first(crew, reads, &counted), |(findings, _)| findings);

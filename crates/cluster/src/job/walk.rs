@@ -9,8 +9,8 @@ use thresh_report::Round;
 use thresh_rules::Around;
 use thresh_table::{Place, Plan};
 
+use super::count::{Counted, Table};
 use super::crew::Crew;
-use super::table::{Counted, Table};
 use crate::protocol::messages::Phase;
 
 /// Only the contigs of the last round are filtered: the next round can use the others.

@@ -81,7 +81,7 @@ impl Coordinator {
     }
 
     pub(super) fn open_streams(&self) -> Vec<String> {
-        let open = self.ledger.sources.iter().filter(|source| source.is_stream() && source.closed.is_none());
+        let open = self.ledger.sources.iter().filter(|source| source.is_open());
         open.map(|source| source.declared.name.clone()).collect()
     }
 

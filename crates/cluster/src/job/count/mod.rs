@@ -3,29 +3,32 @@
 //! A shard goes from an intake, through counting, to a [`Sealed`] result. All of these outlast their epoch, tagged with
 //! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
 
+mod placement;
+mod relief;
+mod room;
+mod sample;
+mod scatter;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_dna::{Solid, Stretches};
+use thresh_dna::Solid;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::Rules;
-use thresh_table::{Budget, Counter, Lease, Plan, Sample, Shard, Stash, Tally};
+use thresh_table::{Budget, Counter, Lease, Plan, Shard, Stash, Tally};
 
-use super::crew::Crew;
-use super::ingest::Reads;
-use super::lookup::Shelf;
-use super::placement::{self, IntakeStock, Means, Stock};
-use super::room::Room;
-use super::scatter::{self, Intake};
+use self::placement::{IntakeStock, Means, Stock};
+use self::room::Room;
+use self::scatter::Intake;
+use crate::job::crew::{Crew, Shelf};
+use crate::job::ingest::Reads;
 use crate::protocol::directory::Directory;
 use crate::protocol::messages::Phase;
 use crate::source::hash_of;
 
-/// A member's sample is drawn from at least this many of its batches, evenly spaced, since input may be sorted.
-const SAMPLED_BATCHES: usize = 32;
 /// While the threshold is not known, all but singletons stay resident.
 const PROVISIONAL_MIN_COUNT: u64 = 2;
 
@@ -135,7 +138,7 @@ impl Table {
             *self = Self { subject, ..Self::default() };
         }
         if chosen.is_none() {
-            self.plan = Some(Arc::new(sample(crew, reads, k)?.into_plan(crew.config().terms.remedies)));
+            self.plan = Some(Arc::new(sample::draw(crew, reads, k)?.into_plan(crew.config().terms.remedies)));
         } else if stocks.iter().any(|stock| stock.plan != chosen) {
             self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
         }
@@ -298,29 +301,4 @@ impl Sink for Spares {
         self.arrived.lock().insert(shard as u32, spare);
         Ok(())
     }
-}
-
-/// Samples evenly spaced reads of evenly spaced batches, over the whole team.
-fn sample(crew: &Crew, reads: &Reads, k: usize) -> Result<Sample> {
-    let (team, kmers) = (&*crew.team, reads.summary.kmers(k));
-    let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
-    let batch_stride = (reads.batches / team.size() / SAMPLED_BATCHES).clamp(1, sparseness);
-    let batches: Vec<_> =
-        reads.to_scan.iter().filter(|(_, id)| Some(id.source) != reads.carried).step_by(batch_stride).collect();
-    let empty = || Sample::new(k, kmers, team.size());
-    let samples = team.for_each(
-        batches.len(),
-        || (empty(), Vec::new()),
-        |(sample, spans), index| {
-            let batch = crew.station.store.get(batches[index].1)?;
-            let all = batch.stretches(spans);
-            let spans: Vec<_> = all.spans.iter().step_by(sparseness / batch_stride).cloned().collect();
-            sample.add(Stretches { spans: &spans, ..all });
-            Ok(())
-        },
-    )?;
-    team.all_reduce(
-        samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty),
-        Sample::merge,
-    )
 }

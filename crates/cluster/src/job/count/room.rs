@@ -7,7 +7,7 @@ use thresh_exchange::Result;
 use thresh_graph::Fragments;
 use thresh_table::{Lease, Plan};
 
-use super::crew::Crew;
+use crate::job::crew::Crew;
 use crate::memory::{BUDGET_PER_SLACK_BYTE, Workload, mebibytes};
 use crate::protocol::ledger::Outcome;
 

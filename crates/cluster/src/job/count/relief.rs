@@ -1,38 +1,18 @@
 //! Lets a member that has cut all its batches take over some of a slower one's, of which it holds the second copy.
 //!
-//! A scanner works through its [`Backlog`] from the front. Helpers ask for single batches, from the back, and stop
+//! A scanner works through its backlog from the front. Helpers ask for single batches, from the back, and stop
 //! asking a scanner at its first refusal. Each batch is granted to one member for good, so a request may be repeated.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
 
-use super::crew::Crew;
+use crate::job::crew::Crew;
 use crate::protocol::{Request, Response, ScatterId};
 use crate::source::BatchId;
 
 /// A batch with its number among all.
 type Numbered = (usize, BatchId);
-
-/// The batches that this member is to cut in one scatter.
-pub(crate) struct Backlog {
-    id: ScatterId,
-    /// By the batch's number: the rank that has taken it, if one has.
-    takers: Mutex<BTreeMap<usize, Option<usize>>>,
-}
-
-impl Backlog {
-    pub(super) fn new(id: ScatterId, batches: impl Iterator<Item = usize>) -> Arc<Self> {
-        Arc::new(Self { id, takers: Mutex::new(batches.map(|batch| (batch, None)).collect()) })
-    }
-
-    /// Whether it falls to `rank` to cut this batch.
-    pub fn grant(&self, id: ScatterId, batch: usize, rank: usize) -> bool {
-        id == self.id && self.takers.lock().get_mut(&batch).is_some_and(|taker| *taker.get_or_insert(rank) == rank)
-    }
-}
 
 /// What this member could cut for others.
 pub(super) struct Offers<'a> {
@@ -82,17 +62,5 @@ impl<'a> Offers<'a> {
             Ok(answer) => Ok(matches!(answer, Response::Done)),
             Err(error) => Err(Interrupted::Link { peer: scanner, cause: error.to_string() }),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_batch_is_granted_to_one_member_however_often_it_asks() {
-        let backlog = Backlog::new((2, 0, 31), [4, 5].into_iter());
-        let asks = [((1, 0, 31), 5, 3), ((2, 0, 31), 5, 7), ((2, 0, 31), 5, 7), ((2, 0, 31), 5, 3), ((2, 0, 31), 6, 3)];
-        assert_eq!(asks.map(|(id, batch, rank)| backlog.grant(id, batch, rank)), [false, true, true, false, false]);
     }
 }

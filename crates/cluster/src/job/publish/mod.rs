@@ -5,6 +5,8 @@
 //! epoch, so a stale member can harm none but its own. `contigs.fa`, or the manifest of the parts, appears last, by
 //! rename, when everything else is synced.
 
+mod record;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -19,9 +21,9 @@ use thresh_exchange::{Interrupted, Result, Sink};
 use thresh_graph::{Contigs, Printer};
 use thresh_rules::format::spectrum_tsv;
 
-use super::crew::Crew;
-use super::ingest::Reads;
-use super::record::{self, Findings};
+use crate::job::crew::Crew;
+use crate::job::findings::Findings;
+use crate::job::ingest::Reads;
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::Phase;
 

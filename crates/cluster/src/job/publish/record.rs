@@ -1,87 +1,23 @@
-//! What a node notes as the job goes, and the [`Run`] that the team makes of it.
+//! Makes the record of the [`Run`] from what each member has noted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
-use thresh_report::{NodeLoad, PhaseTime, Round, Run};
-use thresh_table::Tally;
+use thresh_report::{NodeLoad, Run};
 use tokio::time::Instant;
 
-use super::crew::Crew;
-use super::ingest::Reads;
-use super::table::Counted;
 use crate::config::Config;
+use crate::job::crew::Crew;
+use crate::job::findings::Findings;
+use crate::job::ingest::Reads;
 use crate::memory::mebibytes;
-use crate::protocol::messages::Phase;
 use crate::rpc::VERSION;
 
 /// Lengths below this are tallied in an array.
 const COMMON_LENGTHS: usize = 1024;
-
-pub(crate) struct Logbook {
-    started: Instant,
-    phases: Vec<PhaseTime>,
-    /// The epoch of the last phase, and the time that its team had by then spent at barriers.
-    waited: (u64, Duration),
-    load: NodeLoad,
-}
-
-impl Logbook {
-    pub fn new() -> Self {
-        Self { started: Instant::now(), phases: Vec::new(), waited: (0, Duration::ZERO), load: NodeLoad::default() }
-    }
-
-    pub fn enter(&mut self, k: usize, phase: Phase, epoch: u64, waited: Duration) {
-        let start_seconds = self.end_phase(epoch, waited);
-        self.phases.push(PhaseTime { phase: phase.to_string(), k, start_seconds, seconds: 0.0 });
-    }
-
-    /// Gives the time since the start.
-    fn end_phase(&mut self, epoch: u64, waited: Duration) -> f64 {
-        let now = self.started.elapsed().as_secs_f64();
-        let (last_epoch, waited_before) = std::mem::replace(&mut self.waited, (epoch, waited));
-        if let Some(last) = self.phases.last_mut() {
-            last.seconds = now - last.start_seconds;
-            if last_epoch == epoch {
-                let busy = last.seconds - (waited - waited_before).as_secs_f64();
-                *self.load.busy_seconds.entry(last.phase.clone()).or_default() += busy.max(0.0);
-            }
-        }
-        now
-    }
-
-    /// Takes the bytes received in one attempt, and the frames and bytes sent before and after.
-    pub fn note_scatter(&mut self, received_bytes: u64, before: (u64, u64), after: (u64, u64)) {
-        self.load.received_bytes += received_bytes;
-        self.load.insert_messages += after.0 - before.0;
-        self.load.insert_message_bytes += after.1 - before.1;
-    }
-
-    pub fn note_inserts(&mut self, inserts: u64) {
-        self.load.inserts = inserts;
-    }
-}
-
-/// What the rounds so far have found.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Findings {
-    /// Of the first round.
-    pub tally: Tally,
-    /// The k of each round after the first.
-    pub later_ks: Vec<usize>,
-    pub rounds: Vec<Round>,
-}
-
-impl Findings {
-    pub fn first(crew: &Crew, reads: &Reads, counted: &Counted) -> Self {
-        let later_ks = crew.config().terms.options.later_ks(|k| reads.summary.kmers(k), &counted.tally.spectrum);
-        Self { tally: counted.tally.clone(), later_ks, rounds: Vec::new() }
-    }
-}
 
 /// The whole team must call this. Only rank 0 gets every node's load.
 pub(super) fn describe(

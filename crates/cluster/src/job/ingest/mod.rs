@@ -6,23 +6,25 @@
 //! A batch from a client is synced before it is acknowledged. One from a file can be made again, so the job goes on
 //! while it is being synced, and only publishing waits for that.
 
+mod census;
+mod files;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{Batch, Input, InputError, Scratch, Summary};
+use thresh_exchange::Result;
+use thresh_reads::Summary;
 
-use super::census::{self, Census, Errand};
-use super::copies::Copies;
-use super::crew::Crew;
-use super::roll::{self, Roll};
-use crate::memory::Workload;
+use self::census::Census;
+use crate::job::copies::Copies;
+use crate::job::crew::Crew;
+use crate::job::roll::{self, Roll};
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Bulletin, Phase, State};
-use crate::source::{BatchId, Declared, Extent, FileFacts, Source, SourceId, Supply, hash_of};
+use crate::source::{BatchId, Declared, FileFacts, Source, SourceId, Supply, hash_of};
 use crate::store::Held;
 use crate::store::desk::Desk;
 
@@ -59,7 +61,8 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
         if is_complete || !is_desk_open {
             let mut roll =
                 if censuses.iter().all(Census::is_blank) { Roll::default() } else { roll::call(crew, &holdings)? };
-            if !std::mem::replace(&mut is_desk_open, true) {
+            if !is_desk_open {
+                is_desk_open = true;
                 open_desk(crew, std::mem::take(&mut roll.register));
             }
             crew.reporter.set_state(State::Working);
@@ -72,7 +75,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
         let errands = census::errands(&sources, &censuses, crew.team.size());
         if errands.iter().any(|errands| !errands.is_empty()) {
             crew.reporter.set_state(State::Working);
-            read_files(crew, &sources, &files, &censuses, &errands)?;
+            files::read(crew, &sources, &files, &censuses, &errands[crew.team.rank()])?;
         } else {
             await_rest(crew, &sources, &censuses)?;
         }
@@ -110,96 +113,6 @@ fn open_desk(crew: &Crew, register: BTreeMap<BatchId, u64>) {
     })));
 }
 
-/// `files` are as this member saw them for the census.
-fn read_files(
-    crew: &Crew,
-    sources: &[Source],
-    files: &[Declared],
-    censuses: &[Census],
-    errands: &[Vec<Errand>],
-) -> Result<()> {
-    let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
-    for &errand in &errands[crew.team.rank()] {
-        match errand {
-            Errand::Whole { source } => wholes.push(source),
-            Errand::Batch { source, ordinal } => {
-                batches.push((source, ordinal));
-                inputs.entry(source).or_insert_with(|| Input::open(&sources[source].declared.name));
-            }
-        }
-    }
-    let inputs: Result<BTreeMap<_, _>, _> =
-        inputs.into_iter().map(|(source, input)| input.map(|it| (source, it))).collect();
-    let inputs = inputs.map_err(|error| Halt::from(error).interrupt(crew))?;
-    let copies = Copies::new(crew);
-    let save = |source: usize, ordinal, batch| {
-        ensure_unmodified(&sources[source], files)?;
-        copies.save(BatchId { source: sources[source].id, ordinal }, batch)
-    };
-
-    let inflating = Workload::of(crew.config(), 0).inflating_threads(crew.config().memory);
-    let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
-    crew.team.map(wholes, |source| {
-        let is_wanted = |ordinal| !censuses[source].holds(ordinal);
-        read_whole(
-            crew,
-            &sources[source],
-            threads,
-            |n, batch| if is_wanted(n) { save(source, n, batch) } else { Ok(()) },
-        )
-    })?;
-    crew.reporter.expect(batches.len());
-    crew.team.for_each(batches.len(), Scratch::default, |scratch, index| {
-        let (source, ordinal) = batches[index];
-        let batch = inputs[&source].read_batch(ordinal, sources[source].declared.batch_size, scratch);
-        save(source, ordinal, batch.map_err(|error| Halt::from(error).interrupt(crew))?)
-    })?;
-    copies.finish()
-}
-
-/// Keeps what has just been read from being saved if it may be of another version of the file. The next census tells.
-fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
-    let name = &source.declared.name;
-    match files.iter().find(|file| file.name == *name).map(|file| &file.supply) {
-        Some(Supply::File(facts)) if facts.are_outdated(Path::new(name)) => {
-            Err(Interrupted::Local(format!("{source} was modified while it was being read")))
-        }
-        _ => Ok(()),
-    }
-}
-
-fn read_whole(
-    crew: &Crew,
-    source: &Source,
-    threads: usize,
-    take: impl Fn(u64, Batch) -> Result<()> + Sync,
-) -> Result<()> {
-    let text_bytes = Input::open(&source.declared.name).map_or(0, |input| input.estimated_text_bytes());
-    crew.reporter.expect(text_bytes.div_ceil(source.declared.batch_size) as usize);
-    let take = |ordinal, batch| crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
-    let read = thresh_reads::for_each_batch(&source.declared.name, source.declared.batch_size, threads, take);
-    read.map(drop).map_err(|halt| halt.interrupt(crew))
-}
-
-/// Why reading stopped.
-#[derive(Debug, thiserror::Error)]
-enum Halt {
-    #[error(transparent)]
-    Input(#[from] InputError),
-    #[error(transparent)]
-    Team(Interrupted),
-}
-
-impl Halt {
-    fn interrupt(self, crew: &Crew) -> Interrupted {
-        match self {
-            Halt::Input(error) if error.is_bad_content() => crew.fail(Outcome::BadInput(error.to_string())),
-            Halt::Input(error) => Interrupted::Local(error.to_string()),
-            Halt::Team(cause) => cause,
-        }
-    }
-}
-
 fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()> {
     let mut wants: Vec<String> =
         censuses.iter().zip(sources).filter_map(|(census, source)| census.want(source)).collect();
@@ -207,7 +120,7 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()
         let more = wants.drain(MOST_WANTS_NAMED..).count();
         wants.push(format!("and so for {more} more sources"));
     }
-    if crew.lacks_second_host() && sources.iter().any(|source| source.is_stream() && source.closed.is_none()) {
+    if crew.lacks_second_host() && sources.iter().any(Source::is_open) {
         wants.push("no second host is left to hold copies of a stream's batches: start a node on one".to_owned());
     }
     if !wants.is_empty() {
@@ -216,8 +129,7 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()
     }
     crew.reporter.set_state(State::AwaitingStreams);
     let mut bulletin = crew.station.bulletin.clone();
-    let are_closed =
-        |it: &Bulletin| it.sources.iter().flat_map(|all| all.iter()).all(|it| !it.is_stream() || it.closed.is_some());
+    let are_closed = |latest: &Bulletin| !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open);
     crew.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
 }
 
@@ -236,10 +148,10 @@ fn check_contents(
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
             return Err(crew.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
         }
-        for (&modified, _) in census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank() && !census.is_blank())
-        {
+        let own_doubts = census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank());
+        for (&modified, _) in own_doubts.filter(|_| !census.is_blank()) {
             let finding = (source.id, modified, held.digest);
-            if !unchanged.contains(&finding) && extent_of(crew, source, census)? != held {
+            if !unchanged.contains(&finding) && files::extent_of(crew, source, census)? != held {
                 let complaint = format!("{source} has changed since this job began");
                 return Err(
                     crew.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
@@ -249,19 +161,6 @@ fn check_contents(
         }
     }
     if censuses.iter().any(|census| !census.doubts.is_empty()) { crew.barrier() } else { Ok(()) }
-}
-
-/// Of those batches of the file, as it is now, that the team holds.
-fn extent_of(crew: &Crew, source: &Source, census: &Census) -> Result<Extent> {
-    let extent = Mutex::new(Extent::default());
-    read_whole(crew, source, crew.team.threads(), |ordinal, batch| {
-        if census.holds(ordinal) || census.is_complete() {
-            extent.lock().add(ordinal, batch.digest());
-        }
-        crew.reporter.advance();
-        Ok(())
-    })?;
-    Ok(extent.into_inner())
 }
 
 fn seal(crew: &Crew, holdings: &[Held], roll: Roll) -> Result<Reads> {

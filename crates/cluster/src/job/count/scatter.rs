@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink};
 use thresh_table::{Budget, Cutter, Origin, Pile, Plan, Routes};
 
-use super::crew::Crew;
-use super::ingest::Reads;
 use super::placement::{Means, Stock};
-use super::relief::{Backlog, Offers};
+use super::relief::Offers;
+use crate::job::crew::{Backlog, Crew};
+use crate::job::ingest::Reads;
 use crate::source::BatchId;
 
 /// A parcel's tag is its intake's index above its batch's number.

@@ -1,5 +1,9 @@
 //! What the job's program works with: its node's [`Station`], and the [`Crew`] of one epoch.
 
+mod backlog;
+mod logbook;
+mod shelf;
+
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -10,9 +14,9 @@ use thresh_exchange::{Gauges, Interrupted, Result, Scheduler, Team};
 use thresh_table::Budget;
 use tokio::sync::watch;
 
-use super::lookup::Shelf;
-use super::record::Logbook;
-use super::relief::Backlog;
+pub(crate) use self::backlog::Backlog;
+pub(crate) use self::logbook::Logbook;
+pub(crate) use self::shelf::Shelf;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::platform::Observer;
