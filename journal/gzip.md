@@ -49,6 +49,12 @@ This costs twice the CPU time, so it starts only when a file is given four threa
 - Filling in the copied bytes one by one: 27% of the time, since names and qualities are copied from one another for
   ever. With AVX2 gathers it is 12%.
 
+## A header by chance
+
+On a fresh seed, the job on two files took 8.7 s instead of 4.8. One of the files held bits that passed for a block's
+header, so its reader had started again serially. That was one file in four of 900 MB, so a file of the usual tens of
+gigabytes would hardly ever have got through. A start is now believed only if 16 KiB decode after it.
+
 ## Limits
 
 A stream with a megabyte that has no block with codes of its own, or a slice of more than 48 MiB of text, makes the

@@ -6,7 +6,11 @@ use sirocco::inflate::Decoder;
 use super::history::HISTORY_BYTES;
 
 /// More than any block's header takes.
-pub const HEADER_BYTES: usize = 320;
+const HEADER_BYTES: usize = 320;
+/// How much of a stream must decode before its start is believed.
+pub const PROOF_BYTES: usize = 16 << 10;
+/// The most text that is made of those.
+const PROOF_TEXT_BYTES: usize = 256 << 10;
 
 /// A stored block that is not final, and gives a decoder a history.
 pub fn history_block(history: impl Iterator<Item = u8>) -> Vec<u8> {
@@ -54,21 +58,22 @@ pub struct Finder {
 
 impl Finder {
     pub fn new() -> Self {
-        let (decoder, text) = (Box::new(Decoder::new(Format::Deflate)), vec![0; HISTORY_BYTES + 512]);
+        let (decoder, text) = (Box::new(Decoder::new(Format::Deflate)), vec![0; HISTORY_BYTES + PROOF_TEXT_BYTES]);
         Self { decoder, history_block: history_block(std::iter::repeat_n(0, HISTORY_BYTES)), text }
     }
 
-    /// The first bit at which a valid header starts. The last [`HEADER_BYTES`] are only looked ahead to.
+    /// The first bit of the first `searched` bytes at which a block starts. [`PROOF_BYTES`] should follow those.
     ///
-    /// Three sieves, each slower and finer: the header's fixed fields, for 32 bits at once; whether its first code is
-    /// complete; and the decoder itself.
-    pub fn first_block(&mut self, bytes: &[u8]) -> Option<u64> {
-        for at in (0..bytes.len().saturating_sub(HEADER_BYTES)).step_by(4) {
+    /// Four sieves, each slower and finer: the header's fixed fields, for 32 bits at once; whether its first code is
+    /// complete; whether the decoder takes the header; and whether it takes what follows.
+    pub fn first_block(&mut self, bytes: &[u8], searched: usize) -> Option<u64> {
+        for at in (0..searched.min(bytes.len().saturating_sub(HEADER_BYTES))).step_by(4) {
             let word = u128::from_le_bytes(*bytes[at..].first_chunk()?);
             let mut starts = plausible_starts(word as u64);
             while starts != 0 {
                 let bit = starts.trailing_zeros();
-                if has_complete_code(word >> bit) && self.decodes(&bytes[at + bit as usize / 8..], bit % 8) {
+                let (rest, shift) = (&bytes[at + bit as usize / 8..], bit % 8);
+                if has_complete_code(word >> bit) && self.decodes(rest, shift) && self.goes_on(rest, shift) {
                     return Some(at as u64 * 8 + u64::from(bit));
                 }
                 starts &= starts - 1;
@@ -84,6 +89,19 @@ impl Finder {
         [&self.history_block, &aligned]
             .iter()
             .all(|input| self.decoder.decompress(input, &mut self.text, false).is_ok())
+    }
+
+    /// A large file has valid headers by chance. Their blocks soon end, in what is neither a block nor a member's end.
+    fn goes_on(&mut self, bytes: &[u8], shift: u32) -> bool {
+        self.decoder.reset();
+        let lead = [&self.history_block[..], &lead_in(bytes[0], shift.into())].concat();
+        let is_led_in = self.decoder.decompress(&lead, &mut self.text, false).is_ok();
+        let proof = &bytes[1..bytes.len().min(PROOF_BYTES)];
+        is_led_in
+            && self.decoder.decompress(proof, &mut self.text, false).is_ok_and(|progress| {
+                let after_trailer = proof.get(progress.consumed + 8..progress.consumed + 10);
+                !progress.done || after_trailer.is_none_or(|magic| magic == [0x1f, 0x8b])
+            })
     }
 }
 

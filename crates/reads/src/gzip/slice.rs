@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 
-use super::blocks::{self, Finder, HEADER_BYTES};
+use super::blocks::{self, Finder, PROOF_BYTES};
 use super::history::{self, HISTORY_BYTES, History};
 
 /// A slice with more text than this is given up. Reads compress four to eight times, and a slice may be triple.
@@ -153,8 +153,8 @@ impl<'a> Slicer<'a> {
         }
         let start = self.slicing.offset(slice);
         for offset in (start..start + self.slicing.slice_bytes).step_by(SEARCH_STEP_BYTES as usize) {
-            self.read(offset..offset + SEARCH_STEP_BYTES + HEADER_BYTES as u64)?;
-            if let Some(bit) = self.finder.first_block(&self.compressed) {
+            self.read(offset..offset + SEARCH_STEP_BYTES + PROOF_BYTES as u64)?;
+            if let Some(bit) = self.finder.first_block(&self.compressed, SEARCH_STEP_BYTES as usize) {
                 return Some(8 * offset + bit);
             }
         }

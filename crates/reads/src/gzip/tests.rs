@@ -69,6 +69,20 @@ fn the_workers_inflate_ordinary_streams_unaided() {
 }
 
 #[test]
+fn a_valid_header_amid_other_bytes_is_not_taken_for_a_block() {
+    for seed in 0..8 {
+        let random = &mut Rng::with_seed(seed);
+        let mut encoder = flate2::write::DeflateEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(&text(random, 20)).unwrap();
+        let mut decoy = encoder.finish().unwrap();
+        // Half are final blocks.
+        decoy[0] ^= seed as u8 & 1;
+        decoy.extend([0xff; 1000]);
+        assert_eq!(blocks::Finder::new().first_block(&decoy, 4), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn there_are_as_many_slices_as_have_room() {
     for (workers, file_bytes) in (1..9).flat_map(|workers| (10..400).map(move |bytes| (workers, bytes))) {
         let slicing = Slicing { file_bytes, slice_bytes: 10, workers };
