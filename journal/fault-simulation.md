@@ -26,13 +26,13 @@ simulated seconds of its last fault. It need not only for a named excuse, and mu
 
 ## Results
 
-Seeds 0 to 9,999 pass, in 102 s on 10 cores and 164,104 simulated seconds. 9,279 publish, and 721 have lost too much and
-fail loudly. They check 126,811 acknowledgements and 2.7 million lookups. The tests' share of 300 seeds, with the replays and
+Seeds 0 to 9,999 pass, in 120 s on 10 cores and 164,162 simulated seconds. 9,277 publish, and 723 have lost too much and
+fail loudly. They check 126,804 acknowledgements and 2.7 million lookups. The tests' share of 300 seeds, with the replays and
 the regression seeds, took 22 s on two cores.
 
 | Faults in | start | ingest | scatter | count | link | join | clean | publish | later rounds of k |
 |---|---|---|---|---|---|---|---|---|---|
-| | 3,192 | 11,259 | 2,185 | 1,893 | 1,637 | 1,949 | 1,915 | 2,994 | 1,807 |
+| | 3,192 | 11,246 | 2,188 | 1,899 | 1,645 | 1,961 | 1,922 | 3,003 | 1,810 |
 
 Bugs planted by hand, with the job's own conservation checks off, and how many of 300 seeds caught each: an acknowledgement
 after one copy, 193; no sync of the second copy, 192; no sync of the folder, 191; lost copies not restored, 19; a parcel

@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Node, Observer, Outcome, Phase, Platform};
-use thresh_council::{Council, Ledger as _, RaftCouncil};
+use thresh_cluster::{Client, Ledger, Node, Observer, Outcome, Phase, Platform};
+use thresh_council::{Council, Ledger as _, RaftCouncil, Standing};
 
 use crate::clients;
 use crate::entropy::pick;
@@ -47,7 +47,7 @@ pub struct Cluster {
 #[derive(Default)]
 struct Window {
     place: Option<Place>,
-    council: Option<Arc<dyn Council<thresh_cluster::Ledger>>>,
+    council: Option<Arc<dyn Council<Ledger>>>,
     exit: Option<Result<(), String>>,
 }
 
@@ -170,17 +170,17 @@ impl Cluster {
         self.running.values().filter_map(|(_, window)| window.lock().place)
     }
 
-    /// The nodes whose councils know of the job.
-    pub fn informed(&self) -> Vec<Port> {
-        let knows = |window: &Window| window.council.as_ref().is_some_and(|it| it.watch().borrow().ledger.is_founded());
-        self.running.iter().filter(|(_, (_, window))| knows(&window.lock())).map(|(&port, _)| port).collect()
+    pub fn knows_of_job(&self, node: Port) -> bool {
+        self.standing(node).is_some_and(|standing| standing.ledger.is_founded())
     }
 
-    /// The node that leads in the latest term, and its voters.
-    pub fn leader(&self) -> Option<(Port, Vec<Port>)> {
-        let standing = |window: &Mutex<Window>| Some(window.lock().council.as_ref()?.watch().borrow().clone());
-        let standings = self.running.iter().filter_map(|(&port, (_, window))| Some((port, standing(window)?)));
-        let (port, latest) = standings.filter(|(_, it)| it.leading.is_some()).max_by_key(|(_, it)| it.leading)?;
-        Some((port, latest.voters.iter().map(|&voter| voter as Port).collect()))
+    /// The node that leads in the latest term, and how it sees the council.
+    pub fn leader(&self) -> Option<(Port, Standing<Ledger>)> {
+        let standings = self.running.keys().filter_map(|&port| Some((port, self.standing(port)?)));
+        standings.filter(|(_, it)| it.leading.is_some()).max_by_key(|(_, it)| it.leading)
+    }
+
+    fn standing(&self, node: Port) -> Option<Standing<Ledger>> {
+        Some(self.running.get(&node)?.1.lock().council.as_ref()?.watch().borrow().clone())
     }
 }

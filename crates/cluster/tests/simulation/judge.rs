@@ -14,8 +14,6 @@ use thresh_rules::format::spectrum_tsv;
 use crate::disk::{Disk, Image};
 use crate::workload::Workload;
 
-const FOUNDING: Duration = Duration::from_millis(200);
-
 pub struct Judge {
     pub workload: Arc<Workload>,
     record: Mutex<Record>,
@@ -28,10 +26,8 @@ struct Record {
     harms: Vec<Harm>,
     /// As the latest leader sees them.
     voters: Vec<usize>,
-    /// When there first was a leader, and the nodes that had no log a moment later. They start as learners.
-    founding: Option<(Duration, BTreeSet<usize>)>,
-    /// The nodes whose councils have ever known of the job.
-    informed: BTreeSet<usize>,
+    /// The nodes that have been seen to vote, knowing of the job. One that missed the founding is first a learner.
+    seated: BTreeSet<usize>,
     has_council_forgotten: bool,
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
@@ -84,20 +80,15 @@ impl Judge {
         self.record.lock().excuse.get_or_insert(excuse);
     }
 
-    pub fn see_council(&self, voters: Vec<usize>, informed: Vec<usize>) {
-        let record = &mut *self.record.lock();
+    pub fn see_council(&self, voters: Vec<usize>, seated: impl Iterator<Item = usize>) {
+        let mut record = self.record.lock();
         record.voters = voters;
-        record.informed.extend(informed);
-        let (founded, latecomers) =
-            record.founding.get_or_insert_with(|| (record.now, (0..record.disks.len()).collect()));
-        if record.now < *founded + FOUNDING {
-            latecomers.retain(|&node| !record.disks[node].durable().contains_key("council"));
-        }
+        record.seated.extend(seated);
     }
 
     pub fn can_council_spare(&self, nodes: &BTreeSet<usize>) -> bool {
         let record = self.record.lock();
-        record.founding.is_some() && !record.lacks_quorum(nodes.clone())
+        !record.voters.is_empty() && !record.lacks_quorum(nodes.clone())
     }
 
     pub fn note_old_disk(&self) {
@@ -245,9 +236,7 @@ impl Record {
     /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
     fn lacks_quorum(&self, mut harmed: BTreeSet<usize>) -> bool {
         harmed.extend(self.harms.iter().map(|harm| harm.node));
-        let is_weak = |node: &&usize| {
-            harmed.contains(node) || !self.informed.contains(node) || self.founding.iter().any(|it| it.1.contains(node))
-        };
+        let is_weak = |node: &&usize| harmed.contains(node) || !self.seated.contains(node);
         let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
         // While the council is being changed, its voters are not all that matters.
         harmed.len() > spare(self.disks.len()) || self.voters.iter().filter(is_weak).count() > spare(self.voters.len())

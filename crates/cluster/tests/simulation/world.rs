@@ -179,8 +179,10 @@ impl World {
         if epoch > self.epoch.0 {
             self.epoch = (epoch, now);
         }
-        if let Some((_, voters)) = self.cluster.leader() {
-            self.judge.see_council(voters, self.cluster.informed());
+        if let Some((_, standing)) = self.cluster.leader() {
+            let voters: Vec<Port> = standing.voters.iter().map(|&voter| voter as Port).collect();
+            let seated = voters.iter().copied().filter(|&voter| standing.is_whole && self.cluster.knows_of_job(voter));
+            self.judge.see_council(voters.clone(), seated);
         }
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
