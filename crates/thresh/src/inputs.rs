@@ -14,7 +14,7 @@ pub struct Pipe {
     pub path: PathBuf,
 }
 
-/// `earlier` is what was declared when this state folder was last used. A pipe's stream is named for its path and for
+/// `earlier` is what was declared when this state folder was first used. A pipe's stream is named for its path and for
 /// `reader`, since each host's is its own.
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;

@@ -12,11 +12,11 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Outcome};
+use thresh_cluster::{Client, Config, Declared, Outcome};
 use thresh_transport::{Gate, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -24,6 +24,7 @@ use tracing::Level;
 
 use crate::args::Job;
 use crate::client::{pipes, progress};
+use crate::inputs::Pipe;
 use crate::state::{LAUNCH, PEERS, StateDir};
 use crate::{Refit, inputs, machine, member, memory, output, setup};
 
@@ -39,6 +40,8 @@ struct Launch {
     config: Config,
     secret_file: PathBuf,
     launcher: u32,
+    /// What the job began with, and has saved batches of, whatever a later attempt has named.
+    first_inputs: Vec<Declared>,
 }
 
 #[derive(clap::Args)]
@@ -56,23 +59,11 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     output::check(&job.assembly)?;
     let state = setup::state_dir(job)?;
     let _lock = state.lock()?;
-    let mut earlier = state.read_json::<Launch>(LAUNCH).map(|launch| launch.config);
-    let declared = inputs::declare(job, earlier.as_ref().map_or(&[], |earlier| &earlier.inputs), "");
-    let admitted = declared.and_then(|(inputs, pipes)| {
-        ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
-        state.ensure_room(&inputs, nodes, nodes).map(|()| (inputs, pipes))
-    });
-    let (inputs, own_pipes) = admitted.inspect_err(|_| state.remove_if_unused())?;
-    let is_other_job = |it: &mut Config| it.terms.peers.len() != nodes || !inputs::are_same(&it.inputs, &inputs);
-    if let Some(other) = earlier.take_if(|it| job.assembly.force && is_other_job(it)) {
-        state.remove_nodes(0..other.terms.peers.len());
-    }
-    if let Some(before) = earlier.as_ref().map(|earlier| earlier.terms.peers.len()).filter(|&before| before != nodes) {
-        bail!(
-            "the job in {} has {before} nodes; resume it with --nodes {before}, or start afresh with --force",
-            state.0.display()
-        );
-    }
+    let earlier = state.read_json::<Launch>(LAUNCH);
+    let (inputs, own_pipes) = admit(job, &state, earlier.as_ref(), nodes).inspect_err(|_| state.remove_if_unused())?;
+    let resumed = resume_or_discard(job, &state, earlier, &inputs, nodes)?;
+    let is_resuming = resumed.is_some();
+    let first_inputs = resumed.map_or_else(|| inputs.clone(), |resumed| resumed.first_inputs);
     if nodes == 1 {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
     }
@@ -85,12 +76,12 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
     output::prepare(&job.assembly)?;
     memory::prepare_children(&config);
-    state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id() })?;
+    state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id(), first_inputs })?;
     state.write(PEERS, &peers.join("\n"))?;
 
     let (mut children, outcome) = Children::start(&state, peers, listeners, log)?;
     let result = machine::runtime(2)?.block_on(async {
-        let feeders = pipes::Feeders::start(&client, own_pipes, earlier.is_some());
+        let feeders = pipes::Feeders::start(&client, own_pipes, is_resuming);
         feeders.beside(children.supervise(&client, outcome)).await
     });
     children.kill();
@@ -103,10 +94,41 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     result.and_then(member::conclude).inspect_err(|_| output::withdraw(&job.assembly.out))
 }
 
+/// Looks at the inputs, and makes sure that there is room to save them.
+fn admit(job: &Job, state: &StateDir, earlier: Option<&Launch>, nodes: usize) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+    let (inputs, pipes) = inputs::declare(job, earlier.map_or(&[], |earlier| &earlier.config.inputs), "")?;
+    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    state.ensure_room(&inputs, nodes, nodes)?;
+    Ok((inputs, pipes))
+}
+
+/// Gives the earlier launch, if this one goes on with its job.
+fn resume_or_discard(
+    job: &Job,
+    state: &StateDir,
+    earlier: Option<Launch>,
+    inputs: &[Declared],
+    nodes: usize,
+) -> Result<Option<Launch>> {
+    let Some(earlier) = earlier else { return Ok(None) };
+    let before = earlier.config.terms.peers.len();
+    if job.assembly.force && (before != nodes || !inputs::are_same(&earlier.first_inputs, inputs)) {
+        state.remove_nodes(0..before);
+        return Ok(None);
+    }
+    ensure!(
+        before == nodes,
+        "the job in {} has {before} nodes; resume it with --nodes {before}, or start afresh with --force",
+        state.0.display()
+    );
+    Ok(Some(earlier))
+}
+
 pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let state = StateDir(args.state_dir.clone());
-    let Launch { config, secret_file, launcher } = state.read_json(LAUNCH).context("the launcher's notes are gone")?;
+    let Launch { config, secret_file, launcher, .. } =
+        state.read_json(LAUNCH).context("the launcher's notes are gone")?;
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));

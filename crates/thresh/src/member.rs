@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use thresh_cluster::{Client, Config, Declared, Folder, Node, Outcome, Platform};
+use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
 use thresh_exchange::Threads;
 use thresh_transport::{Gate, Secret};
 use tokio::runtime::Runtime;
@@ -18,8 +18,6 @@ use crate::memory::Thrift;
 use crate::state::{PEERS, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
 
-/// What a node named when its folder was last used.
-pub const DECLARED: &str = "inputs.json";
 /// Long enough for a running job to replace its leader.
 const ELECTION: Duration = Duration::from_secs(5);
 
@@ -44,7 +42,7 @@ pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     }
     let state = setup::state_dir(job)?;
     let own = StateDir(state.node(rank));
-    let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
+    let earlier = own.first_inputs();
     let (inputs, own_pipes) =
         inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
     let listener = listen_as_peer(&peers[rank])?;
@@ -59,7 +57,7 @@ pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
     if !is_rejoining {
         output::prepare(&job.assembly)?;
     }
-    StateDir::create(&own.0)?.write_json(DECLARED, &config.inputs)?;
+    StateDir::create(&own.0)?.note_inputs(&config.inputs)?;
     state.write(PEERS, &config.terms.peers.join("\n"))?;
     let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
     conclude(member.serve(job, own_pipes, earlier.is_some(), refit)?)

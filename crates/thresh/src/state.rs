@@ -27,6 +27,8 @@ pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 pub const LAUNCH: &str = "launch.json";
 
+const FIRST_INPUTS: &str = "inputs.json";
+
 /// Two copies of a file's batches are smaller than this many times the file, short of freakish compression.
 const MOST_GROWTH: u64 = 8;
 
@@ -67,6 +69,16 @@ impl StateDir {
 
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         serde_json::from_slice(&fs::read(self.0.join(name)).ok()?).ok()
+    }
+
+    /// What a node named when this folder of its own was new.
+    pub fn first_inputs(&self) -> Option<Vec<Declared>> {
+        self.read_json(FIRST_INPUTS)
+    }
+
+    /// Only the first are kept, since the saved batches are of those, whatever a later attempt has named.
+    pub fn note_inputs(&self, inputs: &[Declared]) -> Result<()> {
+        if self.first_inputs().is_some() { Ok(()) } else { self.write_json(FIRST_INPUTS, &inputs) }
     }
 
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes`, cannot fit.

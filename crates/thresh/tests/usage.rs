@@ -196,3 +196,20 @@ fn completions_know_the_options() {
         assert!(Bench::new().run(&format!("completions {shell}")).contains("min-count"));
     }
 }
+
+#[test]
+fn force_starts_afresh_once_a_changed_file_has_been_refused() {
+    let bench = Bench::new();
+    let file = &bench.simulate("--genome-size 50k")[0];
+    let assemble = format!("assemble -k 31 --unitigs --min-count 1 --nodes 2 -t 1 --keep-state -o out {file}");
+    bench.run(&assemble);
+    std::fs::remove_file(bench.path("out/contigs.fa")).unwrap();
+
+    let mut lines: Vec<_> = bench.read(file).lines().map(str::to_owned).collect();
+    lines[4 * 3000 + 1] = "A".repeat(150);
+    bench.write(file, lines.join("\n") + "\n");
+    assert!(bench.fail(&assemble).contains("start afresh with --force"));
+    bench.run(&format!("{assemble} --force"));
+    bench.run(&format!("reference -k 31 --unitigs --min-count 1 -o expected {file}"));
+    bench.assert_same("out", "expected", "after --force");
+}

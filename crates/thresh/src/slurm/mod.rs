@@ -10,12 +10,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Declared, Outcome};
+use thresh_cluster::Outcome;
 
 use self::meeting::{Card, Meeting};
 pub use self::step::{Step, allocated_cores, allocated_memory};
 use crate::args::Job;
-use crate::member::{self, DECLARED, Member};
+use crate::member::{self, Member};
 use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
@@ -29,14 +29,15 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(&shared.0), StateDir::create)?;
     let own = StateDir(state.node(step.task));
-    let earlier: Option<Vec<Declared>> = own.read_json(DECLARED);
+    let earlier = own.first_inputs();
     let (inputs, pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), "")?;
     ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
     ensure!(
         pipes.is_empty(),
         "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
     );
-    if job.assembly.force && earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs)) {
+    let have_changed = earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs));
+    if job.assembly.force && have_changed {
         state.remove_nodes(step.task..step.task + 1);
     }
     state.ensure_room(&inputs, step.tasks_here, step.tasks)?;
@@ -51,8 +52,12 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
+    // Only the old council knows when the files were modified. A new one would take their old batches for current.
+    if have_changed && card.lineage != Some(roster.lineage) {
+        state.remove_nodes(step.task..step.task + 1);
+    }
     output::prepare(&job.assembly)?;
-    StateDir::create(&own.0)?.write_json(DECLARED, &inputs)?;
+    StateDir::create(&own.0)?.note_inputs(&inputs)?;
     own.write_json(LINEAGE, &roster.lineage)?;
     let shows_progress = roster.first_present() == step.task;
     if shows_progress {
