@@ -1,5 +1,14 @@
 //! The `thresh` command.
+//!
+//! | Modules | What they are for |
+//! |---|---|
+//! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `member` |
+//! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
+//! | `args`, `inputs`, `setup` | From the command line to a node's configuration |
+//! | `state`, `output` | The two folders of a job |
+//! | `machine`, `allocation`, `memory`, `volume` | What there is to work with, and how much there is to do |
 
+mod allocation;
 mod args;
 mod client;
 mod inputs;
@@ -9,6 +18,7 @@ mod machine;
 mod member;
 mod memory;
 mod output;
+mod peers;
 mod plan;
 mod setup;
 mod slurm;
@@ -103,9 +113,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, refit: Refit) -> ! {
 
 fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
     match command {
-        Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => {
-            member::run_with_peers(&job, refit)
-        }
+        Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => peers::run(&job, refit),
         Command::Assemble(job) | Command::Node(job) => match slurm::Step::current() {
             Some(step) if job.cluster.nodes.is_none() => slurm::run(&job, &step, refit),
             _ => launch::run(&job, log),

@@ -7,11 +7,11 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
-use crate::slurm;
+use crate::allocation;
 
 pub fn cores() -> usize {
     let available = std::thread::available_parallelism().map_or(1, usize::from);
-    slurm::allocated_cores().map_or(available, |allocated| allocated.min(available))
+    allocation::cores().map_or(available, |allocated| allocated.min(available))
 }
 
 /// The machine's memory, or the tightest limit of the Slurm allocation and the cgroups that this process is in.
@@ -26,7 +26,7 @@ pub fn memory() -> u64 {
         Path::new(group).ancestors().flat_map(limit_files)
     });
     let limits = limits.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.chain(slurm::allocated_memory()).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    limits.chain(allocation::memory()).fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
 pub fn host_name() -> String {

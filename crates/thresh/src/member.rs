@@ -3,23 +3,19 @@
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
 use thresh_exchange::Threads;
 use thresh_transport::{Gate, Secret};
 use tokio::runtime::Runtime;
 
-use crate::args::{Job, peer_list};
+use crate::args::Job;
 use crate::client::{pipes, progress};
 use crate::inputs::Pipe;
 use crate::memory::Thrift;
-use crate::state::{PEERS, StateDir};
-use crate::{Refit, inputs, machine, output, setup};
-
-/// Long enough for a running job to replace its leader.
-const ELECTION: Duration = Duration::from_secs(5);
+use crate::state::StateDir;
+use crate::{Refit, machine};
 
 /// A node that no launcher looks after.
 pub struct Member {
@@ -29,48 +25,6 @@ pub struct Member {
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
-}
-
-/// One of the nodes of `--peers`.
-pub fn run_with_peers(job: &Job, refit: Refit) -> Result<()> {
-    let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
-    let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
-    let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    let is_rejoining = job.cluster.serve && output::is_finished(&job.assembly.out) && is_still_served(job, &peers);
-    if !is_rejoining {
-        output::check(&job.assembly)?;
-    }
-    let state = setup::state_dir(job)?;
-    let own = StateDir(state.node(rank));
-    let earlier = own.first_inputs();
-    let (inputs, own_pipes) =
-        inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
-    let listener = listen_as_peer(&peers[rank])?;
-    if job.assembly.force && earlier.as_ref().is_some_and(|earlier| !inputs::are_same(earlier, &inputs)) {
-        state.remove_nodes(rank..rank + 1);
-    }
-    let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[rank])).count();
-    state.ensure_room(&inputs, 1, peers.len())?;
-    let secret_file = setup::secret_file(job, &state)?;
-    let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, setup::Share::among(neighbours))?;
-
-    if !is_rejoining {
-        output::prepare(&job.assembly)?;
-    }
-    StateDir::create(&own.0)?.note_inputs(&config.inputs)?;
-    state.write(PEERS, &config.terms.peers.join("\n"))?;
-    let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
-    conclude(member.serve(job, own_pipes, earlier.is_some(), refit)?)
-}
-
-/// Whether the job that has published is still running, so that its results are not those of an earlier one.
-fn is_still_served(job: &Job, peers: &[String]) -> bool {
-    let ask = || {
-        let gate = Gate::new(&Secret::load(&setup::secret_path(job))?);
-        let client = Client::new(Arc::new(gate), peers, ELECTION);
-        anyhow::Ok(machine::runtime(1)?.block_on(client.status())?)
-    };
-    ask().is_ok_and(|status| status.published)
 }
 
 impl Member {
@@ -132,18 +86,8 @@ pub fn conclude(outcome: Outcome) -> Result<()> {
     }
 }
 
-fn listen_as_peer(address: &str) -> Result<TcpListener> {
-    let (host, port) = address.rsplit_once(':').expect("peers have ports");
-    ensure!(port != "0", "the peer `{address}` needs a fixed port");
-    listen(host, port.parse()?).with_context(|| format!("cannot be {address}; check --rank, or choose another port"))
-}
-
 /// Listens on the very address if `host` is one, and on all of this machine's if it is the machine's name.
 pub fn listen(host: &str, port: u16) -> std::io::Result<TcpListener> {
     let is_literal = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     thresh_transport::listen(format!("{}:{port}", if is_literal { host } else { "0.0.0.0" }))
-}
-
-fn host_of(address: &str) -> Option<&str> {
-    address.rsplit_once(':').map(|(host, _)| host)
 }

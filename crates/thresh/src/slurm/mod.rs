@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use thresh_cluster::Outcome;
 
 use self::meeting::{Card, Meeting};
-pub use self::step::{Step, allocated_cores, allocated_memory};
+pub use self::step::Step;
 use crate::args::Job;
 use crate::member::{self, Member};
 use crate::setup::Share;

@@ -1,7 +1,6 @@
 //! What Slurm tells a process through its environment.
 
-use std::str::FromStr;
-
+use crate::allocation::{self, variable};
 use crate::machine;
 
 /// Slurm numbers its batch, extern and interactive steps from here.
@@ -28,7 +27,7 @@ impl Step {
         let number = variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP)?;
         let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1)?;
         let tasks_here = tasks_on(&variable::<String>("SLURM_STEP_TASKS_PER_NODE")?, variable("SLURM_NODEID")?)?;
-        let share_of_cores = allocated_cores().map_or(1, |cores| (cores / tasks_here).max(1));
+        let share_of_cores = allocation::cores().map_or(1, |cores| (cores / tasks_here).max(1));
         Some(Self {
             job: variable("SLURM_JOB_ID")?,
             number,
@@ -45,21 +44,6 @@ impl Step {
     pub fn address(&self) -> String {
         if self.tasks_here == self.tasks { "127.0.0.1".to_owned() } else { machine::host_name() }
     }
-}
-
-/// The cores of this machine that are ours, if Slurm says.
-pub fn allocated_cores() -> Option<usize> {
-    variable("SLURM_CPUS_ON_NODE").filter(|&cores| cores > 0)
-}
-
-/// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it.
-pub fn allocated_memory() -> Option<u64> {
-    let by_core = || Some(variable::<u64>("SLURM_MEM_PER_CPU")? * allocated_cores()? as u64);
-    variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0).map(|mebibytes| mebibytes << 20)
-}
-
-fn variable<T: FromStr>(name: &str) -> Option<T> {
-    std::env::var(name).ok()?.parse().ok()
 }
 
 /// Looks up a node in a list such as `2(x3),1`.
