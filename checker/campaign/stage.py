@@ -1,0 +1,167 @@
+"""One job of full size with its clients, and the means to strike it. It passes no judgement."""
+
+import os
+import secrets
+import subprocess
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from blackbox.clients import Job
+from blackbox.director import Stalled
+from blackbox.network import Loopback
+from blackbox.nodes import Nodes
+
+from .truth import ASSEMBLY, digest_of
+
+PHASES = ["start", "ingest", "scatter", "count", "link", "join", "clean", "publish"]
+NODES_ON_A_HOST = 4
+PATIENCE = 180
+
+
+class WatchedNodes(Nodes):
+    """Reads the contigs only when another file has taken their name, for they are large."""
+
+    def _watch(self):
+        self._seen = set()
+        while not self._closing.wait(0.05):
+            with self._lock:
+                self._reap()
+            self.look_at_results()
+
+    def look_at_results(self):
+        for out in self._all_outs:
+            try:
+                file = (out / "contigs.fa").stat()
+                if (version := (file.st_ino, file.st_mtime_ns)) not in self._seen:
+                    self._history.add("output", digest=digest_of(out))
+                    self._seen.add(version)
+            except FileNotFoundError:
+                pass
+
+    def close(self):
+        self._closing.set()
+        self._watcher.join()
+        self.look_at_results()
+        self._all_outs = set()
+        super().close()
+
+
+class Stage:
+    def __init__(self, thresh, truth, size, folder, history, dice):
+        self.thresh, self.truth, self.folder = thresh, truth, folder
+        self.history, self.dice, self.size = history, dice, size
+        self.out = folder / "out"
+        self.secret = folder / "secret"
+        self.secret.touch(mode=0o600)
+        self.secret.write_text(secrets.token_hex(32) + "\n")
+        self.links = [folder / f"reads-{number}.fq" for number in range(len(truth.files))]
+        for link, file in zip(self.links, truth.files):
+            link.symlink_to(file)
+
+    def start(self, streams=0, serve=False, memory="400M", batch_size="8M"):
+        """The first `streams` files are submitted once, and cannot be had again."""
+        network = Loopback(self.size)
+        peers, hosts = ",".join(network.peers), [f"host{r // NODES_ON_A_HOST}" for r in range(self.size)]
+        command = [self.thresh, "node", "--peers", peers, "--secret-file", self.secret, *ASSEMBLY]
+        command += ["--threads", "1", "--memory", memory, "--batch-size", batch_size]
+        command += ["--pause-limit", "60", *self.links[streams:], *["--serve"] * serve]
+        command += [f"--stream={number}" for number in range(streams)]
+        self.history.add("job", hosts=hosts, streams=streams, serve=serve)
+        layout = SimpleNamespace(hosts=hosts, serve=serve, shared_out=True)
+        self.nodes = WatchedNodes(command, layout, network, self.folder, self.history)
+        self.job = Job([self.thresh], peers, self.secret, self.truth, self.history)
+        self.serve = serve
+        self.nodes.start(self.nodes.ranks)
+        for stream in range(streams):
+            self.job.background(self._submit, stream)
+        if serve:
+            self.job.background(self.job.keep_looking_up)
+
+    def _submit(self, stream):
+        while not self.job.closing.is_set():
+            client = self.job.spawn("submit", "--stream", str(stream), self.links[stream])
+            for word, *numbers in map(bytes.split, client.stdout):
+                if word == b"closed":
+                    return self.history.add("closed", stream=stream, batches=int(numbers[0]))
+                self.history.add("saved", stream=stream, ordinal=int(numbers[0]), reads=int(numbers[1]))
+            self.job.closing.wait(0.5)
+
+    def close(self):
+        self.job.close()
+        self.nodes.close()
+
+    def wait(self, what, look):
+        deadline = time.monotonic() + PATIENCE
+        while not (found := look()):
+            if time.monotonic() > deadline or not (self.nodes.running() or look()):
+                raise Stalled(what)
+            time.sleep(0.05)
+        return found
+
+    def reach(self, phase):
+        """Gives the status once the job is at least there, or None once it has published."""
+
+        def look():
+            status = self.job.status()
+            is_there = status and PHASES.index(status["phase"]) >= PHASES.index(phase)
+            return [status] if is_there else self.nodes.have_published() and [None]
+
+        return self.wait(phase, look)[0]
+
+    def settle(self, after_epoch):
+        """Waits for a later team that has its second copies and its voters."""
+
+        def look():
+            status = self.job.status() or dict(epoch=0)
+            return status["epoch"] > after_epoch and status["saved"] and status["is_council_whole"] and status
+
+        return self.wait("a settled team", look)
+
+    def pick(self, number):
+        running = self.nodes.running()
+        return self.dice.sample(running, min(number, len(running)))
+
+    def fault(self, kind, nodes=()):
+        self.history.add("fault", kind=kind, nodes=list(nodes))
+
+    def kill(self, victims, disk="own"):
+        self.fault(f"kill, disk {disk}", victims)
+        self.nodes.kill(victims)
+        for victim in victims:
+            self.nodes.damage(victim, disk, self.dice)
+
+    def linger(self, longest):
+        time.sleep(self.dice.uniform(0, longest))
+
+    def corrupt_spill(self, rank):
+        """Flips bits in the files that a node has open in its folder under no name."""
+        try:
+            process = Path("/proc", (self.folder / f"state-{rank}/node-{rank}/pid").read_text())
+            for descriptor in (process / "fd").iterdir():
+                is_spill = os.readlink(descriptor).endswith("(deleted)")
+                if is_spill and (size := descriptor.stat().st_size):
+                    with open(descriptor, "r+b", buffering=0) as file:
+                        for at in self.dice.choices(range(size), k=20):
+                            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at)
+                    self.fault("corrupt spill", [rank])
+        except (OSError, IndexError):
+            pass  # the node has closed the file, or has ended
+
+    def intrude(self, *arguments):
+        """Runs another job to its end."""
+        self.fault("another job")
+        run = subprocess.run([self.thresh, *arguments], capture_output=True, text=True)
+        self.history.add("intruder", code=run.returncode, said=run.stderr[-300:])
+
+    def finish(self):
+        self.wait("the contigs", self.nodes.have_published)
+        if self.serve:
+            status = self.wait("word of them", lambda: (it := self.job.status()) and it["published"] and it)
+            self.history.add("settled", noticed=status["faults"])
+            self.wait("a lookup", lambda: self.job.look_up(list(self.truth.counts), timeout=20))
+            self.job.stop()
+        self.await_exits()
+
+    def await_exits(self):
+        self.wait("the nodes to exit", lambda: not self.nodes.running())
