@@ -1,0 +1,95 @@
+//! What another job has left in a folder, or is still using there, never changes a result.
+
+mod common;
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+use std::time::Duration;
+
+use common::{Bench, Running, peer_addresses, until};
+
+const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
+
+/// Has `0.fq` and `1.fq`, and what the first assembles to in `expected`.
+fn bench() -> Bench {
+    let bench = Bench::new();
+    bench.write_shares_of_reads(2);
+    bench.run(&format!("reference {OPTIONS} -o expected 0.fq"));
+    bench
+}
+
+#[test]
+fn a_slow_pipe_with_other_reads_does_not_get_the_contigs_of_the_kept_ones() {
+    let bench = bench();
+    let assemble = |out: &str, reads: &str, delay| {
+        let args = format!("assemble {OPTIONS} --nodes 3 --keep-state --state-dir kept -o {out} -");
+        let mut job = Running(bench.command(&args).stdin(Stdio::piped()).spawn().unwrap());
+        std::thread::sleep(Duration::from_secs(delay));
+        assert!(!bench.path(out).join("contigs.fa").exists(), "contigs came before the reads");
+        job.0.stdin.take().unwrap().write_all(reads.as_bytes()).unwrap();
+        job.0.wait().unwrap().success()
+    };
+    assert!(assemble("first", &bench.read("0.fq"), 0));
+    assert!(!assemble("other", &bench.read("1.fq"), 5));
+    assert!(!bench.path("other/contigs.fa").exists());
+    for (out, reads) in [("again", bench.read("0.fq")), ("without", String::new())] {
+        assert!(assemble(out, &reads, 0));
+        bench.assert_same(out, "expected", out);
+    }
+}
+
+#[test]
+fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_changed() {
+    let bench = bench();
+    let (ends, middle) = (bench.read("0.fq").repeat(200), bench.read("1.fq"));
+    for (job, middle) in [("old", middle.clone()), ("new", middle.replace('A', "C"))] {
+        bench.write("reads.fq", [&*ends, &middle, &ends].concat());
+        let state = format!("--keep-state --state-dir kept --secret-file {job}.secret");
+        bench.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
+    }
+    bench.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
+    bench.assert_same("new", "expected", "the old batches were used");
+}
+
+#[test]
+fn nodes_that_share_a_host_but_not_a_folder_do_not_write_into_drafts_that_were_left_in_theirs() {
+    let (bench, peers) = (bench(), peer_addresses(3).join(","));
+    let start = |rank| {
+        fs::create_dir(bench.path(&format!("out{rank}"))).unwrap();
+        (1..4).for_each(|epoch| bench.write(&format!("out{rank}/.draft-{epoch}-contigs.fa"), ""));
+        bench.start(&format!("node {OPTIONS} --peers {peers} --rank {rank} --secret-file secret -o out{rank} 0.fq"))
+    };
+    for mut node in [0, 1, 2].map(start) {
+        assert!(node.0.wait().unwrap().success());
+    }
+    bench.assert_same("out0", "expected", "some text went elsewhere");
+}
+
+#[test]
+fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
+    let bench = bench();
+    let [peers, other_peers] = [(); 2].map(|()| peer_addresses(2).join(","));
+    let (local, node) = ("assemble --nodes 2", format!("node --peers {peers} --rank"));
+    for commands in [vec![local.to_owned()], vec![format!("{node} 0"), format!("{node} 1")]] {
+        let start = |command| bench.start(&format!("{command} {OPTIONS} --force --stream reads -o out"));
+        let job: Vec<_> = commands.iter().map(start).collect();
+        until("the state folder", || bench.path("out/state/peers").exists());
+        bench.wait_for_members("-o out", 2);
+        bench.run("submit -o out --stream reads --no-close 0.fq");
+        let saved = bench.list("out/state/node-0");
+        for intruder in [
+            format!("{local} --state-dir elsewhere -o out"),
+            format!("{local} --state-dir out/state -o other"),
+            format!("node --peers {other_peers} --rank 0 --pause-limit 1 --state-dir out/state -o other"),
+            "reference -o out".to_owned(),
+        ] {
+            let complaint = bench.fail(&format!("{intruder} {OPTIONS} --force 1.fq"));
+            assert!(complaint.contains("in use by a running job"), "{intruder}: {complaint}");
+        }
+        assert!(saved.iter().all(|name| bench.list("out/state/node-0").contains(name)));
+        bench.run("submit -o out --stream reads 0.fq");
+        job.into_iter().for_each(|mut process| assert!(process.0.wait().unwrap().success()));
+        bench.assert_same("out", "expected", "after the intruders");
+    }
+}
