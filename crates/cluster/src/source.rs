@@ -9,7 +9,7 @@ use thresh_reads::{Input, InputError};
 
 pub(crate) const TYPICAL_COMPRESSION: u64 = 5;
 
-/// Names a source across restarts. A file's follows from its path and content, so saved batches outlive their job.
+/// Names a source of one job, across restarts.
 pub type SourceId = u64;
 
 /// A batch is named by where it stands, never by its content, because identical reads count twice.
@@ -112,10 +112,11 @@ impl Declared {
         facts.size * if facts.batches.is_some() { 1 } else { TYPICAL_COMPRESSION } / 2
     }
 
-    /// Nothing is known of a stream's content beforehand, so its batches belong to one job alone.
+    /// Batches belong to one job alone. Only its ledger has the time of modification by which a change to the middle of
+    /// a file is noticed, and nothing is known of a stream beforehand.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
         match &self.supply {
-            Supply::File(facts) => Some(hash_of(&(&self.name, self.batch_size, facts.size, facts.fingerprint))),
+            Supply::File(facts) => Some(hash_of(&(&self.name, job, self.batch_size, facts.size, facts.fingerprint))),
             Supply::AbsentFile => None,
             Supply::Stream => Some(hash_of(&(&self.name, job))),
         }
