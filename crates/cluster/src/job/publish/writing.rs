@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use crc32fast::Hasher;
+use rustix::fs::{SeekFrom, seek};
 use thresh_exchange::{Interrupted, Result, Sink};
 
 use super::folder::{self, cannot_write};
@@ -54,8 +55,19 @@ fn write_whole(crew: &Crew, text: &Text) -> Result<u32> {
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
     let crc32 = deliver(crew, text, start, Files(files), draft.as_ref(), &[0])?;
-    sync(crew, Vec::from_iter(made))?;
+    sync(crew, Vec::from_iter(made.clone()))?;
+    made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
+        .map_err(|error| cannot_write(crew, error))?;
     Ok(crc32)
+}
+
+/// Other processes have written into the draft by its name, so this makes sure that their text went into this very file,
+/// and is still there: a range that is missing leaves it short, or leaves a hole.
+fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
+    // An empty file has no hole to seek, and some filesystems cannot seek one.
+    let filled = seek(draft, SeekFrom::Hole(0)).or_else(|_| draft.metadata().map(|it| it.len()))?;
+    let damage = || io::Error::other(format!("a draft breaks off after {filled} of {expected} bytes"));
+    (filled == expected).then_some(()).ok_or_else(damage)
 }
 
 /// Into a part on each member, and a copy on its partner. Gives this member's checksum, and every member's copies.
