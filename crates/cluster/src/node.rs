@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::control::leader::Leader;
 use crate::control::progress::Progress;
 use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
-use crate::job::crew::{Logbook, Station};
+use crate::job::crew::{Logbook, Shelf, Station};
 use crate::memory::Workload;
 use crate::platform::Platform;
 use crate::protocol::ledger::{Ledger, Outcome};
@@ -161,15 +162,22 @@ impl Node {
                     return Response::Later("counting is not over".to_owned());
                 };
                 match request {
-                    Request::Lookup { plan, keys } => station
-                        .scheduler
-                        .offload(move || shelf.look_up(plan, &keys))
-                        .await
-                        .map_or_else(Response::Later, Response::Counts),
+                    Request::Lookup { plan, keys } => self.look_up(shelf, plan, keys).await,
                     _ => Response::Directory(shelf.directory.clone()),
                 }
             }
         }
+    }
+
+    async fn look_up(&self, shelf: Arc<Shelf>, plan: u64, keys: Bytes) -> Response {
+        let asked = shelf.clone();
+        let counts = self.station.scheduler.offload(move || asked.look_up(plan, &keys)).await;
+        if let (Err(cause), Some(desk)) = (&counts, &*self.station.desk.borrow())
+            && shelf.is_damaged.load(Relaxed)
+        {
+            desk.interrupter.interrupt(Interrupted::Local(cause.clone()));
+        }
+        counts.map_or_else(Response::Later, Response::Counts)
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {

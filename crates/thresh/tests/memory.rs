@@ -2,6 +2,9 @@
 
 mod common;
 
+use std::fs;
+use std::path::PathBuf;
+
 use common::Bench;
 
 const UNITIGS: &str = "--unitigs -k 31 --min-count 2";
@@ -47,4 +50,32 @@ fn a_graph_that_is_larger_than_guessed_stops_the_count_and_the_job_resumes_with_
     let complaint = bench.fail(&format!("assemble -o out {TEAM} --memory {guess}M {job}"));
     assert!(complaint.contains("graph") && !bench.path("out/contigs.fa").exists(), "{complaint}");
     assert_fits(&bench, &job, needed(&complaint));
+}
+
+#[test]
+fn the_memory_of_the_program_that_starts_a_node_is_not_taken_for_its_own() {
+    let (bench, peer) = (Bench::new(), &common::peer_addresses(1)[0]);
+    bench.write_shares_of_reads(1);
+    let ballast = std::hint::black_box(vec![1_u8; 256 << 20]);
+    bench.run(&format!("node --peers {peer} --rank 0 --threads 1 --memory 128M {UNITIGS} -o out 0.fq"));
+    assert!(bench.json("out/run.json")["per_node"][0]["peak_rss_bytes"].as_u64().unwrap() < ballast.len() as u64);
+}
+
+#[test]
+fn a_served_table_is_counted_again_if_what_it_has_spilled_is_damaged() {
+    let bench = Bench::new();
+    let reads = bench.simulate("--profile skew --genome-size 1M");
+    let job = format!("assemble -o out {TEAM} {UNITIGS} --serve {}", reads.join(" "));
+    let mut job = bench.start(&format!("{job} --memory {}M", needed(&bench.fail(&format!("{job} --memory 8M")))));
+    bench.wait_for("out/contigs.fa", &mut job);
+    bench.write("probes.fq", bench.read(&reads[0]).split_inclusive('\n').take(400).collect::<String>());
+    let look_up = || bench.run("query -o out --fasta probes.fq");
+    let before = look_up();
+
+    let open_files = fs::read_dir(format!("/proc/{}/fd", bench.read("out/state/node-1/pid"))).unwrap().flatten();
+    let is_nameless = |link: &PathBuf| fs::read_link(link).is_ok_and(|it| it.to_string_lossy().ends_with("(deleted)"));
+    let spill = open_files.map(|file| file.path()).find(is_nameless).expect("it has spilled");
+    fs::write(&spill, vec![0; spill.metadata().unwrap().len() as usize]).unwrap();
+    assert!(look_up() == before);
+    assert!(bench.run("status -o out").contains("spilled"), "the damage is listed among the faults");
 }

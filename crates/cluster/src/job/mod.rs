@@ -22,6 +22,8 @@ pub mod publish;
 mod roll;
 mod walk;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use thresh_dna::with_width;
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
@@ -50,6 +52,9 @@ pub(crate) fn assemble(crew: &Crew, memory: &mut Memory) -> Result<()> {
     let reads = ingest::ingest(crew, &mut memory.unchanged)?;
     let first_k = terms.options.first_k(|k| reads.summary.kmers(k));
     if terms.serve {
+        if crew.station.shelf.lock().take_if(|shelf| shelf.is_damaged.load(Relaxed)).is_some() {
+            memory.first_table = Table::default();
+        }
         with_width!(first_k, W => memory.first_table.count::<W>(crew, &reads, first_k))?;
     }
     // A job that serves lookups goes on losing nodes after it has published.

@@ -285,7 +285,7 @@ impl Table {
         let directory = Directory { epoch: crew.roster.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
         let shards =
             self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
-        *crew.station.shelf.lock() = Some(Arc::new(Shelf { directory, shards }));
+        *crew.station.shelf.lock() = Some(Arc::new(Shelf { directory, shards, is_damaged: false.into() }));
     }
 }
 

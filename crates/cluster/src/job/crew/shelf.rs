@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use thresh_dna::with_width;
 use thresh_table::Shard;
@@ -14,6 +15,8 @@ use crate::protocol::directory::{Directory, read_keys};
 pub(crate) struct Shelf {
     pub directory: Directory,
     pub shards: BTreeMap<u32, Arc<Shard>>,
+    /// Set when what a shard has spilled cannot be read back. The next epoch then counts these shards again.
+    pub is_damaged: AtomicBool,
 }
 
 impl Shelf {
@@ -30,7 +33,8 @@ impl Shelf {
         let mut counts = Vec::with_capacity(keys.len());
         for keys in keys.chunk_by(|a, b| a.0.shard == b.0.shard) {
             let shard = self.shards.get(&keys[0].0.shard).ok_or("another node owns these k-mers")?;
-            shard.lookup(keys, &mut counts).map_err(|error| error.to_string())?;
+            let found = shard.lookup(keys, &mut counts).inspect_err(|_| self.is_damaged.store(true, Relaxed));
+            found.map_err(|error| error.to_string())?;
         }
         Ok(counts)
     }
