@@ -12,6 +12,7 @@ use crate::args::Job;
 pub struct Pipe {
     pub stream: String,
     pub path: PathBuf,
+    pub batch_size: u64,
 }
 
 /// `earlier` is what was declared when this state folder was first used. A pipe's stream is named for its path and for
@@ -25,7 +26,7 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Dec
     for path in job.assembly.paths()? {
         let name =
             path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
-        let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone() };
+        let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone(), batch_size };
         let is_descriptor = path == *"/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self");
         let supply = match path.metadata() {
             Ok(metadata) if metadata.is_dir() => bail!("{name} is a folder; name the files in it"),

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use tracing::Level;
 
 use crate::args::Job;
+use crate::claim::Claim;
 use crate::client::{pipes, progress};
 use crate::inputs::Pipe;
 use crate::state::{LAUNCH, PEERS, StateDir};
@@ -58,7 +59,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     job.assembly.options()?;
     output::check(&job.assembly)?;
     let state = setup::state_dir(job)?;
-    let _lock = state.lock()?;
+    let _claim = Claim::alone(&[&job.assembly.out, &state.0])?;
     let earlier = state.read_json::<Launch>(LAUNCH);
     let (inputs, own_pipes) = admit(job, &state, earlier.as_ref(), nodes).inspect_err(|_| state.remove_if_unused())?;
     let resumed = resume_or_discard(job, &state, earlier, &inputs, nodes)?;
@@ -74,16 +75,14 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let config =
         setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
+    let own_pipes = pipes::Pipes::check(own_pipes, state.node(0), config.job_id, is_resuming)?;
     output::prepare(&job.assembly)?;
     memory::prepare_children(&config);
     state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id(), first_inputs })?;
     state.write(PEERS, &peers.join("\n"))?;
 
     let (mut children, outcome) = Children::start(&state, peers, listeners, log)?;
-    let result = machine::runtime(2)?.block_on(async {
-        let feeders = pipes::Feeders::start(&client, own_pipes, is_resuming);
-        feeders.beside(children.supervise(&client, outcome)).await
-    });
+    let result = machine::runtime(2)?.block_on(own_pipes.feed_beside(&client, children.supervise(&client, outcome)));
     children.kill();
     if !job.cluster.keep_state && matches!(result, Ok(Outcome::Published | Outcome::BadInput(_))) {
         state.remove_nodes(0..nodes);

@@ -10,6 +10,7 @@
 
 mod allocation;
 mod args;
+mod claim;
 mod client;
 mod inputs;
 mod launch;
@@ -138,6 +139,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     let (options, paths) = (args.assembly.options()?, args.assembly.paths()?);
     anyhow::ensure!(!paths.is_empty(), "no reads were given; name FASTQ or FASTA files");
     output::check(&args.assembly)?;
+    let _claim = claim::Claim::alone(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let reads = thresh_reference::Reads::from_files(&paths)?;
     output::prepare(&args.assembly)?;

@@ -11,8 +11,9 @@ use thresh_transport::{Gate, Secret};
 use tokio::runtime::Runtime;
 
 use crate::args::Job;
-use crate::client::{pipes, progress};
-use crate::inputs::Pipe;
+use crate::claim::Claim;
+use crate::client::pipes::Pipes;
+use crate::client::progress;
 use crate::memory::Thrift;
 use crate::state::StateDir;
 use crate::{Refit, machine};
@@ -29,13 +30,12 @@ pub struct Member {
 
 impl Member {
     /// Works until the job ends, and clears away its state unless that is of further use.
-    pub fn serve(self, job: &Job, own_pipes: Vec<Pipe>, is_resuming: bool, refit: Refit) -> Result<Outcome> {
+    pub fn serve(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
         let Self { config, rank, state, listener, secret_file, shows_progress } = self;
         let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
         let client = Arc::new(Client::new(gate.clone(), &config.terms.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
-            let feeders = pipes::Feeders::start(&client, own_pipes, is_resuming);
-            let working = feeders.beside(run(config, rank, &state, listener, gate, refit, |_| ()));
+            let working = own_pipes.feed_beside(&client, run(config, rank, &state, listener, gate, refit, |_| ()));
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
@@ -66,7 +66,7 @@ pub async fn run(
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
     let own = StateDir::create(&state.node(node))?;
-    let _lock = own.lock()?;
+    let _claim = Claim::alone(&[&own.0])?;
     std::fs::File::open(&state.0)?.sync_all()?;
     own.write("pid", &std::process::id().to_string())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };

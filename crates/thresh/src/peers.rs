@@ -9,6 +9,7 @@ use thresh_cluster::Client;
 use thresh_transport::{Gate, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::client::pipes::Pipes;
 use crate::member::{self, Member};
 use crate::state::{PEERS, StateDir};
 use crate::{Refit, inputs, machine, output, setup};
@@ -26,6 +27,7 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
         output::check(&job.assembly)?;
     }
     let state = setup::state_dir(job)?;
+    let _claim = state.claim_for(rank, &job.assembly.out)?;
     let own = StateDir(state.node(rank));
     let earlier = own.first_inputs();
     let (inputs, own_pipes) =
@@ -38,6 +40,7 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
     state.ensure_room(&inputs, 1, peers.len())?;
     let secret_file = setup::secret_file(job, &state)?;
     let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, setup::Share::among(neighbours))?;
+    let own_pipes = Pipes::check(own_pipes, own.0.clone(), config.job_id, earlier.is_some())?;
 
     if !is_rejoining {
         output::prepare(&job.assembly)?;
@@ -45,7 +48,7 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
     StateDir::create(&own.0)?.note_inputs(&config.inputs)?;
     state.write(PEERS, &config.terms.peers.join("\n"))?;
     let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
-    member::conclude(member.serve(job, own_pipes, earlier.is_some(), refit)?)
+    member::conclude(member.serve(job, own_pipes, refit)?)
 }
 
 /// Whether the job that has published is still running, so that its results are not those of an earlier one.

@@ -8,17 +8,18 @@
 //! node-N/       one node's saved batches and council log, and its `pid`
 //! ```
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_cluster::{Declared, Supply};
 
+use crate::claim::Claim;
 use crate::volume::Volume;
 
 /// Its name in OUT, where it is unless the user says otherwise.
@@ -47,13 +48,13 @@ impl StateDir {
         self.0.join(format!("node-{node}"))
     }
 
-    /// Keeps other processes out for as long as the file is open.
-    pub fn lock(&self) -> Result<File> {
-        let folder = File::open(&self.0)?;
-        if let Err(fs::TryLockError::WouldBlock) = folder.try_lock() {
-            bail!("{} is in use by a running job; end that, or choose another --state-dir", self.0.display());
+    /// Claims this and `out` for one node of a job, unless a running node has that one's folder.
+    pub fn claim_for(&self, node: usize, out: &Path) -> Result<Claim> {
+        let own = self.node(node);
+        if own.exists() {
+            Claim::alone(&[&own])?;
         }
-        Ok(folder)
+        Claim::shared(&[out, &self.0])
     }
 
     /// Replaces a file in one step, even if other nodes do so at once.
@@ -117,7 +118,7 @@ impl StateDir {
     /// Removes the folders of nodes that are not running, and then the rest if nothing else is left.
     pub fn remove_idle_nodes(&self) {
         for folder in self.node_folders() {
-            if let Ok(_lock) = Self(folder.clone()).lock() {
+            if let Ok(_claim) = Claim::alone(&[&folder]) {
                 let _ = fs::remove_dir_all(folder);
             }
         }

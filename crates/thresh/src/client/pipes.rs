@@ -1,80 +1,113 @@
 //! Submits the pipes that were named among the reads.
 //!
-//! When a job resumes, a pipe that it had read to the end need not be there. If it is, and brings anything, that must
-//! be what it brought before.
+//! A pipe that has been saved to its end gets a receipt. When a job resumes, such a pipe need not be there. If it is,
+//! and brings anything, that must be what it brought before. That is settled before any node starts, since the job
+//! would not wait for it.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, IsTerminal};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Client, Outcome};
+use thresh_cluster::{Client, Extent, Outcome};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::submit::{measure, submit_all};
 use crate::inputs::Pipe;
+use crate::state::StateDir;
 
-pub struct Feeders {
-    tasks: JoinSet<Result<()>>,
-    /// Pipes that are being compared with what the job has saved.
-    comparing: Arc<AtomicUsize>,
+#[derive(Default)]
+pub struct Pipes(Vec<Feeder>);
+
+struct Feeder {
+    pipe: Pipe,
+    folder: PathBuf,
+    receipt: String,
+    is_resuming: bool,
 }
 
-impl Feeders {
-    pub fn start(client: &Arc<Client>, pipes: Vec<Pipe>, is_resuming: bool) -> Self {
-        let mut feeders = Self { tasks: JoinSet::new(), comparing: Arc::default() };
-        for pipe in pipes {
-            let (client, comparing, runtime) = (client.clone(), feeders.comparing.clone(), Handle::current());
-            feeders.tasks.spawn_blocking(move || {
+impl Pipes {
+    /// Reads the pipes that have a receipt in `folder`, side by side because one program may be writing to all.
+    pub fn check(pipes: Vec<Pipe>, folder: PathBuf, job: u64, is_resuming: bool) -> Result<Self> {
+        let feeder = |pipe: Pipe| {
+            let receipt =
+                format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64_with_seed(pipe.stream.as_bytes(), job));
+            Feeder { pipe, folder: folder.clone(), receipt, is_resuming }
+        };
+        let feeders: Vec<_> = pipes.into_iter().map(feeder).collect();
+        std::thread::scope(|scope| {
+            let checks: Vec<_> = feeders.iter().map(|feeder| scope.spawn(|| feeder.check())).collect();
+            checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
+        })?;
+        Ok(Self(feeders))
+    }
+
+    /// Gives the job's outcome, unless a pipe fails first.
+    pub async fn feed_beside(
+        self,
+        client: &Arc<Client>,
+        job: impl Future<Output = Result<Outcome>>,
+    ) -> Result<Outcome> {
+        let mut tasks = JoinSet::new();
+        for feeder in self.0 {
+            let (client, runtime) = (client.clone(), Handle::current());
+            tasks.spawn_blocking(move || {
                 let reminders = runtime.spawn(client.clone().keep_job_waiting());
-                let fed = feed(&runtime, &client, &pipe, is_resuming, &comparing);
+                let fed = feeder.feed(&runtime, &client);
                 reminders.abort();
                 fed
             });
         }
-        feeders
-    }
-
-    /// Gives the job's outcome, unless a pipe fails first.
-    pub async fn beside(mut self, job: impl Future<Output = Result<Outcome>>) -> Result<Outcome> {
         let mut job = std::pin::pin!(job);
-        let outcome = loop {
+        loop {
             tokio::select! {
                 biased;
-                outcome = &mut job => break outcome?,
-                Some(fed) = self.tasks.join_next() => fed??,
+                outcome = &mut job => return outcome,
+                Some(fed) = tasks.join_next() => fed??,
             }
-        };
-        while self.comparing.load(SeqCst) > 0 {
-            self.tasks.join_next().await.expect("a feeder is comparing")??;
         }
-        Ok(outcome)
     }
 }
 
-fn feed(runtime: &Handle, client: &Client, pipe: &Pipe, is_resuming: bool, comparing: &AtomicUsize) -> Result<()> {
-    let (stream, name) = (runtime.block_on(client.stream(&pipe.stream))?, pipe.path.display().to_string());
-    let mut reads = File::open(&pipe.path).map(BufReader::new);
-    let is_empty = reads.as_mut().map_or(true, |reads| reads.fill_buf().is_ok_and(<[u8]>::is_empty));
-    if let Some(closed) = stream.source().closed {
-        if !is_empty {
-            comparing.fetch_add(1, SeqCst);
-            let is_same = measure(&stream, &name, reads?, |_, _| Ok(()))? == closed;
-            ensure!(
-                is_same,
-                "{name} brings other reads than when this job began; remove its state folder to start afresh"
-            );
-            comparing.fetch_sub(1, SeqCst);
-        }
-        return Ok(());
+impl Feeder {
+    fn saved(&self) -> Option<Extent> {
+        StateDir(self.folder.clone()).read_json(&self.receipt)
     }
-    ensure!(
-        !is_resuming || !is_empty,
-        "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
-    );
-    let extent =
-        submit_all(runtime, &stream, &name, reads.with_context(|| format!("cannot read {name}"))?, |_, _| Ok(()))?;
-    Ok(runtime.block_on(stream.close(extent))?)
+
+    fn check(&self) -> Result<()> {
+        let (Some(saved), name) = (self.saved(), self.pipe.path.display().to_string()) else { return Ok(()) };
+        tracing::info!("{name} is saved already; waiting for it to bring the same reads, or to be closed");
+        let Some(mut reads) = File::open(&self.pipe.path).ok().filter(|it| !it.is_terminal()).map(BufReader::new)
+        else {
+            return Ok(());
+        };
+        ensure!(
+            reads.fill_buf()?.is_empty() || measure(self.pipe.batch_size, &name, reads, |_, _| Ok(()))? == saved,
+            "{name} brings other reads than when this job began; remove its state folder to start afresh"
+        );
+        Ok(())
+    }
+
+    fn feed(&self, runtime: &Handle, client: &Client) -> Result<()> {
+        let (stream, name) =
+            (runtime.block_on(client.stream(&self.pipe.stream))?, self.pipe.path.display().to_string());
+        if let Some(saved) = self.saved() {
+            return Ok(runtime.block_on(stream.close(saved))?);
+        }
+        let mut reads = File::open(&self.pipe.path).map(BufReader::new);
+        let is_empty = reads.as_mut().map_or(true, |reads| reads.fill_buf().is_ok_and(<[u8]>::is_empty));
+        if is_empty && stream.source().closed.is_some() {
+            return Ok(());
+        }
+        ensure!(
+            !self.is_resuming || !is_empty,
+            "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
+        );
+        let reads = reads.with_context(|| format!("cannot read {name}"))?;
+        let extent = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
+        StateDir::create(&self.folder)?.write_json(&self.receipt, &extent)?;
+        Ok(runtime.block_on(stream.close(extent))?)
+    }
 }

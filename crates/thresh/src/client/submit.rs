@@ -60,21 +60,21 @@ pub fn submit_all(
     reads: impl Read + Send,
     saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<Extent> {
-    measure(stream, name, reads, |ordinal, batch| {
+    measure(stream.source().declared.batch_size, name, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
         saved(ordinal, batch)
     })
 }
 
-/// Cuts reads into the stream's batches, and visits each.
+/// Cuts reads into batches, and visits each.
 pub fn measure(
-    stream: &Submission,
+    batch_size: u64,
     name: &str,
     reads: impl Read + Send,
     visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<Extent> {
     let extent = Mutex::new(Extent::default());
-    thresh_reads::for_each_batch_of(name, reads, stream.source().declared.batch_size, IN_FLIGHT, |ordinal, batch| {
+    thresh_reads::for_each_batch_of(name, reads, batch_size, IN_FLIGHT, |ordinal, batch| {
         extent.lock().add(ordinal, batch.digest());
         visit(ordinal, &batch)
     })?;

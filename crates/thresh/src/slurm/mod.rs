@@ -15,6 +15,7 @@ use thresh_cluster::Outcome;
 use self::meeting::{Card, Meeting};
 pub use self::step::Step;
 use crate::args::Job;
+use crate::client::pipes::Pipes;
 use crate::member::{self, Member};
 use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir};
@@ -28,6 +29,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     output::check(&job.assembly)?;
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(&shared.0), StateDir::create)?;
+    let _claim = state.claim_for(step.task, &job.assembly.out)?;
     let own = StateDir(state.node(step.task));
     let earlier = own.first_inputs();
     let (inputs, pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), "")?;
@@ -72,7 +74,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     config.location.host = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
     let member = Member { config, rank: step.task, state, listener, secret_file, shows_progress };
-    let outcome = member.serve(job, Vec::new(), false, refit)?;
+    let outcome = member.serve(job, Pipes::default(), refit)?;
     meeting.clear();
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
         shared.remove_if_unused();
