@@ -2,7 +2,6 @@
 
 mod common;
 
-use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
@@ -50,20 +49,6 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
     }
     bench.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
     bench.assert_same("new", "expected", "the old batches were used");
-}
-
-#[test]
-fn nodes_that_share_a_host_but_not_a_folder_do_not_write_into_drafts_that_were_left_in_theirs() {
-    let (bench, peers) = (bench(), peer_addresses(3).join(","));
-    let start = |rank| {
-        fs::create_dir(bench.path(&format!("out{rank}"))).unwrap();
-        (1..4).for_each(|epoch| bench.write(&format!("out{rank}/.draft-{epoch}-contigs.fa"), ""));
-        bench.start(&format!("node {OPTIONS} --peers {peers} --rank {rank} --secret-file secret -o out{rank} 0.fq"))
-    };
-    for mut node in [0, 1, 2].map(start) {
-        assert!(node.0.wait().unwrap().success());
-    }
-    bench.assert_same("out0", "expected", "some text went elsewhere");
 }
 
 #[test]

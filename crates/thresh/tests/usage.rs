@@ -213,3 +213,25 @@ fn force_starts_afresh_once_a_changed_file_has_been_refused() {
     bench.run(&format!("reference -k 31 --unitigs --min-count 1 -o expected {file}"));
     bench.assert_same("out", "expected", "after --force");
 }
+
+#[test]
+fn kept_state_serves_other_options_with_the_input_gone() {
+    let bench = bench();
+    bench.run("assemble -k 31 -t 1 --nodes 3 --keep-state -o out 0.fq 1.fq 2.fq 3.fq");
+    (0..4).for_each(|file| fs::remove_file(bench.path(&format!("{file}.fq"))).unwrap());
+    bench.run(&format!("assemble {OPTIONS} --nodes 3 --force -o out 0.fq 1.fq 2.fq 3.fq"));
+    bench.assert_same("out", "expected", "from the kept batches");
+}
+
+#[test]
+fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
+    let bench = bench();
+    let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
+    fs::create_dir(bench.path("out")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", bench.path("out/run.json")).unwrap();
+    assert!(bench.fail(&args).contains("No space left"));
+    assert!(bench.list("out").iter().all(|name| !name.contains("contigs")));
+    fs::remove_file(bench.path("out/run.json")).unwrap();
+    bench.run(&args);
+    bench.assert_same("out", "expected", "once there is room");
+}

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use thresh_cluster::Status;
 
-use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::Spot;
 
 /// Nodes 3 and 4, which share batches of every source, are killed at once in counting.
@@ -111,4 +111,20 @@ fn a_minority_of_the_council_says_whom_it_needs_and_fails() {
         job.release_all();
         job.fails_saying(&["nodes", "start them"]);
     }
+}
+
+#[test]
+fn a_draft_that_loses_text_is_not_published_and_the_same_command_resumes() {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([0], Spot::PUBLISH);
+    let bytes = SAMPLE.answer(job.setup.assembly, "contigs.fa").len() as u64;
+    let is_written_to_its_end = |file: &fs::DirEntry| file.metadata().is_ok_and(|it| it.len() == bytes);
+    let draft = eventually("the last node has written", || {
+        fs::read_dir(job.out(0)).unwrap().flatten().find(is_written_to_its_end)
+    });
+    fs::File::options().write(true).open(draft.path()).unwrap().set_len(bytes - 1).unwrap();
+    job.release_all();
+    job.fails_saying(&["a draft breaks off", "run the same command again"]);
+    job.start_all();
+    job.succeeds();
 }

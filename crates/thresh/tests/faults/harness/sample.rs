@@ -70,6 +70,10 @@ impl Sample {
         &self.texts[name]
     }
 
+    pub fn answer(&self, assembly: Assembly, name: &'static str) -> &[u8] {
+        &self.answers[&(assembly, name)]
+    }
+
     pub fn write_into(&self, folder: &Path) {
         self.texts.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
     }
@@ -83,8 +87,8 @@ impl Sample {
     #[track_caller]
     pub fn check(&self, assembly: Assembly, read: impl Fn(&str) -> Vec<u8>) {
         for name in RESULTS {
-            let expected = &self.answers[&(assembly, name)];
-            assert!(!expected.is_empty() && read(name) == *expected, "{name} differs from the reference's");
+            let expected = self.answer(assembly, name);
+            assert!(!expected.is_empty() && read(name) == expected, "{name} differs from the reference's");
         }
     }
 }
