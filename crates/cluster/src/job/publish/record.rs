@@ -97,11 +97,14 @@ fn resources_used() -> (Duration, u64) {
         usage
     };
     let time = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-    (time(usage.ru_utime) + time(usage.ru_stime), peak_kibibytes().unwrap_or(usage.ru_maxrss as u64) * 1024)
+    (
+        time(usage.ru_utime) + time(usage.ru_stime),
+        own_peak_kibibytes().unwrap_or(u64::MAX).min(usage.ru_maxrss as u64) * 1024,
+    )
 }
 
 /// `getrusage` gives the peak of the process that started this one, if that is higher.
-fn peak_kibibytes() -> Option<u64> {
+fn own_peak_kibibytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }
