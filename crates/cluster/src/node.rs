@@ -66,7 +66,7 @@ impl Node {
         let (own, incarnation) = (platform.clone(), config.incarnation);
         let store = platform.scheduler.offload(move || Store::open(own, incarnation)).await?;
 
-        let [caller, bulk] = [(); 2].map(|()| Arc::new(Caller::new(platform.network.clone(), &config.terms.peers)));
+        let caller = Arc::new(Caller::new(platform.network.clone(), &config.terms.peers));
         let seat = thresh_council::Config {
             rank: config.node as u32,
             incarnation,
@@ -81,8 +81,7 @@ impl Node {
         let station = Arc::new(Station {
             config: config.clone(),
             store: Arc::new(store),
-            caller: caller.clone(),
-            bulk,
+            network: platform.network.clone(),
             bulletin: bulletin.subscribe(),
             gauges: gauges.clone(),
             scheduler: platform.scheduler.clone(),

@@ -1,7 +1,6 @@
 //! Where a node's second copies go, and their way there.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -27,11 +26,14 @@ pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
 }
 
-/// Sends the second copies of one epoch.
+/// Sends the second copies of one epoch, over connections of its own.
+///
+/// Beats and the council must not queue behind batches. Nor may a connection outlast its epoch: an idle one to a host
+/// that has lost power looks sound, and its failure would be held against that host's next process.
 pub(crate) struct Copier {
-    pub caller: Arc<Caller>,
+    pub caller: Caller,
     /// On whose connections nothing waits for a disk.
-    pub prober: Arc<Caller>,
+    pub prober: Caller,
     pub epoch: u64,
     /// Each partner's rank and node number. Empty if the job has one node.
     pub partners: Vec<(usize, usize)>,

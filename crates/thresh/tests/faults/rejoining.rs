@@ -58,3 +58,20 @@ fn with_the_disk_of_another_job() {
     other.kill(other.all());
     rejoin(|_, _| other.snapshot(0));
 }
+
+/// The others still hold idle connections to its last process, which never said goodbye.
+#[test]
+fn after_a_power_cut_without_being_blamed_for_its_old_connections() {
+    let mut job = Setup::nodes(3).run();
+    let (stream, returner) = (job.half_saved(), job.followers()[0]);
+    job.change(|script| script.dying_silently = [returner].into());
+    job.kill([returner]);
+    job.await_role(returner, Role::Absent);
+    job.start_node(returner);
+    let before = job.await_role(returner, Role::Member).faults.len();
+    job.change(|script| script.dying_silently.clear());
+    stream.finish();
+    let blame = format!("lost the link to node {returner}");
+    let faults = job.succeeds().faults;
+    assert!(!faults[before..].iter().any(|fault| fault.what.contains(&blame)), "{faults:?}");
+}

@@ -19,7 +19,7 @@ pub(crate) use self::logbook::Logbook;
 pub(crate) use self::shelf::Shelf;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
-use crate::platform::Observer;
+use crate::platform::{Network, Observer};
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Bulletin, Phase, Roster, State};
 use crate::rpc::Caller;
@@ -32,9 +32,7 @@ use crate::store::desk::Desk;
 pub(crate) struct Station {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
-    pub caller: Arc<Caller>,
-    /// Its connections are apart from those of beats and the council, which must not queue behind batches.
-    pub bulk: Arc<Caller>,
+    pub network: Arc<dyn Network>,
     pub bulletin: watch::Receiver<Bulletin>,
     pub gauges: Arc<Gauges>,
     pub scheduler: Arc<dyn Scheduler>,
@@ -71,9 +69,10 @@ impl Crew {
     pub fn muster(station: Arc<Station>, team: Arc<Team>, roster: Roster, reporter: Reporter) -> Result<Self> {
         let members = roster.members(station.config.terms.peers.len());
         let locations = team.all_gather(station.config.location.clone())?;
+        let [caller, prober] = [(); 2].map(|()| Caller::new(station.network.clone(), &station.config.terms.peers));
         let copier = Copier {
-            caller: station.bulk.clone(),
-            prober: station.caller.clone(),
+            caller,
+            prober,
             patience: roster.patience,
             epoch: roster.epoch,
             partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),

@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thresh_cluster::Network;
 use thresh_transport::{Stream, read_frame, write_frame};
-use tokio::io::{AsyncRead, AsyncWrite, duplex, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, duplex, split};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -44,12 +44,16 @@ impl Network for Unreliable {
             back.await_open().await;
             let (far_reader, far_writer) = split(self.sound.dial(address).await?);
             let (given, near) = duplex(BUFFER_BYTES);
-            let (near_reader, near_writer) = split(near);
+            let (mut near_reader, near_writer) = split(near);
             let mut chance = fastrand::Rng::with_seed(self.dials.fetch_add(1, Relaxed) << 8 | RIG.node as u64);
-            let relays =
-                (out.relay(near_reader, far_writer, chance.fork()), back.relay(far_reader, near_writer, chance));
             tokio::spawn(async move {
-                tokio::select! { () = relays.0 => {}, () = relays.1 => {} }
+                tokio::select! {
+                    () = out.relay(&mut near_reader, far_writer, chance.fork()) => return,
+                    () = back.relay(far_reader, near_writer, chance) => {}
+                }
+                if RIG.script().dying_silently.contains(&peer) {
+                    drop(near_reader.read_u8().await);
+                }
             });
             Ok(Box::new(given) as Stream)
         })

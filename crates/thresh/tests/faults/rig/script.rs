@@ -70,6 +70,8 @@ pub struct Script {
     pub slow: BTreeSet<usize>,
     /// Nothing gets from the first node to the second.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Nodes that die as in a power cut: whoever dialled them finds the connection closed only by writing to it.
+    pub dying_silently: BTreeSet<usize>,
     /// Frames are doubled, delayed and reordered.
     pub is_garbling: bool,
     pub disks: BTreeMap<usize, DiskFault>,
