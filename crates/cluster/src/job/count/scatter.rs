@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Sink};
+use thresh_exchange::{Result, Sink, Team};
 use thresh_table::{Budget, Cutter, Origin, Pile, Plan, Routes};
 
 use super::placement::{Means, Stock};
@@ -79,6 +79,47 @@ impl Lanes {
     }
 }
 
+/// Which intakes each batch has yet to reach.
+struct Itinerary {
+    to_all: Lanes,
+    to_new: Lanes,
+    /// The batches that some intake of an earlier epoch has not had.
+    lacking: FixedBitSet,
+}
+
+impl Itinerary {
+    /// The whole team must call this. Gives `None` if every intake is complete.
+    fn agree(
+        team: &Team,
+        reads: &Reads,
+        plan: &Plan,
+        stocks: &[Stock],
+        placement: &[(usize, Means)],
+        intakes: &[Arc<Intake>],
+    ) -> Result<Option<Self>> {
+        let to_all = Lanes::new(plan, placement, |_, _| true);
+        if to_all.ends.is_empty() {
+            return Ok(None);
+        }
+        let is_old = |owner: usize, intake| intake < stocks[owner].intakes.len();
+        let to_new = Lanes::new(plan, placement, |owner, intake| !is_old(owner, intake));
+        let mut lacking = FixedBitSet::with_capacity(reads.batches);
+        if to_all.ends.len() > to_new.ends.len() {
+            for &(owner, intake) in &to_all.ends {
+                if owner == team.rank() && is_old(owner, intake) {
+                    lacking.extend(intakes[intake].had.lock().zeroes());
+                }
+            }
+            lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
+        }
+        Ok(Some(Self { to_all, to_new, lacking }))
+    }
+
+    fn lanes_for(&self, batch: usize) -> &Lanes {
+        if self.lacking.contains(batch) { &self.to_all } else { &self.to_new }
+    }
+}
+
 /// Completes every intake that `placement` uses. `stocks` are those that it was made from.
 pub(super) fn scatter(
     crew: &Crew,
@@ -89,23 +130,8 @@ pub(super) fn scatter(
     intakes: Vec<Arc<Intake>>,
 ) -> Result<()> {
     let team = &*crew.team;
-    let to_all = Lanes::new(plan, placement, |_, _| true);
-    if to_all.ends.is_empty() {
-        return Ok(());
-    }
-    let is_old = |owner: usize, intake| intake < stocks[owner].intakes.len();
-    let to_new = Lanes::new(plan, placement, |owner, intake| !is_old(owner, intake));
-
-    let mut lacking = FixedBitSet::with_capacity(reads.batches);
-    if to_all.ends.len() > to_new.ends.len() {
-        for &(_, intake) in to_all.ends.iter().filter(|&&(owner, intake)| owner == team.rank() && is_old(owner, intake))
-        {
-            lacking.extend(intakes[intake].had.lock().zeroes());
-        }
-        lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
-    }
-    let lanes_for = |batch| if lacking.contains(batch) { &to_all } else { &to_new };
-    let is_needed = |number| !lanes_for(number).ends.is_empty();
+    let Some(itinerary) = Itinerary::agree(team, reads, plan, stocks, placement, &intakes)? else { return Ok(()) };
+    let is_needed = |number| !itinerary.lanes_for(number).ends.is_empty();
     let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
 
     let id = (crew.roster.epoch, reads.manifest, plan.k());
@@ -117,7 +143,7 @@ pub(super) fn scatter(
     crew.reporter.expect(batches.len());
     team.exchange_into(Arc::new(Intakes(intakes)), |post| {
         let cut = |(cutter, spans): &mut (Cutter, Vec<_>), (number, id): (usize, BatchId)| {
-            let (batch, lanes) = (crew.station.store.get(id)?, lanes_for(number));
+            let (batch, lanes) = (crew.station.store.get(id)?, itinerary.lanes_for(number));
             let origin = if reads.carried == Some(id.source) { Origin::Carried } else { Origin::Reads };
             cutter.cut(batch.stretches(spans), origin, &lanes.routes, |lane, parcel| {
                 let (owner, intake) = lanes.ends[lane as usize];
