@@ -156,19 +156,21 @@ impl Node {
             Request::Directory | Request::Lookup { .. } if !station.config.terms.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
-            Request::Directory | Request::Lookup { .. } => {
-                let Some(shelf) = station.shelf.lock().clone() else {
-                    return Response::Later("counting is not over".to_owned());
-                };
-                match request {
-                    Request::Lookup { plan, keys } => self.look_up(shelf, plan, keys).await,
-                    _ => Response::Directory(shelf.directory.clone()),
-                }
+            Request::Directory => {
+                self.shelf().map_or_else(Response::Later, |shelf| Response::Directory(shelf.directory.clone()))
+            }
+            Request::Lookup { plan, keys } => {
+                self.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
             }
         }
     }
 
-    async fn look_up(&self, shelf: Arc<Shelf>, plan: u64, keys: Bytes) -> Response {
+    fn shelf(&self) -> Result<Arc<Shelf>, String> {
+        self.station.shelf.lock().clone().ok_or_else(|| "counting is not over".to_owned())
+    }
+
+    async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {
+        let shelf = self.shelf()?;
         let asked = shelf.clone();
         let counts = self.station.scheduler.offload(move || asked.look_up(plan, &keys)).await;
         if let (Err(cause), Some(desk)) = (&counts, &*self.station.desk.borrow())
@@ -176,7 +178,7 @@ impl Node {
         {
             desk.interrupter.interrupt(Interrupted::Local(cause.clone()));
         }
-        counts.map_or_else(Response::Later, Response::Counts)
+        counts
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {

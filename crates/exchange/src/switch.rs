@@ -169,6 +169,10 @@ impl Switch {
 
     /// Stops the team. The first cause is the one that is kept.
     pub fn interrupt(&self, cause: Interrupted) {
-        self.interrupted.send_if_modified(|known| known.is_none() && known.replace(cause).is_none());
+        self.interrupted.send_if_modified(|known| {
+            let is_first = known.is_none();
+            known.get_or_insert(cause);
+            is_first
+        });
     }
 }

@@ -50,11 +50,8 @@ impl Client {
     /// If `stale` is the one that is known, asks for another.
     async fn directory(&self, stale: Option<&Arc<Directory>>) -> Result<Arc<Directory>, ClientError> {
         let known = self.directory.lock().clone();
-        if let Some(known) = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale))) {
-            return Ok(known);
-        }
-        if stale.is_some() {
-            self.ask_elsewhere();
+        if let Some(fresh) = self.unless_stale(&known, stale) {
+            return Ok(fresh);
         }
         let least = known.map_or(0, |known| known.epoch);
         let accept = |answer: &Response| match answer {

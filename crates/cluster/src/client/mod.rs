@@ -55,6 +55,7 @@ struct Attempts {
 }
 
 impl Attempts {
+    /// Each failure adds an eighth to the time limit of a call.
     fn limit(&self, first: Duration) -> Duration {
         first + first * self.failed.min(40) / 8
     }
@@ -89,11 +90,11 @@ impl Client {
 
     /// How the job stands.
     pub async fn status(&self) -> Result<Status, ClientError> {
-        self.ask(
-            &Request::Status,
-            |answer| if let Response::Status(status) = answer { Some(*status.clone()) } else { None },
-        )
-        .await
+        let accept = |answer: &Response| match answer {
+            Response::Status(status) => Some(Status::clone(status)),
+            _ => None,
+        };
+        self.ask(&Request::Status, accept).await
     }
 
     /// Ends the job: well, if it has published its contigs.
@@ -130,11 +131,8 @@ impl Client {
     /// A bulletin of a job that has a team and has not failed. If `stale` is the one that is known, asks for another.
     async fn bulletin(&self, stale: Option<&Arc<Bulletin>>) -> Result<Arc<Bulletin>, ClientError> {
         let known = self.bulletin.lock().clone();
-        if let Some(known) = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale))) {
-            return Ok(known);
-        }
-        if stale.is_some() {
-            self.ask_elsewhere();
+        if let Some(fresh) = self.unless_stale(&known, stale) {
+            return Ok(fresh);
         }
         let least = known.map_or(1, |known| known.roster.epoch);
         // A job that is run again after it has ended keeps its epoch, and has no members at first.
@@ -150,9 +148,14 @@ impl Client {
         Ok(self.bulletin.lock().insert(latest).clone())
     }
 
-    /// The last contact may have been cut off from the others, and know no more than this client does.
-    fn ask_elsewhere(&self) {
-        self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
+    /// Gives what is known, unless that is what has proved stale. Then the next question goes to another node: the
+    /// last contact may have been cut off from the others, and know no more than this client does.
+    fn unless_stale<T>(&self, known: &Option<Arc<T>>, stale: Option<&Arc<T>>) -> Option<Arc<T>> {
+        let fresh = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale)));
+        if fresh.is_none() && stale.is_some() {
+            self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
+        }
+        fresh
     }
 
     fn attempts(&self) -> Attempts {

@@ -27,7 +27,7 @@ use crate::rpc::Caller;
 const OVERDUE: Duration = Duration::from_millis(1000);
 /// While searching, the next node is tried after this long, whether or not the last has answered.
 const STAGGER: Duration = Duration::from_millis(250);
-/// The pause after a node that is not the leader doubles from this up to [`STAGGER`].
+/// The pause after a node that is not the leader grows from this up to [`STAGGER`].
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
@@ -146,18 +146,37 @@ impl Follower {
                 // Seconds are counted one by one, so that time for which this process was stopped does not count.
                 () = sleep_until(next_second) => {
                     (seconds, next_second) = (seconds + 1, Instant::now() + SECOND);
-                    if seconds >= REMINDER_SECONDS && self.progress.report().published && !self.config.terms.serve {
-                        return Ok(Bulletin { outcome: Some(Outcome::Published), ..self.bulletin.borrow().clone() });
-                    }
-                    if seconds >= self.leaderless_limit() || seconds >= REMINDER_SECONDS && other_version.is_some() {
-                        return Err(other_version.unwrap_or_else(|| self.want_of_leader(&search, seconds)));
-                    }
-                    if seconds.is_multiple_of(REMINDER_SECONDS) {
-                        tracing::warn!("{}", self.want_of_leader(&search, seconds));
+                    if let Some(ending) = self.after_leaderless(seconds, &search, other_version.as_deref()) {
+                        return ending;
                     }
                 }
             }
         }
+    }
+
+    /// What comes of so many seconds without a leader, if anything does.
+    fn after_leaderless(
+        &self,
+        seconds: u64,
+        search: &Search,
+        other_version: Option<&str>,
+    ) -> Option<Result<Bulletin, String>> {
+        if seconds < REMINDER_SECONDS {
+            return None;
+        }
+        if self.progress.report().published && !self.config.terms.serve {
+            return Some(Ok(Bulletin { outcome: Some(Outcome::Published), ..self.bulletin.borrow().clone() }));
+        }
+        if let Some(complaint) = other_version {
+            return Some(Err(complaint.to_owned()));
+        }
+        if seconds >= self.leaderless_limit() {
+            return Some(Err(self.want_of_leader(search, seconds)));
+        }
+        if seconds.is_multiple_of(REMINDER_SECONDS) {
+            tracing::warn!("{}", self.want_of_leader(search, seconds));
+        }
+        None
     }
 
     async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {

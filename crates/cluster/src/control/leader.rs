@@ -138,10 +138,11 @@ impl Leader {
         }
         let latest = office.coordinator.bulletin(voters(standing));
         self.bulletin.send_if_modified(|known| {
-            known.as_ref().is_none_or(|known| known.edition != latest.edition) && {
+            let is_news = known.as_ref().is_none_or(|known| known.edition != latest.edition);
+            if is_news {
                 *known = Some(latest);
-                true
             }
+            is_news
         });
     }
 
@@ -166,18 +167,7 @@ impl Leader {
     pub async fn beat(&self, beat: Beat) -> Response {
         let mut bulletin = self.bulletin.subscribe();
         if bulletin.borrow().is_none() {
-            let mut standing = self.council.watch();
-            let another_leads =
-                |it: &Standing<Ledger>| it.leader.is_some_and(|leader| leader as usize != self.config.node);
-            let elected = async {
-                tokio::select! {
-                    biased;
-                    _ = bulletin.wait_for(Option::is_some) => {}
-                    _ = standing.wait_for(another_leads) => {}
-                }
-            };
-            // With no result in time, the caller hears that nobody leads.
-            let _ = timeout(ELECTION_WAIT, elected).await;
+            self.await_election(&mut bulletin).await;
         }
         let Beat { node, incarnation, edition, sources_version, .. } = beat;
         let taken = self.office.lock().as_mut().map(|office| {
@@ -203,6 +193,21 @@ impl Leader {
         Response::Bulletin(latest)
     }
 
+    /// Waits, though not for long, until this node or another leads.
+    async fn await_election(&self, bulletin: &mut watch::Receiver<Option<Bulletin>>) {
+        let mut standing = self.council.watch();
+        let own_rank = self.config.node as u32;
+        let elected = async {
+            tokio::select! {
+                biased;
+                _ = bulletin.wait_for(Option::is_some) => {}
+                _ = standing.wait_for(|standing| standing.leader.is_some_and(|leader| leader != own_rank)) => {}
+            }
+        };
+        // With no result in time, the caller hears that nobody leads.
+        let _ = timeout(ELECTION_WAIT, elected).await;
+    }
+
     pub fn status(&self) -> Response {
         let standing = self.council.watch().borrow().clone();
         let status = self
@@ -226,7 +231,9 @@ impl Leader {
     }
 
     pub async fn close(&self, id: SourceId, extent: Extent) -> Response {
-        if self.feed(Event::ClientSeen).and(self.council.propose(Command::Close(id, extent)).await.ok()).is_none() {
+        let is_in_office = self.feed(Event::ClientSeen).is_some();
+        let is_committed = self.council.propose(Command::Close(id, extent)).await.is_ok();
+        if !is_in_office || !is_committed {
             return self.not_leader();
         }
         match self.council.watch().borrow().ledger.source(id) {
