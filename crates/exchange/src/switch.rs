@@ -131,8 +131,9 @@ impl Switch {
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
         self.gauges.buffer(bytes);
 
+        let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + parcel.size() > self.frame_size;
         let mut staged = port.staged.lock();
-        if let Some(full) = staged.take_if(|outgoing| outgoing.frame.len() + parcel.size() > self.frame_size) {
+        if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
         }
         let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Parcels, parcel.size()));
@@ -145,7 +146,8 @@ impl Switch {
             Some(claim) => claim.permit.merge(permit),
             none => *none = Some(Claim { permit, gauges: self.gauges.clone() }),
         }
-        if let Some(full) = staged.take_if(|outgoing| outgoing.frame.len() + parcel.size() > self.frame_size) {
+        // If another parcel of this size would not fit, the frame need not wait for it.
+        if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
         }
         Ok(())

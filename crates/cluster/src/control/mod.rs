@@ -10,7 +10,5 @@
 pub mod coordinator;
 pub mod follower;
 pub mod leader;
-mod liveness;
 pub mod progress;
 pub mod seat;
-mod strikes;

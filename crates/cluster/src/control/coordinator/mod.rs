@@ -5,16 +5,18 @@
 //! once it has made no headway for the pause limit.
 
 mod admission;
+mod liveness;
 mod outlook;
 mod regrouping;
 mod standstill;
+mod strikes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::liveness::Liveness;
-use super::strikes::Strikes;
+use self::liveness::Liveness;
+use self::strikes::Strikes;
 use crate::config::{Config, Location};
 use crate::protocol::ledger::{Command, Ledger};
 use crate::protocol::messages::{Phase, Report, State, beat_interval};
@@ -138,15 +140,7 @@ impl Coordinator {
         for node in self.liveness.give_up(now) {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
-        let members = self.ledger.view.members.len();
-        let busy: Vec<_> =
-            self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
-        let few_are_busy = members > 2 && busy.len() <= (members / 16).max(1) && self.reports().count() == members;
-        // One node may rightly spend minutes on a compressed file that only it can read.
-        let lags =
-            |(node, report): &&(usize, &Report)| report.phase != Phase::Ingest || !self.followers[node].advancing;
-        let holding_up: Vec<usize> = busy.iter().filter(|_| few_are_busy).filter(lags).map(|&(node, _)| node).collect();
-        self.strikes.note_lag(&holding_up, passed);
+        self.strikes.note_lag(&self.holding_up(), passed);
         for node in self.strikes.laggards(now - self.epoch_began) {
             self.bench(now, node, "it held up all the others");
         }
@@ -156,6 +150,19 @@ impl Coordinator {
             self.furthest = self.furthest.max(reached);
             self.troubled_since = None;
         }
+    }
+
+    /// The members that are still at work, if they are so few that nearly all must be waiting for them.
+    fn holding_up(&self) -> Vec<usize> {
+        let members = self.ledger.view.members.len();
+        let mut busy: Vec<_> =
+            self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
+        if members <= 2 || busy.len() > (members / 16).max(1) || self.reports().count() < members {
+            return Vec::new();
+        }
+        // One node may rightly spend minutes on a compressed file that only it can read.
+        busy.retain(|(node, report)| report.phase != Phase::Ingest || !self.followers[node].advancing);
+        busy.into_iter().map(|(node, _)| node).collect()
     }
 
     fn decide(&mut self, now: Duration) -> Vec<Effect> {

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use thresh_report::Fault;
 
+use super::strikes::breakages;
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::control::strikes::breakages;
 use crate::protocol::ledger::{Command, Ledger, View};
 use crate::protocol::messages::{GATHERING, LEAST_PATIENCE, State};
 
 /// Complaints about one fault come from many nodes, and the culprit is found from them all.
 const SETTLING: Duration = Duration::from_millis(300);
+const PATIENCE_PER_MEMBER: Duration = Duration::from_millis(20);
 
 impl Coordinator {
     pub(super) fn take_complaint(&mut self, now: Duration, node: usize) -> Vec<Effect> {
@@ -49,13 +50,14 @@ impl Coordinator {
     pub(super) fn adopt(&mut self, now: Duration, ledger: Arc<Ledger>) {
         let is_new_epoch = ledger.view.epoch != self.ledger.view.epoch;
         self.ledger = ledger;
-        if is_new_epoch {
-            (self.epoch_began, self.complaints, self.reached) = (now, None, Default::default());
-        }
-        // A member may have been lost while its view was being committed.
         let members = &self.ledger.view.members;
-        self.lost.retain(|node, _| !is_new_epoch && members.contains_key(node));
-        for (&node, &incarnation) in members.iter().filter(|_| is_new_epoch) {
+        if !is_new_epoch {
+            return self.lost.retain(|node, _| members.contains_key(node));
+        }
+        (self.epoch_began, self.complaints, self.reached) = (now, None, Default::default());
+        self.lost.clear();
+        // A member may have been lost while its view was being committed.
+        for (&node, &incarnation) in members {
             if self.followers.get(&node).is_some_and(|follower| follower.incarnation != incarnation) {
                 self.lost.insert(node, "it was restarted".to_owned());
             } else if !self.followers.contains_key(&node) {
@@ -69,7 +71,7 @@ impl Coordinator {
         if !bookkeeping.is_empty() || !self.undeclared().is_empty() || self.is_gathering(now) {
             return None;
         }
-        let breakage = self.lost.is_empty().then(|| self.judge_complaints(now)).flatten();
+        let breakage = if self.lost.is_empty() { self.judge_complaints(now) } else { None };
         let old = &self.ledger.view;
         // A member that has not found this leader yet is not lost until its time is up.
         let mut members = old.members.clone();
@@ -79,16 +81,15 @@ impl Coordinator {
         members.extend(available.map(|(&node, follower)| (node, follower.incarnation)));
 
         let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
-        let is_worth_admitting = members.len() - kept > if is_idle { 0 } else { kept / 3 };
+        let newcomers = members.len() - kept;
+        let is_worth_admitting = newcomers > 0 && (is_idle || newcomers > kept / 3);
         // Only a council that has lost entries can be behind its nodes.
         let latest = self.followers.values().map(|follower| follower.report.epoch).fold(old.epoch, u64::max);
         let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || latest > old.epoch;
         if !is_due || members.len() < self.config.terms.copies() {
             return None;
         }
-        let least_patience = LEAST_PATIENCE + 20 * Duration::from_millis(members.len() as u64);
-        let patience =
-            (old.patience * if breakage.is_some() { 3 } else { 2 } / 2).clamp(least_patience, 4 * least_patience);
+        let patience = next_patience(old.patience, members.len(), breakage.is_some());
         let spans_hosts = self.spans_hosts();
         Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
     }
@@ -146,4 +147,11 @@ impl Coordinator {
     fn are_all_newcomers(&self) -> bool {
         self.followers.iter().all(|(node, follower)| self.ledger.view.members.get(node) != Some(&follower.incarnation))
     }
+}
+
+/// A link may be silent for longer in a larger team, and half as long again after each breakage among the living.
+fn next_patience(patience: Duration, members: usize, has_broken: bool) -> Duration {
+    let least = LEAST_PATIENCE + PATIENCE_PER_MEMBER * members as u32;
+    let wanted = if has_broken { patience * 3 / 2 } else { patience };
+    wanted.clamp(least, 4 * least)
 }
