@@ -2,8 +2,8 @@
 //!
 //! 1. A [`Compactor`] turns one partition into pieces of unitigs, and adds them to its shard's [`Fragments`].
 //! 2. [`link`] sends the fragments to meet their neighbours from other partitions.
-//! 3. [`join`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
-//! 4. [`clean`], unless unitigs are wanted, bridges gaps in coverage and removes errors.
+//! 3. [`join()`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
+//! 4. [`clean()`], unless unitigs are wanted, bridges gaps in coverage and removes errors.
 //! 5. A [`Printer`] names them and writes their text.
 //!
 //! All but the first step are collective: every node of a [`Team`](thresh_exchange::Team) calls them, in the same

@@ -3,14 +3,16 @@
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use thresh_reads::{DEFAULT_BATCH_BYTES, InputError, Summary, for_each_batch};
+use thresh_reads::{InputError, Summary, for_each_batch};
+
+const BATCH_BYTES: u64 = 8 << 20;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let threads = arguments.next().ok_or("usage: pack THREADS FILE...")?.parse()?;
     let (start, totals) = (Instant::now(), Mutex::new((Summary::default(), 0)));
     for path in arguments {
-        for_each_batch(path, DEFAULT_BATCH_BYTES, threads, |_, batch| {
+        for_each_batch(path, BATCH_BYTES, threads, |_, batch| {
             let (summary, mut totals) = (batch.summary(), totals.lock());
             totals.0.merge(&summary);
             totals.1 ^= batch.digest();

@@ -30,6 +30,3 @@ pub use error::{Cause, Damage, InputError, Place};
 pub use input::{Input, Scratch};
 pub use stream::{for_each_batch, for_each_batch_of, for_each_record, for_each_record_of};
 pub use summary::Summary;
-
-/// Bytes of text per batch, unless the job says otherwise. FASTQ packs to an eighth of that, FASTA to a quarter.
-pub const DEFAULT_BATCH_BYTES: u64 = 8 << 20;

@@ -192,13 +192,12 @@ impl Extent {
 #[cfg(target_os = "linux")]
 impl Drop for Extent {
     fn drop(&mut self) {
-        use std::os::fd::AsRawFd;
+        use rustix::fs::{FallocateFlags, fallocate};
         let Some(file) = self.budget.file.get() else { return };
-        let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let len = (self.len as u64).next_multiple_of(DISK_BLOCK);
-        // SAFETY: the call touches no memory and the descriptor is open. Should it fail, the space comes back later,
-        // with the whole file.
-        unsafe { libc::fallocate(file.as_raw_fd(), mode, self.offset as _, len as _) };
+        // Should this fail, the space comes back later, with the whole file.
+        let _ = fallocate(file, mode, self.offset, len);
     }
 }
 
