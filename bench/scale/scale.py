@@ -78,7 +78,8 @@ def each_remedy(bench, args):
 
 
 def balance(bench, profile, nodes, without):
-    run = bench.run(profile, nodes, *(f"--without={remedy}" for remedy in without))
+    # Without a remedy, the busiest node may not fit in its share of the machine.
+    run = bench.run(profile, nodes, *(["--without", ",".join(without), "--memory", "2G"] if without else []))
     return {
         "input": profile,
         "nodes": nodes,
@@ -86,6 +87,7 @@ def balance(bench, profile, nodes, without):
         "bytes": run.imbalance("received_bytes"),
         "work": run.imbalance("inserts"),
         "wall_s": run.wall,
+        "B/kmer": inserts(run)["B/kmer"],
         "os_MiB": run.peak_rss / MIB,
     }
 
