@@ -1,7 +1,8 @@
 //! Which member owns each shard. Every member works this out alike, from what all of them hold.
 //!
 //! A shard stays wherever the most of its work is already done. The rest go, heaviest first, to whoever has the least
-//! left to count.
+//! left to count. Ties go to the last rank: the heaviest shard takes the most memory to count, and the first ranks spend
+//! theirs on reductions and on leading.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -65,13 +66,13 @@ pub(super) fn place(stocks: &[Stock], weights: &[u64]) -> Vec<(usize, Means)> {
             loads[*rank] += weight;
         }
     }
-    let mut by_load: BTreeSet<(u64, usize)> = loads.into_iter().zip(0..).collect();
+    let mut by_load: BTreeSet<(u64, Reverse<usize>)> = loads.into_iter().zip((0..).map(Reverse)).collect();
     let mut unplaced: Vec<usize> = (0..weights.len()).filter(|&shard| placed[shard].is_none()).collect();
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
     for shard in unplaced {
-        let (load, rank) = by_load.pop_first().expect("a team has members");
+        let (load, Reverse(rank)) = by_load.pop_first().expect("a team has members");
         placed[shard] = Some((rank, Means::Incomplete(stocks[rank].intakes.len())));
-        by_load.insert((load + weights[shard].max(1), rank));
+        by_load.insert((load + weights[shard].max(1), Reverse(rank)));
     }
     placed.into_iter().flatten().collect()
 }
@@ -90,7 +91,7 @@ mod tests {
         ];
         let new = Means::Incomplete(0);
         let expected =
-            [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (2, new), (1, new)];
+            [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (1, new), (2, new)];
         assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5]), expected);
     }
 }
