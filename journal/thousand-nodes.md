@@ -1,0 +1,47 @@
+# A thousand nodes on one machine
+
+`bench/scale/scale.py` on an idle machine of 32 cores, with state on disk. Inputs are the yardstick's unless said
+otherwise. Every run equals the reference. Times include starting and ending the processes.
+
+| `wheat` 100 Mb, nodes | Wall s | CPU s | Messages | Connections | Barrier, ms | Leader's messages a second | Peak MiB |
+|---|---|---|---|---|---|---|---|
+| 1 | 2.73 | 38 | 0 | 0 | 0 | 5 | 5,080 |
+| 8 | 2.34 | 52 | 10,622 | 28 | 0.6 | 41 | 708 |
+| 64 | 3.07 | 74 | 132,705 | 2,016 | 2.8 | 290 | 111 |
+| 256 | 4.47 | 119 | 254,165 | 3,840 | 4.6 | 870 | 52 |
+| 1,000 | 9.61 | 257 | 998,170 | 30,724 | 22 | 1,024 | 52 |
+
+At 500 Mb, three runs in turn took 18.6, 10.4 and 10.1 s on 8 nodes, and 24.6, 22.3 and 22.3 s on 1,000: medians 2.1
+times apart. The leader's load was no higher than at 100 Mb. With ten nodes killed one after another, the job took 34 s
+at 100 Mb (2 s apart, before the last two changes below) and 56 s at 500 Mb (4 s apart). In that last run the launcher
+took a recovery for a standstill, and restarted the dead.
+
+## Where the time went
+
+- **Huge pages.** 28% of all samples were the kernel compacting memory for pages that the allocator takes before `main`.
+  The launcher now turns them off for its children if those outnumber the cores. On a busy machine at 20 Mb, system time
+  fell from 181 to 89 s.
+- **Empty rounds.** The last rounds of joining move almost nothing, at 61,000 frames each. One node now does them alone.
+- **Streams.** 16 shards a node made 16,384 streams in each sender, grown from nothing for five batches. There are now
+  4,096, sized once, as frames are. With starting the nodes in parallel, 500 Mb went from 27.3 to 22.3 s.
+- **The first node had everything**: the root of reductions, often the leadership, and by a tie the heaviest shard. It
+  peaked at 90 to 98 MiB at 500 Mb. Ties now go to the last rank.
+
+What is left at 500 Mb is 1.5 s to start, 2.5 s to exit, and a scatter that takes twice as long, as every byte moves twice.
+
+## Hot k-mers, on real processes
+
+The busiest owner over the mean, as bytes received / inserts, at 100 Mb. All but `skew` are from `thresh simulate`.
+`journal/hot-kmers.md` has the remedies one by one.
+
+| Input | 64 nodes, off | on | 1,000 nodes, off | on | Peak MiB at 1,000, off | on |
+|---|---|---|---|---|---|---|
+| `skew` | 2.78 / 2.26 | 1.02 / 1.03 | 30.7 / 21.8 | 1.21 / 1.33 | 654 | 53 |
+| `hot` | 4.36 / 3.18 | 1.07 / 1.05 | 58.7 / 39.0 | 1.50 / 1.39 | 246 | 52 |
+| `motif` | 3.69 / 5.10 | 1.01 / 1.02 | 41.3 / 65.3 | 1.22 / 1.31 | 1,643 | 67 |
+| `sorted` | 1.16 / 1.44 | 1.03 / 1.03 | 3.29 / 8.73 | 1.24 / 1.25 | 325 | 52 |
+| `lopsided` | 1.16 / 1.44 | 1.01 / 1.02 | 3.29 / 8.72 | 1.14 / 1.21 | 344 | 56 |
+
+On one machine the failure shows in memory more than in time, since a hot node gets the cores that others leave idle:
+`skew` on 1,000 nodes takes 10.2 s without the remedies and 10.1 with them, and `hot` is 9% slower with them. On 8 nodes,
+`skew` took 2.48 s and `wheat` 2.58. `motif` costs 1.9 bytes a k-mer and hop, against the bar of 1.4.
