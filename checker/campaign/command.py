@@ -13,7 +13,7 @@ from blackbox.history import History, select
 
 from . import scenarios, verdict
 from .stage import Stage
-from .truth import Truth
+from .truth import CONTIGS, UNITIGS, Truth
 
 
 def main():
@@ -25,11 +25,14 @@ def main():
     option("--seed", type=int, default=0, help="of the victims and the delays [0]")
     option("--nodes", type=int, default=64, help="a multiple of four, from 24 [64]")
     option("--only", default=",".join(known), help="[%(default)s]")
+    option("--contigs", action="store_true", help="clean over two rounds of k, instead of unitigs")
     option("--digest", help="of the reference's results, to spare running it")
     option("--work", type=Path, default=tempfile.gettempdir(), help="where nodes run and logs stay")
     arguments = parser.parse_args()
     files = [file.resolve() for file in arguments.reads]
-    truth = Truth(arguments.thresh, files, arguments.work / "thresh-truth.json", arguments.digest)
+    assembly, kind = (CONTIGS, "contigs") if arguments.contigs else (UNITIGS, "unitigs")
+    cache = arguments.work / f"thresh-{kind}.json"
+    truth = Truth(arguments.thresh, files, assembly, cache, arguments.digest)
     passed = [_play(known[name], arguments, truth) for name in arguments.only.split(",")]
     print(f"{sum(passed)} of {len(passed)} scenarios kept every promise")
     return 0 if all(passed) else 1

@@ -6,6 +6,8 @@
 import shutil
 import time
 
+from blackbox.network import can_partition
+
 from .stage import NODES_ON_A_HOST
 
 
@@ -49,6 +51,36 @@ def flapping(stage):
         stage.linger(stage.dice.choice([1, 6]))
         stage.nodes.resume(victims)
         stage.linger(1)
+    stage.finish()
+
+
+def partitions(stage):
+    """Up to half of the hosts are cut off, both ways or one, and a node dies meanwhile."""
+    stage.start(streams=1, serve=True, partitions=can_partition())
+    for phase in ["ingest", "scatter", "link"] if stage.network.partitions else []:
+        stage.reach(phase)
+        hosts, dead = range(stage.size // NODES_ON_A_HOST), stage.pick(1)
+        inside = stage.dice.sample(hosts, stage.dice.randint(1, len(hosts) // 2))
+        outside = [host for host in hosts if host not in inside]
+        cuts = stage.dice.sample([(inside, outside), (outside, inside)], stage.dice.randint(1, 2))
+        stage.fault(f"{len(cuts)}-way partition")
+        menders = [stage.network.cut(*cut) for cut in cuts]
+        stage.kill(dead)
+        stage.linger(12)
+        for mend in menders:
+            mend()
+        stage.nodes.start(dead)
+    stage.finish()
+
+
+def sniper(stage):
+    """Whenever the job is found in a phase of the graph, a node dies for good."""
+    stage.start(serve=True, memory="192M")
+    for _ in range(8):
+        if not stage.reach(stage.dice.choice(["link", "join", "clean", "publish"])):
+            break
+        stage.kill(stage.pick(1), "gone")
+        time.sleep(0.5)
     stage.finish()
 
 
@@ -129,19 +161,23 @@ def sleepers(stage):
 
 
 def vandal(stage):
-    """The draft is emptied while it is written, or OUT removed. The same command then resumes."""
+    """OUT is removed while the draft is written, and next time the draft is emptied. Both resume."""
+
+    def drafts():
+        return [it for it in stage.out.glob(".draft-*contigs.fa") if it.stat().st_blocks]
+
     stage.start()
-    drafts = lambda: [it for it in stage.out.glob(".draft-*contigs.fa") if it.stat().st_blocks]
-    draft, *_ = stage.wait("a draft", drafts)
-    stage.history.add("excuse")
-    if stage.dice.random() < 0.5:
-        stage.fault("remove OUT")
-        shutil.rmtree(stage.out, ignore_errors=True)
-    else:
-        stage.fault("empty the draft")
-        draft.write_bytes(b"")
-    stage.await_exits()
-    if not stage.nodes.have_published():
+    for kind in ["remove OUT", "empty the draft"]:
+        draft, *_ = stage.wait("a draft", drafts)
+        stage.history.add("excuse")
+        stage.fault(kind)
+        if kind == "remove OUT":
+            shutil.rmtree(stage.out, ignore_errors=True)
+        else:
+            draft.write_bytes(b"")
+        stage.await_exits()
+        if stage.nodes.have_published():
+            break
         stage.history.add("no excuse")
         stage.nodes.start(stage.nodes.ranks)
     stage.finish()
@@ -179,4 +215,4 @@ def intruders(stage):
 
 
 ALL = [cascade, voters, flapping, spilling, rotting, hosts, helpers, blackouts, sleepers, vandal]
-ALL += [swapped, intruders]
+ALL += [swapped, intruders, partitions, sniper]

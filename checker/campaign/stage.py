@@ -9,10 +9,10 @@ from types import SimpleNamespace
 
 from blackbox.clients import Job
 from blackbox.director import Stalled
-from blackbox.network import Loopback
+from blackbox.network import PORT, Loopback, Namespaces
 from blackbox.nodes import Nodes
 
-from .truth import ASSEMBLY, digest_of
+from .truth import digest_of
 
 PHASES = ["start", "ingest", "scatter", "count", "link", "join", "clean", "publish"]
 NODES_ON_A_HOST = 4
@@ -47,6 +47,18 @@ class WatchedNodes(Nodes):
         super().close()
 
 
+class Hosts(Namespaces):
+    """A namespace for each host, which is what `cut` then takes."""
+
+    def __init__(self, nodes):
+        super().__init__(nodes // NODES_ON_A_HOST)
+        addresses = [peer.split(":")[0] for peer in self.peers]
+        self.peers = [f"{it}:{PORT + node}" for it in addresses for node in range(NODES_ON_A_HOST)]
+
+    def node_prefix(self, rank):
+        return super().node_prefix(rank // NODES_ON_A_HOST)
+
+
 class Stage:
     def __init__(self, thresh, truth, size, folder, history, dice):
         self.thresh, self.truth, self.folder = thresh, truth, folder
@@ -59,18 +71,19 @@ class Stage:
         for link, file in zip(self.links, truth.files):
             link.symlink_to(file)
 
-    def start(self, streams=0, serve=False, memory="400M", batch_size="8M"):
+    def start(self, streams=0, serve=False, memory="400M", batch_size="8M", partitions=False):
         """The first `streams` files are submitted once, and cannot be had again."""
-        network = Loopback(self.size)
+        self.network = network = (Hosts if partitions else Loopback)(self.size)
         peers, hosts = ",".join(network.peers), [f"host{r // NODES_ON_A_HOST}" for r in range(self.size)]
-        command = [self.thresh, "node", "--peers", peers, "--secret-file", self.secret, *ASSEMBLY]
+        command = [self.thresh, "node", "--peers", peers, "--secret-file", self.secret]
+        command += self.truth.assembly
         command += ["--threads", "1", "--memory", memory, "--batch-size", batch_size]
         command += ["--pause-limit", "60", *self.links[streams:], *["--serve"] * serve]
         command += [f"--stream={number}" for number in range(streams)]
         self.history.add("job", hosts=hosts, streams=streams, serve=serve)
         layout = SimpleNamespace(hosts=hosts, serve=serve, shared_out=True)
         self.nodes = WatchedNodes(command, layout, network, self.folder, self.history)
-        self.job = Job([self.thresh], peers, self.secret, self.truth, self.history)
+        self.job = Job([*network.client_prefix, self.thresh], peers, self.secret, self.truth, self.history)
         self.serve = serve
         self.nodes.start(self.nodes.ranks)
         for stream in range(streams):
@@ -90,6 +103,7 @@ class Stage:
     def close(self):
         self.job.close()
         self.nodes.close()
+        self.network.close()
 
     def wait(self, what, look):
         deadline = time.monotonic() + PATIENCE

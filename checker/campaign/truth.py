@@ -13,7 +13,8 @@ from pathlib import Path
 from blackbox.workload import canonical, count_kmers, reverse_complement
 
 K = 31
-ASSEMBLY = ["-k", str(K), "--min-count", "2", "--unitigs"]
+UNITIGS = ["-k", str(K), "--min-count", "2", "--unitigs"]
+CONTIGS = ["-k", f"{K},63"]
 PROBES = 400
 SAMPLE_BYTES = 8 << 20
 
@@ -21,12 +22,13 @@ SAMPLE_BYTES = 8 << 20
 class Truth:
     """Kept in `cache`, since it takes minutes to find."""
 
-    def __init__(self, thresh, files, cache, digest):
-        self.files = files
-        key = [[str(file), file.stat().st_size, file.stat().st_mtime] for file in files]
+    def __init__(self, thresh, files, assembly, cache, digest):
+        self.files, self.assembly = files, assembly
+        key = assembly + [[str(file), file.stat().st_size, file.stat().st_mtime] for file in files]
         known = json.loads(cache.read_text()) if cache.exists() else {}
         if known.get("key") != key:
-            known = dict(key=key, digest=digest or _reference(thresh, files), **_count(files))
+            known = dict(key=key, digest=digest or _reference(thresh, assembly, files))
+            known |= _count(files)
             cache.write_text(json.dumps(known))
         self.digest, self.counts, self.reads = known["digest"], known["counts"], known["reads"]
 
@@ -42,9 +44,9 @@ def digest_of(out):
     return digest.hexdigest()[:16]
 
 
-def _reference(thresh, files):
+def _reference(thresh, assembly, files):
     with tempfile.TemporaryDirectory() as out:
-        subprocess.run([thresh, "reference", *ASSEMBLY, "-o", out, *files], check=True)
+        subprocess.run([thresh, "reference", *assembly, "-o", out, *files], check=True)
         return digest_of(Path(out))
 
 

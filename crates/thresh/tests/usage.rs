@@ -235,3 +235,11 @@ fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     bench.run(&args);
     bench.assert_same("out", "expected", "once there is room");
 }
+
+#[test]
+fn one_node_says_that_it_keeps_one_copy() {
+    let bench = bench();
+    let mut job = bench.start_logged(&format!("assemble {OPTIONS} --nodes 1 -o out 0.fq 1.fq 2.fq 3.fq"), "log");
+    assert!(job.0.wait().unwrap().success() && bench.read("log").contains("only one copy"));
+    bench.assert_same("out", "expected", "on one node");
+}
