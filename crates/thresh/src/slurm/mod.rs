@@ -38,8 +38,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
         pipes.is_empty(),
         "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
     );
-    let have_changed = earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs));
-    if job.assembly.force && have_changed {
+    if job.assembly.force && earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs)) {
         state.remove_nodes(step.task..step.task + 1);
     }
     state.ensure_room(&inputs, step.tasks_here, step.tasks)?;
@@ -54,10 +53,6 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
-    // Only the old council knows when the files were modified. A new one would take their old batches for current.
-    if have_changed && card.lineage != Some(roster.lineage) {
-        state.remove_nodes(step.task..step.task + 1);
-    }
     output::prepare(&job.assembly)?;
     StateDir::create(&own.0)?.note_inputs(&inputs)?;
     own.write_json(LINEAGE, &roster.lineage)?;

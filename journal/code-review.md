@@ -1,0 +1,73 @@
+# An independent reading of the code
+
+A reader who had written none of it went through the sources of all crates with three questions: do the folders show
+the way from reads to contigs, do imports point one way, and is each mechanism written once? Tests were sampled; the
+checker, the benchmarks and the fuzz targets were not read. Changes that landed during the review were read in part.
+
+## What was wrong
+
+Each was reproduced.
+
+| Finding | Fix | What now catches it |
+|---|---|---|
+| **Wrong contigs with exit 0.** Nodes of one host write straight into the draft of rank 0 if they can open it. Given output folders of their own, one could open an earlier job's draft of the same epoch instead, and leave a hole in `contigs.fa`. | A draft is named for the process that made it (85b4948). | `thresh/tests/peers.rs` |
+| **Wrong contigs with exit 0.** Under Slurm, a council that was founded anew took the saved batches of a file for current, though the file had been edited in place away from its ends. Only the old ledger knew the old time of modification. | A file's batches belong to one job (c15d3d8, found independently). The review's narrower fix was withdrawn. | `thresh/tests/tasks.rs` |
+| "Start afresh with --force" did not work. The refused attempt had replaced the record of the inputs, so `--force` saw no change. | The first inputs are the ones that are remembered (3e8e931). | `thresh/tests/usage.rs` |
+| The `reads` crate did not compile on any processor but x86-64: a chunk size was inferred from the AVX2 branch. | The size is given (6e1dbe1). | `scripts/test-portable` |
+| The executable did not use the gzip decoder that `gzip.md` chose. The simulator enabled zlib-rs in flate2, and Cargo unified the features. One thread took 0.21 s of CPU for 106 MB of FASTQ, and now takes 0.12 s. | One choice in the workspace (7fca3b9). | `.ci/run` |
+
+No ARM toolchain was at hand. `scripts/test-portable` lints and tests the scalar code on x86-64, which says nothing of
+the dependencies' own ARM code.
+
+## The three questions
+
+**Folders.** The crates follow the pipeline. The job's program was fifteen files in one folder; it is now `ingest/`,
+`count/`, `walk`, `carry` and `publish/`, over `crew/`. In the table, `count` and `counts` stood side by side, and the
+choice of instructions hid in a kernel. `table`, `cluster` and `thresh` now begin with a map of their modules.
+
+**Imports.** Between crates they pointed one way. Inside two they did not, and now do:
+
+- In `cluster`, six of the top modules formed a cycle, because messages were defined beside the code that sends them.
+  They are now plain data in `protocol/`. Within `job`, the station held types that were defined in the steps.
+- In `thresh`, `machine` asked `slurm` for the allocation, and `slurm` used nearly everything.
+
+**Mechanisms.**
+
+| | Written | |
+|---|---|---|
+| Exchange | Once, `Team` | Copies of batches, and relief, go by `rpc`, since they need answers in the middle of a step. |
+| Recovery | Once: run the program again in a new epoch | |
+| Storage of batches | Once, `store` | Carried contigs use it too. |
+| Retry | Once for clients, `Attempts` | The search for a leader and the dialling of a socket have their own pace. |
+| Framing | Twice, in `transport` and `exchange` | Left: the second is patient for each read, and writes without copying. |
+| Write, then rename | Five times | Left: they differ in what they sync, in who wins a race, and in whether the disk is simulated. |
+
+## Smaller changes
+
+- Removed: a second way to render contigs and other items that only tests or an example used, a second table for
+  spelling bases, a second branchless choice of strand, and the `unsafe` call of `fallocate`.
+- Publishing wrote whole files and parts in one function of interleaved conditions. They are two.
+- `table/tests/balance.rs` allowed inserts twice the mean. That did test something: without splitting they are 2.3 and
+  2.9 times the mean. But it let through, unseen, that `skew` meets the bar of 1.25, at 1.16, and `motif` misses it, at
+  1.51. The first is now held to the bar, and the second to 1.6, with the miss stated.
+
+The table's example took the same time before and after, within the noise of a loaded machine. Whole jobs were not
+timed again.
+
+## Left as it is
+
+- **A draft is not read back.** Checksums are of what was rendered, so they could not have caught the first finding.
+- **Bad input ends a job with its state removed**, and with it the saved batches of the job's streams.
+- **An edit in the middle of a file is noticed by its time of modification alone.**
+- A store that already holds a batch keeps its old epoch when it is sent again. So other reads, submitted under the same
+  name in between and never acknowledged, can supersede it. The stream's digest then fails the job. This was seen by
+  reading, and not reproduced.
+- `--without` is for benchmarks and not for users. It stays, out of the short help, since figures are reproduced by it.
+- `Follower::next_bulletin` and `slurm::run` are nearly 60 lines long, and a few more functions over 40. The first is one
+  `select!` whose arms share their state.
+- `Census`, `Extent`, `Piece` and `Shard` each mean different things in different crates.
+- Written by hand though crates exist: the parser and parallel gzip, for which `parsing.md` and `gzip.md` have the
+  measurements; the report's charts, at 230 lines; and one call of `getrusage`, which rustix lacks.
+- `thresh/src/memory.rs` sets an option of the allocator by its number, while other threads may read it. That is
+  harmless on the processors in question, but rests on the allocator's internals. Every other `unsafe` is sound by
+  its stated argument.
