@@ -128,7 +128,7 @@ impl Card {
 
 impl Roster {
     /// The earlier council goes on if at most one task lacks its log. With more lost, it might never regain its
-    /// quorum, so a new one is founded. That still uses whatever batches of files the tasks have saved.
+    /// quorum, so a new one is founded. It reads the files again.
     fn of(cards: &BTreeMap<usize, Card>, tasks: usize) -> Self {
         let holders = |lineage: &u64| cards.values().filter(|card| card.lineage == Some(*lineage)).count();
         let survivor = cards.values().filter_map(|card| card.lineage).take(2).find(|it| holders(it) + 1 >= tasks);
