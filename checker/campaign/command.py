@@ -18,7 +18,9 @@ from .truth import CONTIGS, UNITIGS, Truth
 
 def main():
     known = {scenario.__name__: scenario for scenario in scenarios.ALL}
-    parser = argparse.ArgumentParser(description="Strikes a job of full size, one scenario at a time.")
+    parser = argparse.ArgumentParser(
+        description="Strikes a job of full size, one scenario at a time."
+    )
     option = parser.add_argument
     option("reads", nargs="+", type=Path, help="eight or more plain FASTQ files")
     option("--thresh", default=str(BUILT), help="the binary [target/release/thresh]")
@@ -50,7 +52,10 @@ def _play(scenario, arguments, truth):
     finally:
         stage.close()
     broken = verdict.check(history.events, truth)
-    print(f"{name}: {f'FAILED, see {folder}' if broken else 'ok'}; {_tally(history.events)}", flush=True)
+    print(
+        f"{name}: {f'FAILED, see {folder}' if broken else 'ok'}; {_tally(history.events)}",
+        flush=True,
+    )
     for promise, seen in broken[:4]:
         print(f"    promise {promise}: {seen}", flush=True)
     for large in [*folder.glob("state-*"), *folder.glob("out*")] if broken else [folder]:

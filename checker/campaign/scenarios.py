@@ -150,7 +150,9 @@ def blackouts(stage):
 def sleepers(stage):
     """The publisher and others stop with their draft open, and wake once it is all over."""
     stage.start()
-    stage.wait("a draft", lambda: any(stage.out.glob(".draft-*contigs.fa")) or stage.nodes.have_published())
+    stage.wait(
+        "a draft", lambda: any(stage.out.glob(".draft-*contigs.fa")) or stage.nodes.have_published()
+    )
     victims = sorted({0, *stage.pick(2)})
     stage.fault("pause", victims)
     stage.nodes.pause(victims)
@@ -161,14 +163,14 @@ def sleepers(stage):
 
 
 def vandal(stage):
-    """OUT is removed while the draft is written, and next time the draft is emptied. Both resume."""
+    """OUT is removed while the draft is written. The job resumes, and its draft is emptied."""
 
     def drafts():
         return [it for it in stage.out.glob(".draft-*contigs.fa") if it.stat().st_blocks]
 
     stage.start()
     for kind in ["remove OUT", "empty the draft"]:
-        draft, *_ = stage.wait("a draft", drafts)
+        draft, *_ = stage.wait("a draft", drafts, interval=0.001)
         stage.history.add("excuse")
         stage.fault(kind)
         if kind == "remove OUT":

@@ -74,7 +74,9 @@ class Stage:
     def start(self, streams=0, serve=False, memory="400M", batch_size="8M", partitions=False):
         """The first `streams` files are submitted once, and cannot be had again."""
         self.network = network = (Hosts if partitions else Loopback)(self.size)
-        peers, hosts = ",".join(network.peers), [f"host{r // NODES_ON_A_HOST}" for r in range(self.size)]
+        peers, hosts = ",".join(network.peers), [
+            f"host{r // NODES_ON_A_HOST}" for r in range(self.size)
+        ]
         command = [self.thresh, "node", "--peers", peers, "--secret-file", self.secret]
         command += self.truth.assembly
         command += ["--threads", "1", "--memory", memory, "--batch-size", batch_size]
@@ -83,7 +85,9 @@ class Stage:
         self.history.add("job", hosts=hosts, streams=streams, serve=serve)
         layout = SimpleNamespace(hosts=hosts, serve=serve, shared_out=True)
         self.nodes = WatchedNodes(command, layout, network, self.folder, self.history)
-        self.job = Job([*network.client_prefix, self.thresh], peers, self.secret, self.truth, self.history)
+        self.job = Job(
+            [*network.client_prefix, self.thresh], peers, self.secret, self.truth, self.history
+        )
         self.serve = serve
         self.nodes.start(self.nodes.ranks)
         for stream in range(streams):
@@ -97,7 +101,9 @@ class Stage:
             for word, *numbers in map(bytes.split, client.stdout):
                 if word == b"closed":
                     return self.history.add("closed", stream=stream, batches=int(numbers[0]))
-                self.history.add("saved", stream=stream, ordinal=int(numbers[0]), reads=int(numbers[1]))
+                self.history.add(
+                    "saved", stream=stream, ordinal=int(numbers[0]), reads=int(numbers[1])
+                )
             self.job.closing.wait(0.5)
 
     def close(self):
@@ -105,12 +111,12 @@ class Stage:
         self.nodes.close()
         self.network.close()
 
-    def wait(self, what, look):
+    def wait(self, what, look, interval=0.05):
         deadline = time.monotonic() + PATIENCE
         while not (found := look()):
             if time.monotonic() > deadline or not (self.nodes.running() or look()):
                 raise Stalled(what)
-            time.sleep(0.05)
+            time.sleep(interval)
         return found
 
     def reach(self, phase):
@@ -128,7 +134,12 @@ class Stage:
 
         def look():
             status = self.job.status() or dict(epoch=0)
-            return status["epoch"] > after_epoch and status["saved"] and status["is_council_whole"] and status
+            return (
+                status["epoch"] > after_epoch
+                and status["saved"]
+                and status["is_council_whole"]
+                and status
+            )
 
         return self.wait("a settled team", look)
 
@@ -157,7 +168,9 @@ class Stage:
                 if is_spill and (size := descriptor.stat().st_size):
                     with open(descriptor, "r+b", buffering=0) as file:
                         for at in self.dice.choices(range(size), k=20):
-                            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at)
+                            os.pwrite(
+                                file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at
+                            )
                     self.fault("corrupt spill", [rank])
         except (OSError, IndexError):
             pass  # the node has closed the file, or has ended
@@ -171,7 +184,9 @@ class Stage:
     def finish(self):
         self.wait("the contigs", self.nodes.have_published)
         if self.serve:
-            status = self.wait("word of them", lambda: (it := self.job.status()) and it["published"] and it)
+            status = self.wait(
+                "word of them", lambda: (it := self.job.status()) and it["published"] and it
+            )
             self.history.add("settled", noticed=status["faults"])
             self.wait("a lookup", lambda: self.job.look_up(list(self.truth.counts), timeout=20))
             self.job.stop()
