@@ -7,6 +7,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use common::{Bench, Running, peer_addresses, until};
+use rustix::process::{Pid, Signal, kill_process};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
@@ -77,4 +78,27 @@ fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
         job.into_iter().for_each(|mut process| assert!(process.0.wait().unwrap().success()));
         bench.assert_same("out", "expected", "after the intruders");
     }
+}
+
+/// The next job has the same peers, secret and options, and the sleeper has the port of one of its nodes.
+#[test]
+fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_the_next() {
+    let (bench, peers) = (bench(), peer_addresses(3).join(","));
+    let contact = format!("--peers {peers} --secret-file secret");
+    let start = |rank, job, reads| {
+        let args = format!("node {OPTIONS} {contact} --rank {rank} -o {job}{rank} {reads}");
+        bench.start_logged(&args, &format!("{job}{rank}.log"))
+    };
+    let [first, second, mut sleeper] = [(0, "--stream s"), (1, ""), (2, "1.fq")].map(|(r, it)| start(r, "old", it));
+    bench.wait_for_members(&contact, 3);
+    kill_process(Pid::from_child(&sleeper.0), Signal::STOP).unwrap();
+    drop((first, second));
+
+    let mut next = Vec::from([0, 1].map(|rank| start(rank, "new", "0.fq")));
+    until("the next job to wait for its third node", || bench.read("new0.log").contains("have not joined"));
+    kill_process(Pid::from_child(&sleeper.0), Signal::CONT).unwrap();
+    assert!(!sleeper.0.wait().unwrap().success() && bench.read("old2.log").contains("an earlier job"));
+    next.push(start(2, "new", "0.fq"));
+    next.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
+    bench.assert_same("new0", "expected", "with a sleeper");
 }

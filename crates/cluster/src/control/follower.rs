@@ -181,8 +181,10 @@ impl Follower {
 
     async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
         let Config { terms, location, inputs, node, incarnation, .. } = &*self.config;
-        let hello = hello.then(|| Hello { terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
         let known = self.bulletin.borrow().clone();
+        let job = (known.job != 0).then_some(known.job);
+        let hello =
+            hello.then(|| Hello { job, terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
         let sources_version = known.sources.map(|_| known.sources_version);
         let report = self.progress.report();
         let beat = Beat {

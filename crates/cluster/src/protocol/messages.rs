@@ -54,6 +54,8 @@ impl fmt::Display for Phase {
 /// What a node says of itself once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
+    /// The job that this process has been part of, if any.
+    pub job: Option<u64>,
     pub terms: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,

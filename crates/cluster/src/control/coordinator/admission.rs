@@ -45,6 +45,10 @@ impl Coordinator {
             let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", self.config.node);
             return Err(Unheard::Refused(format!("node {node} cannot join: {difference}; give all the same options")));
         }
+        // It may have slept through the end of its own, whose inputs it would bring into this one.
+        if hello.job.is_some() && hello.job != self.ledger.job {
+            return Err(Unheard::Refused(format!("node {node} is left over from an earlier job; start it again")));
+        }
         self.check_inputs(node, &hello.inputs)?;
         if self.ledger.view.members.get(&node).is_some_and(|&member| member != incarnation) {
             self.lose(node, "it was restarted");
