@@ -51,9 +51,9 @@ This costs twice the CPU time, so it starts only when a file is given four threa
 
 ## A header by chance
 
-On a fresh seed, the job on two files took 8.7 s instead of 4.8. One of the files held bits that passed for a block's
+On a fresh seed, the job on two files took 8.7 s instead of under 5. One of the files held bits that passed for a block's
 header, so its reader had started again serially. That was one file in four of 900 MB, so a file of the usual tens of
-gigabytes would hardly ever have got through. A start is now believed only if 16 KiB decode after it.
+gigabytes would hardly ever have got through. A start is now believed only if 16 KiB decode after it, and the same job takes 4.5 s.
 
 ## Limits
 

@@ -1,0 +1,105 @@
+# Where the whole job's time goes
+
+`bench/speed` makes the comparisons here, and checks each of our answers against the reference. The machine was an
+otherwise idle virtual one with 32 AMD EPYC cores (AVX2, 512 KiB of level-2 cache each) and 128 GB. The inputs were the
+yardstick's, on seed 11, which nothing was tuned on. We ran 8 nodes of 4 threads, with scratch on tmpfs. Times are from
+launch to exit: the median of three runs, and in brackets the worst.
+
+## Against the bars
+
+| Input | thresh, s | CPU s | Cuttlefish 3.1, s | CPU s | Faster | Bar | Share of its CPU |
+|---|---|---|---|---|---|---|---|
+| `wheat` 100 Mb, k=31 | 2.14 (2.29) | 55 | 15.4 (15.5) | 207 | 7.2 | 3 | 0.27 |
+| `wheat` 500 Mb, one run of each | 10.0 | 280 | 69.6 | 1,107 | 6.9 | 3 | 0.25 |
+| `wheat` 100 Mb, scratch on ext4; Cuttlefish once | 2.38 (2.39) | 56 | 15.3 | 214 | 6.4 | | 0.26 |
+| `wheat` 100 Mb, 16 gzip files | 2.95 (3.01) | 64 | 20.4 (20.9) | 267 | 6.9 | 2.5 | 0.24 |
+| `wheat` 100 Mb, k=63 | 2.60 (2.64) | 65 | 15.6 (15.7) | 227 | 6.0 | 2.5 | 0.29 |
+| `skew` 100 Mb | 2.17 (2.17) | 55 | 15.2 (16.9) | 212 | 7.0 | 2.5 | 0.26 |
+| `noisy` 100 Mb | 3.12 (3.14) | 80 | 18.7 (19.5) | 267 | 6.0 | 2.5 | 0.30 |
+
+That disk kept up with everything; a slow one sets the time, since over 2 GB must be synced. In the run on 16 gzip files a
+slower decoder had crept into our build; without it they take 2.49 s. Losing a node is in `recovery.md`.
+
+KMC, which only counts, took 12.2 s on the first. We pay in memory: 5.8 GB against Cuttlefish's 1.8, though its scratch
+files on tmpfs are not counted, and nor are our 2 GB of saved batches.
+
+| Against ourselves | Measured | Bar |
+|---|---|---|
+| Two gzip files against 16 | 4.52 (4.53) against 2.49 s: 1.81 | 2 |
+| 500 Mb against 100 Mb | 10.62 (10.67) against 2.33 s: 4.6 | 5.5 |
+| k=127 against k=31 | 2.53 against 2.28 s: 1.11 | 2 |
+| k=63 from kept batches, with the input gone | 2.19 (2.31) against 2.55 s | faster |
+
+Lookups went to four nodes kept to 8 cores, from 16 clients on the other cores, in batches of 65,536. Half of the keys
+follow the reads, so that repeats are hot, and half follow Zipf's law. The clients wait for each answer and the nodes are
+saturated, so the latency is mostly queueing.
+
+| K-mers | Million a second for each node core (bar 1) | Median, ms | 99%, ms |
+|---|---|---|---|
+| Solid | 2.35 (2.20) | 48 | 77 |
+| Solid, with a node killed under the load | 1.45 (1.29) | 45 | 2,184 |
+| Seen once | 0.60 (0.58) | 208 | 273 |
+
+## Phase by phase
+
+`wheat` 100 Mb has 3.2 billion k-mers. A phase's cost is its wall time times 32 cores, so idle cores count. Medians of five
+runs of each version, in turns, of `baseline` and of commit `346b3a9`.
+
+| Phase | `baseline`, s | ns a k-mer | Now, s | ns a k-mer | Busy cores |
+|---|---|---|---|---|---|
+| Start and elect | 0.07 | 0.7 | 0.07 | 0.7 | under 10 |
+| Ingest: parse, save twice | 0.40 | 4.0 | 0.37 | 3.7 | 30 |
+| Sample, cut, send, pile | 0.88 | 8.8 | 0.84 | 8.4 | 30 |
+| Count and compact | 0.62 | 6.2 | 0.60 | 6.0 | 32 |
+| Link | 0.04 | 0.4 | 0.04 | 0.4 | 22 |
+| Join | 0.14 | 1.4 | 0.14 | 1.4 | 21 |
+| Publish | 0.15 | 1.5 | 0.16 | 1.6 | 17 |
+| Exit, remove the state | 0.09 | 0.9 | 0.09 | 0.9 | under 10 |
+| All | 2.42 (2.38 to 2.46) | 24.2 | 2.31 (2.22 to 2.38) | 23.1 | 26 |
+
+So the gain on `baseline` is 5%, at the edge of the noise. I had expected much more, because the first whole run took 6 s,
+but that was a busy machine. The speed was won before `baseline`, in the parts: see `table-kernels.md`, `parsing.md` and
+`joining.md`. The job is bound by CPU time, and overlapping its phases could gain at most the idle fifth.
+
+By profile, the CPU time goes: 40% to the kernels that cut and count, 4% to compaction, 15% to copies in user space, 5% to
+reading files, 5% to writing them, 7% to the sockets and 3% to the cipher.
+
+## What helped
+
+- **Touching a hash table's pages before use.** A probe reads before it writes, so each page was first the kernel's shared
+  page of zeros, and replacing that interrupts the node's other threads. Counting took 0.76 s without and 0.62 s with,
+  side by side; against `baseline`, in the table above, the difference was far less.
+- **Believing a gzip block only after 16 KiB** (`gzip.md`). A fresh seed found that one.
+- Batches are encoded into a buffer of the right size, and state is removed file by file in parallel. Both follow the
+  profile, and neither shows in the wall time.
+
+## What did not
+
+Two or three runs each on seed 7, where the job took 2.27 to 2.57 s.
+
+| Tried | Wall, s |
+|---|---|
+| Piling with stores that bypass the cache (commit `619d175`, removed by `346b3a9`) | 2.27 to 2.57, against 2.30 to 2.49 |
+| The allocator never returning memory | 2.46 to 2.61 |
+| No huge pages | 3.09 to 3.40 |
+| Two threads for connections instead of four | 2.41 to 2.83 |
+| Frames of 1 MiB, or a send budget of 64 MiB | 2.31 to 2.43, 2.26 to 2.27 |
+| Batches of 4, 16 or 32 MiB instead of 8 | 2.33 to 2.37, 2.36 to 2.49, 2.51 to 2.54 |
+| Shards of half the size | 2.61 to 2.85 |
+| Partitions of a half or a quarter of the size | 2.37 to 2.50, 2.29 to 2.43 |
+
+The larger send budget and the smallest partitions may be worth 3%. The first costs memory and the second a longer
+minimizer, so more bytes on the wire; neither is taken on such evidence.
+
+## What is left
+
+- **Memory that the host has not yet given to the virtual machine.** The very first run on a fresh one took 4.1 to 4.6 s,
+  and 20 s at 500 Mb, with all of the excess in the kernel. The piles are two thirds of our memory, and 86% of their records
+  are repeats. Combining those as they arrive would halve the memory, for more hashing.
+- **Handing frames from a worker to a connection's thread.** The copy into a frame and the copy out of it into TLS take 7%
+  of the CPU time, and each costs three times as much as a copy of those bytes within one thread. A worker could encrypt and write for itself.
+- **Publishing into one file.** Writers queue for the inode's lock: 0.8 s at 500 Mb, and 3% of the CPU time spent
+  spinning. Mapping the file would avoid the lock, but a full disk would then be a signal and not an error. `--parts` has
+  no such queue.
+- **Two gzip files** keep 7 of 32 cores busy while they are inflated, since no node exceeds its `--threads`, and nothing
+  is cut before all is sampled.
