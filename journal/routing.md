@@ -18,8 +18,9 @@ over 1.94 hops, or 1.27 a hop, in messages of 59 KiB.
 
 **That threshold is for nodes that share a machine.** A link costs a handshake and a frame in every step, whatever the
 input; a second hop costs by the byte. On 100 separate hosts with 1.6 Gbases each (`bench/results/two-hop-100.json`), the
-scatter took 23.4 s in two hops, against 16 to 17 s directly. Direct sending probably still wins on several hundred such
-hosts. The rule does not look at hosts or at the input yet.
+scatter took 23.4 s in two hops, against 16 to 17 s directly. We guessed that direct sending would still win on 400 such
+hosts, and it did not: the job took 55.6 s directly and 50.4 s in two hops, one run each. So the crossover on separate
+hosts lies between 100 and 400, and the rule, which does not look at hosts, is at worst a little early.
 
 ## The send budget
 

@@ -136,7 +136,16 @@ fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
         (kill_process, Signal::KILL),
     ];
     for (send, signal) in interruptions {
-        let mut job = Running(bench.command(&args).process_group(0).spawn().unwrap());
+        let mut command = bench.command(&args);
+        // A shell that runs the tests in the background has them ignore Ctrl-C, and the job would inherit that.
+        // SAFETY: `signal` may be called between fork and exec.
+        unsafe {
+            command.pre_exec(|| {
+                libc::signal(libc::SIGINT, libc::SIG_DFL);
+                Ok(())
+            })
+        };
+        let mut job = Running(command.process_group(0).spawn().unwrap());
         bench.wait_for_members("-o out", 3);
         assert_eq!(bench.processes().len(), 4);
         send(Pid::from_child(&job.0), signal).unwrap();
