@@ -138,10 +138,10 @@ impl Node {
             Request::Bulletin => Response::Bulletin(station.bulletin.borrow().clone()),
             Request::Council(message) => Response::Council(self.council.handle(message.into()).await.into()),
             Request::Beat(beat) => self.leader.beat(*beat).await,
-            Request::Status => self.leader.status(),
-            Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
-            Request::Stop => self.leader.stop(),
-            Request::Close { source, extent } => self.leader.close(source, extent).await,
+            Request::Status => self.direct(self.leader.status()),
+            Request::StillSubmitting => self.direct(self.leader.tell(Event::ClientSeen)),
+            Request::Stop => self.direct(self.leader.stop()),
+            Request::Close { source, extent } => self.direct(self.leader.close(source, extent).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Copy { epoch, id, batch, sync } => {
                 self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await
@@ -179,6 +179,16 @@ impl Node {
             desk.interrupter.interrupt(Interrupted::Local(cause.clone()));
         }
         counts
+    }
+
+    /// Only voters hear of the leader from the council. Without this, a client could ask hundreds of nodes in vain.
+    fn direct(&self, answer: Response) -> Response {
+        let heard = self.station.bulletin.borrow();
+        let is_news = heard.edition != 0 && heard.leader != self.station.config.node;
+        match answer {
+            Response::NotLeader(None) if is_news => Response::NotLeader(Some(heard.leader)),
+            answer => answer,
+        }
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {

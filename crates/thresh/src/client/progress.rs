@@ -8,6 +8,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use thresh_cluster::{Client, Phase, Status};
 use tokio::time::{Instant, sleep};
 
+/// Of the nodes that a barrier waits for.
+const MOST_NAMED: usize = 3;
 const POLL: Duration = Duration::from_millis(250);
 /// A log gets a line for each phase that is seen and each node that is waited for, and otherwise one this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -73,7 +75,7 @@ fn describe(status: &Status, units_per_second: Option<f64>) -> String {
     }
     let mut parts =
         vec![if status.k > 0 { format!("{} at k={}", status.phase, status.k) } else { status.phase.to_string() }];
-    for node in status.waiting_for.iter().map(|&node| &status.nodes[node]) {
+    for node in status.waiting_for.iter().take(MOST_NAMED).map(|&node| &status.nodes[node]) {
         parts.push(format!("waiting for node {} on {}", node.node, node.host.as_deref().unwrap_or("an unknown host")));
     }
     if let Some(percent) = (100 * status.done).checked_div(status.total) {

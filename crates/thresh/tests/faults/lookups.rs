@@ -90,3 +90,17 @@ fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
     job.await_status("all are back", |status| status.nodes.iter().all(|it| it.phase.is_some()));
     finish(job);
 }
+
+#[test]
+fn a_client_that_is_told_to_wait_finds_its_way_back_to_the_leader() {
+    let mut job = serving(6);
+    let voters = job.await_whole_council().voters;
+    let outsider = job.all().find(|node| !voters.contains(node)).unwrap();
+    job.run_until([outsider], Spot::COUNT);
+    let stopping = thread::spawn(job.stop_among_many(outsider));
+    // Time for the client to be turned away by the leader, and to pass all the voters.
+    thread::sleep(std::time::Duration::from_secs(3));
+    job.release_all();
+    stopping.join().unwrap();
+    job.succeeds();
+}

@@ -39,6 +39,13 @@ impl Job {
         self.runtime.block_on(self.client(PATIENCE).stop()).unwrap();
     }
 
+    /// A client that takes the job to be huge, with `outsider` at all the further addresses.
+    pub fn stop_among_many(&self, outsider: usize) -> impl FnOnce() + Send + use<> {
+        let peers = [self.peers(), &vec![self.peers()[outsider].clone(); 2000]].concat();
+        let (client, runtime) = (Client::new(self.gate.clone(), &peers, PATIENCE), self.runtime.handle().clone());
+        move || runtime.block_on(client.stop()).unwrap()
+    }
+
     fn client(&self, patience: Duration) -> Client {
         Client::new(self.gate.clone(), self.peers(), patience)
     }
