@@ -76,9 +76,9 @@ node, and nodes outside the council did not say who leads, so it visited all 400
 
 ## A model
 
-A host's time is about 4 s of graph phases and start-up, plus the slowest host's ingest (9 to 11 s) and count (4 to 6 s),
-plus the scatter. The scatter moves 1.6 to 1.8 GB in and out of each host, once for each hop, at an effective 140 to
-150 MB/s where it is bound by the tunnels: that fits 11 s on 8 hosts and 24 s in two hops on 100 and on 400. Direct
+A host's time is 4 to 8 s of graph phases, start-up and exit, plus the slowest host's ingest (9 to 11 s) and count (4 to 6 s),
+plus the scatter. The scatter moves 1.6 to 1.8 GB in and out of each host, once for each hop, at an effective 125 to
+140 MB/s where it is bound by the tunnels: that fits 11 s on 8 hosts and 24 s in two hops on 100 and on 400. Direct
 sending loses that advantage as its frames shrink, to 17 s on 100 hosts and 25 s on 400.
 
 - **1,000 hosts, a projection.** In two hops each host moves what it does at 400, over 62 links instead of 38, and a

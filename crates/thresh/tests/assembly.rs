@@ -158,6 +158,14 @@ fn damaged_input_fails_the_job_and_names_the_place() {
 }
 
 #[test]
+fn a_damaged_file_does_not_take_the_state_of_a_job_with_streams_with_it() {
+    let bench = Bench::new();
+    bench.write("cut.fq", "@read\nACGT\n+\nFF");
+    assert!(bench.fail("assemble --unitigs --nodes 3 --stream a -o out cut.fq").contains("cut.fq"));
+    assert!((0..3).all(|node| bench.path(&format!("out/state/node-{node}")).exists()));
+}
+
+#[test]
 fn clients_stream_reads_in_and_look_up_every_count() {
     let bench = Bench::new();
     let files = bench.simulate("--genome-size 20k --coverage 10");

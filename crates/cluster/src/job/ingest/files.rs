@@ -96,7 +96,12 @@ enum Halt {
 impl Halt {
     fn interrupt(self, crew: &Crew) -> Interrupted {
         match self {
-            Halt::Input(error) if error.is_bad_content() => crew.fail(Outcome::BadInput(error.to_string())),
+            Halt::Input(error) if error.is_bad_content() => {
+                // Bad input has the job's state discarded, which must not befall reads that were acknowledged.
+                let has_streams = crew.station.sources().iter().any(Source::is_stream);
+                let outcome = if has_streams { Outcome::Failed } else { Outcome::BadInput };
+                crew.fail(outcome(error.to_string()))
+            }
             Halt::Input(error) => Interrupted::Local(error.to_string()),
             Halt::Team(cause) => cause,
         }
