@@ -26,7 +26,7 @@ took a recovery for a standstill, and restarted the dead.
   4,096, sized once, as frames are. With starting the nodes in parallel, 500 Mb went from 27.3 to 22.3 s.
 - **The first node had everything**: the root of reductions, often the leadership, and by a tie the heaviest shard. It
   was 20 MiB above the rest on 40 nodes, and is probably the node that peaked at 90 to 98 MiB at 500 Mb, against a bar
-  of 96. Ties now go to the last rank; the peak has not been measured again since.
+  of 96. Ties now go to the last rank; three runs since peaked at 82 to 94 MiB (`final-measurements.md`).
 
 What is left at 500 Mb is 1.5 s to start, 2.5 s to exit, and a scatter that takes twice as long, as every byte moves twice.
 
