@@ -117,9 +117,16 @@ impl Node {
         let is_voter = self.council.watch().borrow().voters.contains(&(self.station.config.node as u32));
         if is_voter && peers.len() > 1 {
             let was_turned_away = self.station.bulletin.borrow().edition == 0;
-            tokio::time::sleep(if was_turned_away { GATHERING } else { LINGER }).await;
+            tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
         }
         outcome
+    }
+
+    /// A node that misses the end of a job that serves lookups cannot tell it from a loss, and fails. So those that are
+    /// absent, perhaps only just reconnected, get as long as a link may be silent.
+    fn lingering(&self) -> Duration {
+        let roster = &self.station.bulletin.borrow().roster;
+        if self.station.config.terms.serve && !roster.absent.is_empty() { roster.patience.max(LINGER) } else { LINGER }
     }
 
     /// Serves a connection from another node or a client.

@@ -1,0 +1,56 @@
+# An independent audit of the promises
+
+**Problem.** The fault tests, the simulator and the checker all passed, on at most 12 nodes and tiny inputs, and nearly
+always on one job in clean folders. The auditor wrote none of the code. The promises are listed in
+[promises.md](../docs/promises.md), with their tests and their gaps.
+
+**Method.** Two lines of attack. `checker/audit` runs 14 seeded scenarios on 64 nodes and 100 Mb at 40x, records
+acknowledgements, lookups and every `contigs.fa`, and judges the record; its true counts come from `grep` and Python. And
+the code was read for what it takes on trust, with a test written for each suspicion before any fix.
+
+## Findings
+
+Crashes, pauses and partitions broke nothing: not 48 kills in quick succession, most voters at once, flapping, whole
+hosts, or helpers that die. I had expected helpers and rapid kills to be the weak spots. What broke was what one job
+takes over from *another*, and damage to files other than saved batches.
+
+| Seen | Cause | Fix, and its test |
+|---|---|---|
+| **Wrong contigs:** over a kept state, a slow pipe with other reads got the old reads' contigs | The pipe was compared beside the job, which did not wait for its first byte | It is compared before any node starts. `a_slow_pipe_…` |
+| **Wrong contigs:** with a new secret over an old state, a file changed in its middle was not read again | Batches outlived their ledger, which alone had the file's time | A batch belongs to one job. `a_new_job_does_not_take_…` |
+| **Wrong reads:** a node that slept through the end of its job joined the next on the same peers, and named its old inputs | Nothing asked which job a process was of | It is turned away. `a_node_that_slept_…` |
+| **Wrong contigs:** a draft that was emptied while it was written was published | Checksums are of what was sent | Its length is checked, and that it has no hole. `a_draft_that_loses_text_…`, `audit vandal` |
+| **Wrong contigs:** nodes of one host with an OUT each wrote into a leftover draft | Drafts were named by epoch alone | Found and fixed by others at the same time. `a_leftover_in_another_folder_…` |
+| **Acknowledged batches lost:** a second job with `--force` removed a running node's folder, and two jobs could share an OUT | The lock came after the removal, and OUT had none | Both are claimed first. `a_running_job_keeps_others_out_…`, `audit intruders` |
+| Lookups waited for ever on a damaged spill | Only the client heard of it | The node counts its shards again. `a_served_table_is_counted_again_…`, `audit rotting` |
+| A node given 128 MB reported 544 MB | `getrusage` inherits the peak of the parent | `VmHWM`. `the_memory_of_the_program_…` |
+
+Reading the draft back would catch more than the check for holes, but on one host and for the whole output; it was not
+built. The guide promised that a dying pipe is never assembled in part, and that `--force` always starts afresh with
+`--peers`. Neither holds, and it now says so.
+
+## Tests that were changed after they failed
+
+| Change | As strict? | Was the reason true? |
+|---|---|---|
+| `tests/slurm.sh` restarts a requeued job 2 s later | Yes: no assertion changed, and no node runs in those seconds | Not confirmed. Without the delay, 15 requeues of 15 passed for me |
+| `--keep-state` asserts two holders, not a given node | Stricter: exactly two | Yes: one batch cannot be on all three. The first form was never committed |
+| The Ctrl-C test restores the signal's default (2a5f7d4) | Yes | Yes: a shell's background jobs ignore it |
+| Fault tests wait for a whole council (b8bb984); every frame is echoed (94cc889) | The first waits for what its old condition meant, and leaves a second loss before then untested. The second is stricter | Yes |
+| The judge on flipped bits (489ae13, 172f7ad, 69dfd61) | Slightly looser, only for a disk that was damaged between a batch's submission and its acknowledgement, or within 64 bytes before it | Yes |
+| The judge on voters that have not caught up (489ae13, 0259def, 5e002d4) | **Looser on progress**, not on answers. It also trusts the council's word that it is whole, which the fault tests check | Yes. 132 of 10,000 fresh seeds fail loudly under this excuse and the older one that it widens |
+| Raft may assert after an old disk (48c7fbf), and clients then submit again (66e2ac8) | **Looser.** A rolled-back voter can undo the closing of a stream | Yes: all 5 in 10,000 seeds were one `debug_assert!` |
+| A node may refuse an unreadable council file (ce1c551) | Yes: only if its disk is failing | Yes |
+| The checker's second client no longer ends its pipe (846e177) | Yes: a prefix with an end is other content | Yes. `--no-close` now says so |
+| The checker gives a new OUT to a node that asks (c5c74eb) | Stricter than what was committed before, but **looser** than "the same command resumes" | Yes. It is now listed as not promised |
+| The checker reads only a process's own last words (a8645eb) | Stricter: it also reports panics | Yes |
+
+I changed one test of my own, and nobody has checked that: `vandal` once missed a small draft by looking every 50 ms, and
+now looks every millisecond. To miss it is still a failure.
+
+## The final check
+
+RESULTS
+
+**Not tried.** Real power cuts and slow disks, since all this ran on one machine in memory; more than 64 nodes; and
+compressed input at this size.
