@@ -50,7 +50,26 @@ now looks every millisecond. To miss it is still a failure.
 
 ## The final check
 
-RESULTS
+It was run twice, because the first run led to one more fix. **It is not clean: one finding is open.**
+
+| | On 2a5f7d4 | On 1179d06 |
+|---|---|---|
+| `checker/audit` | 13 of 14 with seed 11; 5 of 5 with seed 12 and `--contigs` | The 12 scenarios other than `sleepers` and `flapping`, with seed 21: all passed |
+| `checker/run` | 240 of 240, from seed 90000 | 116 of 120, from seed 92000 |
+| The simulator | 5,000 of 5,000, from seed 800000 | Its usual 300 seeds, and the 168 fault tests, passed |
+
+With `--contigs`, the expected digest was that of an undisturbed cluster run, not of the reference. No run gave a wrong
+count or contig.
+
+- **Fixed:** in `partitions` with seed 11, a host was reconnected under a second before the job was stopped, missed the
+  end, and failed a minute later. Voters of a serving job now stay longer if nodes are absent, and the unchanged scenario
+  passes. A node that is cut off for longer still fails.
+- **Open, promise 1:** `checker/run --seeds 92091`. One holder of a closed stream's batch was lost and the other cut off.
+  A client then sent *other* reads under its name, which were acknowledged, since no member knew the first. When the
+  holder came back, the later copy won, and the job failed loudly on the stream's digest where it should have finished.
+  For a closed stream, the roll call should keep both contents until that digest has decided between them.
+- Seeds 92071, 92080 and 92087 failed because their paused nodes got SIGHUP, all at the instant when the shell that had
+  started the checker exited. They were not run again.
 
 **Not tried.** Real power cuts and slow disks, since all this ran on one machine in memory; more than 64 nodes; and
 compressed input at this size.
