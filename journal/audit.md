@@ -54,7 +54,7 @@ It was run twice, because the first run led to one more fix. **It is not clean: 
 
 | | On 2a5f7d4 | On 1179d06 |
 |---|---|---|
-| `checker/audit` | 13 of 14 with seed 11; 5 of 5 with seed 12 and `--contigs` | The 12 scenarios other than `sleepers` and `flapping`, with seed 21: all passed |
+| `checker/audit` | 13 of 14 with seed 11; 5 of 5 with seed 12 and `--contigs` | 13 of 13 with seed 21; `sleepers` was not run |
 | `checker/run` | 240 of 240, from seed 90000 | 116 of 120, from seed 92000 |
 | The simulator | 5,000 of 5,000, from seed 800000 | Its usual 300 seeds, and the 168 fault tests, passed |
 
