@@ -12,4 +12,9 @@ load of 60 to 75 from other work:
 | 8 | 6.4 | 61 | 1.02 | 2.85 | 1.44 | 0.09 | 0.33 | 0.29 | 5.6 GB |
 | 64 | 7.7 | 79 | 1.40 | 2.49 | 1.66 | 0.15 | 0.66 | 0.32 | 8.5 GB |
 
-All gave 3,589,359 unitigs. [speed.md](speed.md) has its times on a quiet machine, beside those of later commits.
+All gave 3,589,359 unitigs. On quiet machines it took 2.42 s ([speed.md](speed.md)) and 3.10 s
+([final-measurements.md](final-measurements.md)) on 8 nodes.
+
+At commit `083a13c`, contigs and spectrum from 1, 3, 8 and 64 nodes, with the files shuffled and 12, 5, 2 and 1 threads,
+were the reference's on `wheat` and `skew` at 100 Mb and k = 31, 63 and 127: 24 runs of 24. At `fcca3be`, KMC and BCALM 2
+agreed with the cluster's output on `wheat` at k = 31 and 63.

@@ -57,7 +57,7 @@ runs of each version, in turns, of `baseline` and of commit `346b3a9`.
 | Exit, remove the state | 0.09 | 0.9 | 0.09 | 0.9 | under 10 |
 | All | 2.42 (2.38 to 2.46) | 24.2 | 2.31 (2.22 to 2.38) | 23.1 | 26 |
 
-So the gain on `baseline` is 5%, at the edge of the noise. I had expected much more, because the first whole run took 6 s,
+So the gain on `baseline` is 5%, at the edge of the noise, and `final-measurements.md` did not reproduce it. I had expected much more, because the first whole run took 6 s,
 but that was a busy machine. The speed was won before `baseline`, in the parts: see `table-kernels.md`, `parsing.md` and
 `joining.md`. The job is bound by CPU time, and overlapping its phases could gain at most the idle fifth.
 
