@@ -29,6 +29,8 @@ pub(crate) struct Desk {
     pub size: usize,
     /// Whether the job has had two hosts, and now has one.
     pub lacks_second_host: bool,
+    /// Whether some of the job's nodes are not in the team, so that the register may lack what they hold.
+    pub lacks_nodes: bool,
     /// The digest under each name that this member registers.
     pub register: Mutex<BTreeMap<BatchId, u64>>,
 }
@@ -42,6 +44,11 @@ impl Desk {
         }
         if source.closed.is_some_and(|extent| ordinal >= extent.batches) {
             return Response::Refused(format!("{source} is closed, and has no batch {ordinal}"));
+        }
+        // Every batch of a closed stream has been saved once. Only its holders can tell whether this is the same.
+        if source.closed.is_some() && self.lacks_nodes && !self.register.lock().contains_key(&id) {
+            let remedy = "start the missing nodes, with empty folders if theirs are lost";
+            return Response::Later(format!("a missing node may hold batch {ordinal} of {source}; {remedy}"));
         }
         if *self.register.lock().entry(id).or_insert(batch.digest()) != batch.digest() {
             return Response::Refused(format!("batch {ordinal} of {source} was submitted before with other reads"));

@@ -108,3 +108,19 @@ fn a_stream_cannot_be_closed_short_nor_grow_once_closed() {
     job.release_all();
     job.succeeds();
 }
+
+#[test]
+fn other_reads_cannot_take_the_place_of_a_closed_streams_batch_while_its_holders_are_away() {
+    let mut job = Setup::nodes(5).start();
+    job.run_until([4], Spot::COUNT);
+    let stream = job.stream();
+    job.kill([0, 1]);
+    job.release_all();
+    job.await_pause("on no live node");
+
+    let forgery = &SAMPLE.batches[0];
+    let mut others = 1..SAMPLE.batches.len();
+    assert!(others.all(|ordinal| stream.try_to_submit(ordinal, forgery).is_err()), "a forgery was acknowledged");
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.succeeds();
+}

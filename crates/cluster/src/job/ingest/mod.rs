@@ -109,6 +109,7 @@ fn open_desk(crew: &Crew, register: BTreeMap<BatchId, u64>) {
         rank: crew.team.rank(),
         size: crew.team.size(),
         lacks_second_host: crew.lacks_second_host(),
+        lacks_nodes: !crew.roster.absent.is_empty(),
         register: Mutex::new(register),
     })));
 }

@@ -82,6 +82,10 @@ impl Stream {
     }
 
     /// Says that the stream consists of its first `batches`.
+    pub fn try_to_submit(&self, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {
+        self.runtime.block_on(async { self.hasty.stream(STREAM).await?.submit(ordinal as u64, batch).await })
+    }
+
     pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
         let mut extent = Extent::default();
         SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| extent.add(ordinal, batch.digest()));
