@@ -50,7 +50,7 @@ now looks every millisecond. To miss it is still a failure.
 
 ## The final check
 
-It was run twice, because the first run led to one more fix. **It is not clean: one finding is open.**
+It was run three times, because each of the first two led to one more fix.
 
 | | On 2a5f7d4 | On 1179d06 |
 |---|---|---|
@@ -64,12 +64,18 @@ count or contig.
 - **Fixed:** in `partitions` with seed 11, a host was reconnected under a second before the job was stopped, missed the
   end, and failed a minute later. Voters of a serving job now stay longer if nodes are absent, and the unchanged scenario
   passes. A node that is cut off for longer still fails.
-- **Open, promise 1:** `checker/run --seeds 92091`. One holder of a closed stream's batch was lost and the other cut off.
+- **Fixed for closed streams, promise 1:** `checker/run --seeds 92091`. One holder of a closed stream's batch was lost and the other cut off.
   A client then sent *other* reads under its name, which were acknowledged, since no member knew the first. When the
   holder came back, the later copy won, and the job failed loudly on the stream's digest where it should have finished.
-  For a closed stream, the roll call should keep both contents until that digest has decided between them.
+  Since `dd317f2`, a registrar acknowledges no unknown name of a closed stream while any node is away. The price is that
+  a lost batch can be submitted again only once every node has been started. The test fails without the fix. **The hole
+  remains for a stream that is open,** or that the registrar has not yet heard is closed.
 - Seeds 92071, 92080 and 92087 failed because their paused nodes got SIGHUP, all at the instant when the shell that had
-  started the checker exited. They were not run again.
+  started the checker exited.
+
+The third run was on `dd317f2`, by another reviewer who wrote none of the code: `checker/run` passed 200 of 200 from seed
+92000, those four included, and `checker/audit` 14 of 14 with seed 7331. A seed does not fix the timing, so that alone
+does not show that the race was met again.
 
 **Not tried.** Real power cuts and slow disks, since all this ran on one machine in memory; more than 64 nodes; and
 compressed input at this size.

@@ -81,11 +81,11 @@ impl Stream {
         self.runtime.block_on(attempts).into_iter().flatten().collect()
     }
 
-    /// Says that the stream consists of its first `batches`.
     pub fn try_to_submit(&self, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {
         self.runtime.block_on(async { self.hasty.stream(STREAM).await?.submit(ordinal as u64, batch).await })
     }
 
+    /// Says that the stream consists of its first `batches`.
     pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
         let mut extent = Extent::default();
         SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| extent.add(ordinal, batch.digest()));
