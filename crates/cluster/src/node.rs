@@ -1,8 +1,8 @@
 //! A node: its parts put together, and the answers that it gives.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,7 +96,15 @@ impl Node {
         let leader =
             Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
-        let follower = Follower { config, council: council.clone(), council_file, caller, progress, bulletin };
+        let follower = Follower {
+            config,
+            council: council.clone(),
+            council_file,
+            caller,
+            progress,
+            bulletin,
+            job: OnceLock::new(),
+        };
         Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
     }
 

@@ -21,9 +21,6 @@ pub trait Ledger: Default + Clone + Serialize + DeserializeOwned + Send + Sync +
 
     /// Makes the change. The outcome must depend on nothing but the ledger and the command.
     fn apply(&mut self, command: Self::Command);
-
-    /// Whether the ledger holds a job, which a new council must then never replace.
-    fn is_founded(&self) -> bool;
 }
 
 /// This process's place in the job.

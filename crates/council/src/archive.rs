@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
 
+use crate::charter::Charter;
 use crate::types::{Encoded, Entry, LeaderId, LogId, Membership, SeatId, SnapshotMeta, Vote};
 use crate::wire::{SeatReport, seal, unseal};
 use crate::{Rank, Slate};
@@ -29,12 +30,12 @@ pub(crate) struct Record {
     pub checkpoint: Option<Checkpoint>,
 }
 
-/// The ledger as of some entry.
+/// The ledger as of some entry. It is encoded together with its charter, which a snapshot thus carries.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub meta: SnapshotMeta,
     pub ledger: Encoded,
-    pub founded: bool,
+    pub charter: Option<Charter>,
 }
 
 impl Record {
@@ -47,8 +48,8 @@ impl Record {
         let voters = seeds.iter().map(|&seed| SeatId::founding(seed)).collect();
         let nobody = SeatId::default();
         let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
-        let charter = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: nobody }, 0), payload };
-        Self { vote: Some(Vote::new(0, nobody)), log: vec![charter], ..Self::empty(SeatId::founding(rank)) }
+        let first = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: nobody }, 0), payload };
+        Self { vote: Some(Vote::new(0, nobody)), log: vec![first], ..Self::empty(SeatId::founding(rank)) }
     }
 
     pub fn last_log(&self) -> Option<LogId> {
@@ -67,11 +68,8 @@ impl Record {
     }
 
     fn report(&self, running: bool) -> SeatReport {
-        // Any command in the log may be the one that founds the ledger, and may have been committed.
-        let founded = self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.founded)
-            || self.log.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
         let last_log = self.last_log().max(self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id));
-        SeatReport { id: self.id, running, founded, last_log, voters: self.voters() }
+        SeatReport { id: self.id, running, allegiance: self.allegiance(), last_log, voters: self.voters() }
     }
 }
 

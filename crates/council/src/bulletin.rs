@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::charter::Charter;
 use crate::types::{LeaderId, LogId, SeatId};
 use crate::{Ledger, Rank, Standing};
 
@@ -22,7 +23,7 @@ pub(crate) struct Outlook {
 #[derive(Default)]
 pub(crate) struct Bulletin<L> {
     standing: watch::Sender<Standing<L>>,
-    applied: Mutex<Option<LogId>>,
+    shown: Mutex<(Option<Charter>, Option<LogId>)>,
     outlooks: Mutex<BTreeMap<SeatId, Outlook>>,
 }
 
@@ -31,11 +32,12 @@ impl<L: Ledger> Bulletin<L> {
         self.standing.subscribe()
     }
 
-    /// Shows `ledger`, unless a later one has been shown.
-    pub fn post_ledger(&self, applied: Option<LogId>, ledger: &Arc<L>) {
-        let mut shown = self.applied.lock();
-        if applied > *shown {
-            *shown = applied;
+    /// Shows `ledger`, unless a later one of its council has been shown. One of another council came from the disk of
+    /// a seat that is being replaced.
+    pub fn post_ledger(&self, charter: Option<Charter>, applied: Option<LogId>, ledger: &Arc<L>) {
+        let mut shown = self.shown.lock();
+        if charter.is_some() && (charter != shown.0 || applied > shown.1) {
+            *shown = (charter, applied);
             self.standing.send_if_modified(|standing| {
                 let is_new = !Arc::ptr_eq(&standing.ledger, ledger);
                 standing.ledger = ledger.clone();

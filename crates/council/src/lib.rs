@@ -8,6 +8,8 @@
 //! seats that it finds there stay *dormant* while it asks around (`survey`), and it revives them only if no leader
 //! could be elected without doing so (`verdict`). Otherwise it waits to be recruited like any other node.
 //!
+//! Councils that follow one another at the same addresses are kept apart by their `charter`s.
+//!
 //! From the top down: a `node` runs its `seat`s, a seat runs one `member` at a time, and a member's `vigil` starts its
 //! `election`s. `log`, `machine` and `link` are what `openraft` asks for, over the `archive` and the `wire`.
 //!
@@ -23,13 +25,14 @@
 //! # What is not
 //!
 //! - An old copy of a disk that is revived, because no quorum was running, may undo commands.
-//! - If a majority of the voters' disks are lost and some seat survives, the council waits for ever.
+//! - If a majority of the voters' disks are lost, or are another council's, and some seat survives, it waits for ever.
 //! - A majority of the seeds, all with empty disks or logs, found a new ledger if none of those that they ask shows a
 //!   trace of the old one in time. They ask the seeds and 32 more nodes, which are also the first to be recruited.
 
 mod api;
 mod archive;
 mod bulletin;
+mod charter;
 mod election;
 mod link;
 mod log;

@@ -11,6 +11,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::log::Log;
 use crate::types::{Encoded, SeatId, Snapshot, Types, Vote};
 use crate::wire::{Caller, Message, NoReply, Reply, Request};
 
@@ -30,12 +31,14 @@ pub(crate) enum Contact {
 #[derive(Clone)]
 pub(crate) struct Network {
     caller: Caller,
+    /// Of the seat that calls.
+    log: Log,
     contacts: Arc<Mutex<BTreeMap<SeatId, Contact>>>,
 }
 
 impl Network {
-    pub fn new(caller: Caller) -> Self {
-        Self { caller, contacts: Arc::default() }
+    pub fn new(caller: Caller, log: Log) -> Self {
+        Self { caller, log, contacts: Arc::default() }
     }
 
     pub fn contact(&self, id: SeatId) -> Option<Contact> {
@@ -50,7 +53,7 @@ impl Network {
     }
 
     pub async fn send(&self, to: SeatId, message: Message, limit: Duration) -> Result<Reply, NoReply> {
-        let outcome = self.caller.call(to.rank, Request::Seat(to, message), limit).await;
+        let outcome = self.caller.call(to.rank, Request::Seat(to, self.log.charter(), message), limit).await;
         match outcome {
             Ok(Reply::Absent) | Err(NoReply::Gone) => self.note(to, Contact::Gone),
             Ok(Reply::Busy) | Err(NoReply::Silent) => {}

@@ -9,6 +9,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 
 use crate::archive::{Archive, Record};
+use crate::charter::Charter;
 use crate::types::{Entry, LogId, SeatId, Types, Vote};
 
 #[derive(Clone)]
@@ -20,6 +21,10 @@ pub(crate) struct Log {
 impl Log {
     pub fn with<T>(&self, visit: impl FnOnce(&mut Record) -> T) -> io::Result<T> {
         self.archive.with(self.id, visit).ok_or_else(|| io::Error::other("the seat has been given up"))
+    }
+
+    pub fn charter(&self) -> Option<Charter> {
+        self.with(|record| record.allegiance().charter).ok()?
     }
 }
 

@@ -10,20 +10,22 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use crate::Ledger;
 use crate::archive::Checkpoint;
 use crate::bulletin::Bulletin;
+use crate::charter::Charter;
 use crate::log::Log;
-use crate::types::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::types::{Encoded, LogId, Proposal, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 #[derive(Clone)]
 pub(crate) struct Machine<L> {
     log: Log,
     bulletin: Arc<Bulletin<L>>,
     meta: SnapshotMeta,
+    charter: Option<Charter>,
     ledger: Arc<L>,
 }
 
 impl<L: Ledger> Machine<L> {
     pub fn new(log: Log, bulletin: Arc<Bulletin<L>>) -> Self {
-        Self { log, bulletin, meta: SnapshotMeta::default(), ledger: Arc::default() }
+        Self { log, bulletin, meta: SnapshotMeta::default(), charter: None, ledger: Arc::default() }
     }
 
     /// Returns whether the record changed. It does not if it has a checkpoint as recent.
@@ -31,8 +33,7 @@ impl<L: Ledger> Machine<L> {
         self.log.with(|record| {
             let is_newer = record.checkpoint.as_ref().is_none_or(|kept| kept.meta.last_log_id < self.meta.last_log_id);
             if is_newer {
-                let founded = self.ledger.is_founded();
-                record.checkpoint = Some(Checkpoint { meta: self.meta.clone(), ledger, founded });
+                record.checkpoint = Some(Checkpoint { meta: self.meta.clone(), ledger, charter: self.charter });
             }
             is_newer
         })
@@ -44,7 +45,7 @@ impl<L: Ledger> RaftSnapshotBuilder<Types> for Machine<L> {
 
     /// Needs no sync: the checkpoint reaches the slate in the same blob as the purge that it allows.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let ledger = Encoded::new(&*self.ledger);
+        let ledger = Encoded::new(&(self.charter, &*self.ledger));
         self.keep_checkpoint(ledger.clone())?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot: ledger })
     }
@@ -66,14 +67,15 @@ impl<L: Ledger> RaftStateMachine<Types> for Machine<L> {
             self.meta.last_log_id = Some(entry.log_id);
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => {
+                EntryPayload::Normal(Proposal { charter, command }) => {
+                    self.charter = Some(charter);
                     Arc::make_mut(&mut self.ledger).apply(postcard::from_bytes(&command.0).map_err(io::Error::other)?)
                 }
                 EntryPayload::Membership(membership) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership)
                 }
             }
-            self.bulletin.post_ledger(self.meta.last_log_id, &self.ledger);
+            self.bulletin.post_ledger(self.charter, self.meta.last_log_id, &self.ledger);
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -86,12 +88,12 @@ impl<L: Ledger> RaftStateMachine<Types> for Machine<L> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, ledger: Encoded) -> io::Result<()> {
-        self.ledger = Arc::new(postcard::from_bytes(&ledger.0).map_err(io::Error::other)?);
-        self.meta = meta.clone();
+        let (charter, decoded) = postcard::from_bytes(&ledger.0).map_err(io::Error::other)?;
+        (self.meta, self.charter, self.ledger) = (meta.clone(), charter, Arc::new(decoded));
         if self.keep_checkpoint(ledger)? {
             self.log.archive.sync().await;
         }
-        self.bulletin.post_ledger(self.meta.last_log_id, &self.ledger);
+        self.bulletin.post_ledger(self.charter, self.meta.last_log_id, &self.ledger);
         Ok(())
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Chamber<L> {
 pub(crate) struct Member<L: Ledger> {
     pub id: SeatId,
     pub chamber: Arc<Chamber<L>>,
+    pub log: Log,
     pub raft: openraft::Raft<Types, Machine<L>>,
     pub network: Network,
     /// The last leader that is known for certain to have died or resigned.
@@ -47,10 +48,10 @@ impl<L: Ledger> Member<L> {
         // With an established leader on record, openraft would first sit out a lease, which only lease reads need.
         log.with(|record| record.vote.iter_mut().for_each(|vote| vote.committed = false)).ok()?;
         let machine = Machine::new(log.clone(), chamber.bulletin.clone());
-        let network = Network::new(chamber.caller.clone());
-        let raft = openraft::Raft::new(id, Arc::new(raft_config()), network.clone(), log, machine).await;
+        let network = Network::new(chamber.caller.clone(), log.clone());
+        let raft = openraft::Raft::new(id, Arc::new(raft_config()), network.clone(), log.clone(), machine).await;
         let raft = raft.inspect_err(|error| tracing::error!(seat = %id, %error, "cannot start a council seat")).ok()?;
-        Some(Self { id, chamber, raft, network, vacated: watch::Sender::default() })
+        Some(Self { id, chamber, log, raft, network, vacated: watch::Sender::default() })
     }
 
     pub fn metrics(&self) -> Metrics {

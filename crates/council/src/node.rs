@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use crate::archive::{Archive, Disk, Record};
+use crate::charter::Charter;
 use crate::member::Chamber;
 use crate::seat::Seat;
 use crate::survey::Survey;
@@ -84,7 +85,7 @@ impl<L: Ledger> Council<L> for RaftCouncil<L> {
             let reply = match unseal(job, &request) {
                 Some(Request::Probe) => Reply::Report(node.report_to_others()),
                 Some(Request::Recruit(id)) => node.enlist(id).await,
-                Some(Request::Seat(id, message)) => node.deliver(id, message).await,
+                Some(Request::Seat(id, charter, message)) => node.deliver(id, charter, message).await,
                 None => Reply::Busy,
             };
             seal(job, &reply)
@@ -198,7 +199,7 @@ impl<L: Ledger> Node<L> {
         }
     }
 
-    async fn deliver(&self, id: SeatId, message: Message) -> Reply {
+    async fn deliver(&self, id: SeatId, charter: Option<Charter>, message: Message) -> Reply {
         let is_settled = |seating: &Seating<L>| seating.seats.contains_key(&id) || !seating.is_undecided;
         // Only an election is worth holding. An append may be a dead leader's, and would renew its lease.
         let limit =
@@ -207,7 +208,7 @@ impl<L: Ledger> Node<L> {
             return Reply::Busy;
         }
         match self.seat(id) {
-            Some(seat) => seat.answer(message).await,
+            Some(seat) => seat.answer(charter, message).await,
             None => Reply::Absent,
         }
     }

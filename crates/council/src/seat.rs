@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use openraft::raft::AppendError;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::archive::Disk;
+use crate::charter::Charter;
 use crate::member::{Chamber, Member};
 use crate::recruit::keep_members;
-use crate::types::{Encoded, SeatId, Snapshot};
+use crate::types::{Encoded, Proposal, SeatId, Snapshot};
 use crate::vigil::{TICK, Vigil};
 use crate::wire::{Message, Reply};
 use crate::{Ledger, NotLeader};
@@ -22,13 +24,15 @@ pub(crate) struct Seat<L: Ledger> {
     chamber: Arc<Chamber<L>>,
     /// `None` between members. The channel closes when there will be no more.
     member: watch::Receiver<Option<Arc<Member<L>>>>,
+    /// The last charter that proved to be another council's. Not every message shows that.
+    shunned: Mutex<Option<Charter>>,
 }
 
 impl<L: Ledger> Seat<L> {
     /// The seat, and the task that runs it until its record is discarded.
     pub fn new(id: SeatId, chamber: Arc<Chamber<L>>) -> (Self, impl Future<Output = ()> + Send) {
         let (current, member) = watch::channel(None);
-        (Self { chamber: chamber.clone(), member }, run(id, chamber, current))
+        (Self { chamber: chamber.clone(), member, shunned: Mutex::default() }, run(id, chamber, current))
     }
 
     pub fn member(&self) -> Option<Arc<Member<L>>> {
@@ -37,9 +41,10 @@ impl<L: Ledger> Seat<L> {
 
     pub async fn propose(&self, command: Encoded, term: u64) -> Result<(), NotLeader> {
         let member = self.member().ok_or(NotLeader)?;
+        let proposal = Proposal { charter: member.log.charter().unwrap_or(self.chamber.config.incarnation), command };
         let write = async {
             loop {
-                match member.raft.client_write(command.clone()).await {
+                match member.raft.client_write(proposal.clone()).await {
                     // Nothing was appended. Whether late heartbeats end the leadership is for the vigil to say.
                     Err(RaftError::APIError(ClientWriteError::ForwardToLeader(refusal)))
                         if refusal.reason == ForwardReason::LeaseExpired =>
@@ -57,13 +62,20 @@ impl<L: Ledger> Seat<L> {
         }
     }
 
-    pub async fn answer(&self, message: Message) -> Reply {
+    pub async fn answer(&self, charter: Option<Charter>, message: Message) -> Reply {
         let mut current = self.member.clone();
         let answer = async {
             let member = match timeout(TICK, current.wait_for(Option::is_some)).await.ok()? {
                 Ok(member) => member.clone()?,
                 Err(_closed) => return Some(Reply::Absent),
             };
+            if member.log.with(|record| record.shuns(charter, &message)).ok()? {
+                // A call with no charter may be a late one from our own leader, who must not replace us for it.
+                *self.shunned.lock() = Some(charter?);
+            }
+            if charter.is_some() && charter == *self.shunned.lock() {
+                return Some(Reply::Absent);
+            }
             deliver(&member, message).await
         };
         tokio::select! {

@@ -6,6 +6,7 @@ use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::Rank;
+use crate::charter::Charter;
 
 /// A Raft identity. It is created empty once, and lives on one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,7 +57,20 @@ impl fmt::Debug for Encoded {
     }
 }
 
-openraft::declare_raft_types!(pub(crate) Types: D = Encoded, R = (), NodeId = SeatId, Node = ());
+/// A command, as the log holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub charter: Charter,
+    pub command: Encoded,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.command.fmt(formatter)
+    }
+}
+
+openraft::declare_raft_types!(pub(crate) Types: D = Proposal, R = (), NodeId = SeatId, Node = ());
 
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LeaderId = alias::LeaderIdOf<Types>;

@@ -57,7 +57,7 @@ impl Evidence<'_> {
             // this one cannot campaign before it has learnt the other's vote.
             return Verdict::Inherit;
         }
-        if self.seats().any(|seat| seat.founded) || self.has_running_quorum() {
+        if self.seats().any(|seat| seat.allegiance.charter.is_some()) || self.has_running_quorum() {
             return Verdict::Yield;
         }
         let seeds_up = seeds.iter().filter(|seed| matches!(self.answers.get(seed), Some(Ok(_)))).count();
@@ -135,7 +135,10 @@ impl Evidence<'_> {
     fn contenders(&self, takes_part: impl Fn(&SeatReport) -> bool) -> Vec<&SeatReport> {
         let seats: Vec<_> = self.seats().filter(|seat| takes_part(seat)).collect();
         let would_win = |contender: &&SeatReport| {
-            let supports = |id| seats.iter().any(|seat| seat.id == id && seat.last_log <= contender.last_log);
+            let is_behind = |seat: &SeatReport| {
+                seat.last_log <= contender.last_log && seat.allegiance.admits(contender.allegiance.charter)
+            };
+            let supports = |id| seats.iter().any(|seat| seat.id == id && is_behind(seat));
             contender.voters.iter().any(|set| set.contains(&contender.id)) && is_quorum(contender, supports)
         };
         seats.iter().copied().filter(would_win).collect()
@@ -150,6 +153,7 @@ fn is_quorum(seat: &SeatReport, counts: impl Fn(SeatId) -> bool) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::charter::Allegiance;
     use crate::types::{LeaderId, LogId};
 
     type Answer = Result<Report, NoReply>;
@@ -164,7 +168,8 @@ mod tests {
     fn seated(running: bool, entries: u64, voters: &[&[Rank]]) -> Answer {
         let voters = voters.iter().map(|set| set.iter().map(|&rank| SeatId::founding(rank)).collect()).collect();
         let last_log = Some(LogId::new(LeaderId { term: 1, node_id: SeatId::default() }, entries));
-        let seat = SeatReport { id: SeatId::default(), running, founded: entries > 0, last_log, voters };
+        let allegiance = Allegiance { charter: (entries > 0).then_some(7), is_settled: entries > 0 };
+        let seat = SeatReport { id: SeatId::default(), running, allegiance, last_log, voters };
         Ok(Report { seats: vec![seat], ..Report::default() })
     }
 

@@ -10,10 +10,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::charter::{Allegiance, Charter};
 use crate::types::{Encoded, LeaderId, LogId, SeatId, SnapshotMeta, Types, Vote};
 use crate::{Peers, Rank};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Appends a checksum that is seeded by the job, so that another job's bytes are as unreadable as corrupt ones.
 pub(crate) fn seal(job: u64, value: &impl Serialize) -> Vec<u8> {
@@ -36,7 +37,8 @@ pub(crate) enum Request {
     Probe,
     /// Asks the process that the id names to take that seat, empty.
     Recruit(SeatId),
-    Seat(SeatId, Message),
+    /// For that seat, from one with that charter in its log.
+    Seat(SeatId, Option<Charter>, Message),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +62,7 @@ pub(crate) enum Reply {
     Done,
     /// The seat is not running, but may be soon.
     Busy,
-    /// The seat is not running, and should be replaced.
+    /// The seat is not running, or is another council's, and should be replaced.
     Absent,
 }
 
@@ -80,8 +82,7 @@ pub(crate) struct SeatReport {
     pub id: SeatId,
     /// False while it is dormant.
     pub running: bool,
-    /// Whether it may hold a founded ledger.
-    pub founded: bool,
+    pub allegiance: Allegiance,
     pub last_log: Option<LogId>,
     /// The latest voters in its log: two sets during a change, and none if the log is empty.
     pub voters: Vec<BTreeSet<SeatId>>,

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -42,6 +42,8 @@ pub(crate) struct Follower {
     pub caller: Arc<Caller>,
     pub progress: Arc<Progress>,
     pub bulletin: watch::Sender<Bulletin>,
+    /// Set by the first leader that answers.
+    pub job: OnceLock<u64>,
 }
 
 /// Whom to try for the next bulletin.
@@ -119,7 +121,8 @@ impl Follower {
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => return Err(reason),
-                        Ok(Response::Introduce) => {
+                        Ok(Response::Introduce(job)) => {
+                            self.job.get_or_init(|| job);
                             calls.push(call(node, true));
                             continue;
                         }
@@ -182,7 +185,7 @@ impl Follower {
     async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
         let Config { terms, location, inputs, node, incarnation, .. } = &*self.config;
         let known = self.bulletin.borrow().clone();
-        let job = (known.job != 0).then_some(known.job);
+        let job = self.job.get().copied();
         let hello =
             hello.then(|| Hello { job, terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
         let sources_version = known.sources.map(|_| known.sources_version);

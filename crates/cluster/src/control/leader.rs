@@ -176,7 +176,8 @@ impl Leader {
         });
         match taken {
             None => return self.not_leader(),
-            Some(Err(Unheard::Stranger)) => return Response::Introduce,
+            Some(Err(Unheard::Stranger)) => return self.introduce(&mut bulletin).await,
+            Some(Err(Unheard::OtherJob)) => return self.turn_away(node).await,
             Some(Err(Unheard::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}
         }
@@ -191,6 +192,21 @@ impl Leader {
         latest.admitted = office.coordinator.ledger().view.members.get(&node) == Some(&incarnation);
         latest.sources.take_if(|_| sources_version == Some(latest.sources_version));
         Response::Bulletin(latest)
+    }
+
+    /// Names the job to a stranger, which in a new job must wait for the first commit.
+    async fn introduce(&self, bulletin: &mut watch::Receiver<Option<Bulletin>>) -> Response {
+        let founded = bulletin.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.job != 0));
+        let job = timeout(ELECTION_WAIT, async { founded.await.ok()?.as_ref().map(|latest| latest.job) }).await;
+        job.ok().flatten().map_or_else(|| self.not_leader(), Response::Introduce)
+    }
+
+    /// Refuses a node of another job, unless it is this leader that is left over: then it cannot commit anything.
+    async fn turn_away(&self, node: usize) -> Response {
+        match self.council.propose(Command::All(Vec::new())).await {
+            Ok(()) => Response::Refused(format!("node {node} is left over from an earlier job; start it again")),
+            Err(_) => Response::NotLeader(None),
+        }
     }
 
     /// Waits, though not for long, until this node or another leads.

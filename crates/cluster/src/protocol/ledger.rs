@@ -96,13 +96,14 @@ impl thresh_council::Ledger for Ledger {
             Command::All(commands) => commands.into_iter().for_each(|command| self.apply(command)),
         }
     }
-
-    fn is_founded(&self) -> bool {
-        self.job.is_some()
-    }
 }
 
 impl Ledger {
+    /// Whether it holds a job yet.
+    pub fn is_founded(&self) -> bool {
+        self.job.is_some()
+    }
+
     fn declare(&mut self, slot: usize, inputs: Vec<Declared>) {
         let Some(job) = self.job.filter(|_| !self.declarations.contains_key(&slot)) else { return };
         let named = self.declarations.entry(slot).or_default();

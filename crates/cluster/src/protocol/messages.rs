@@ -54,7 +54,7 @@ impl fmt::Display for Phase {
 /// What a node says of itself once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    /// The job that this process has been part of, if any.
+    /// The first job that this process has heard of, which is the only one that it will join.
     pub job: Option<u64>,
     pub terms: BTreeMap<String, String>,
     pub location: Location,

@@ -71,8 +71,8 @@ pub(crate) enum Response {
     Refused(String),
     /// This node does not lead, and thinks that the given one does.
     NotLeader(Option<usize>),
-    /// The leader does not know this node: beat again, with a hello.
-    Introduce,
+    /// The leader does not know this node: beat again, with a hello. A node that has no job yet takes this one.
+    Introduce(u64),
     Bulletin(Bulletin),
     Council(Bytes),
     Status(Box<Status>),

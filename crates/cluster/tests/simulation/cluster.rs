@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_cluster::{Client, Ledger, Node, Observer, Outcome, Phase, Platform};
-use thresh_council::{Council, Ledger as _, RaftCouncil, Standing};
+use thresh_council::{Council, RaftCouncil, Standing};
 
 use crate::clients;
 use crate::entropy::pick;

@@ -192,6 +192,62 @@ async fn another_job_ignores_the_disks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_disk_of_an_earlier_council_with_the_same_job_changes_nothing() {
+    for (stray, old_commands, is_cold) in (0..3).flat_map(|stray| {
+        [1, 2, 3, 9, 50].into_iter().flat_map(move |commands| [(stray, commands, false), (stray, commands, true)])
+    }) {
+        let old = World::founded(3, 3).await;
+        for _ in 1..old_commands {
+            old.commit().await;
+        }
+        let blob = old.disk(stray, |disk| disk.blob.clone());
+        (0..3).for_each(|rank| old.kill(rank));
+
+        let world = World::new(3, 3, 1);
+        world.start_all();
+        for _ in 0..3 {
+            world.commit().await;
+        }
+        sleep(ms(300)).await;
+        (0..3).filter(|&rank| is_cold || rank == stray).for_each(|rank| world.kill(rank));
+        world.disk(stray, |disk| disk.blob = blob);
+        world.forgive(stray);
+        world.start_all();
+        world.commit().await;
+        sleep(ms(10_000)).await;
+        world.commit().await;
+        sleep(ms(200)).await;
+        let ledgers = [0, 1, 2].map(|rank| world.standing(rank).ledger.0.len());
+        assert_eq!(ledgers, [5; 3], "{stray} with {old_commands} commands, cold: {is_cold}");
+        (0..3).for_each(|rank| world.kill(rank));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_was_cut_off_while_its_council_ended_does_not_lead_the_next() {
+    for (stray, old_commands) in (0..3).flat_map(|stray| [1, 2, 3, 9, 50].map(|commands| (stray, commands))) {
+        let world = World::founded(3, 3).await;
+        for _ in 1..old_commands {
+            world.commit().await;
+        }
+        world.isolate(stray);
+        let others = || (0..3).filter(|&rank| rank != stray);
+        others().for_each(|rank| world.wipe(rank));
+        sleep(ms(5000)).await;
+        world.begin_job(0);
+        world.forgive(stray);
+        world.start_all();
+        world.commit().await;
+        world.set(|conditions| conditions.cuts.clear());
+        sleep(ms(10_000)).await;
+        world.commit().await;
+        sleep(ms(200)).await;
+        assert!((0..3).all(|rank| world.standing(rank).ledger.0.len() == 2), "{stray} with {old_commands} commands");
+        (0..3).for_each(|rank| world.kill(rank));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn either_of_two_nodes_may_return_with_any_disk() {
     let world = World::founded(2, 2).await;
     let old = [0, 1].map(|rank| world.disk(rank, |disk| disk.blob.clone()));

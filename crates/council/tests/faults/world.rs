@@ -25,10 +25,6 @@ impl Ledger for History {
     fn apply(&mut self, command: u64) {
         self.0.push(command);
     }
-
-    fn is_founded(&self) -> bool {
-        !self.0.is_empty()
-    }
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +64,8 @@ struct State {
     acknowledged: Vec<u64>,
     leaders: BTreeMap<u64, u64>,
     violations: Vec<String>,
+    /// Nodes that may show the ledger of another council while they do not lead.
+    strays: BTreeSet<Rank>,
 }
 
 #[derive(Clone)]
@@ -89,6 +87,7 @@ impl World {
             acknowledged: Vec::new(),
             leaders: BTreeMap::new(),
             violations: Vec::new(),
+            strays: BTreeSet::new(),
         };
         Self { nodes, seeds, state: Arc::new(Mutex::new(state)) }
     }
@@ -205,6 +204,11 @@ impl World {
         (state.conditions.job, state.history, state.acknowledged, state.leaders) = (job, vec![], vec![], [].into());
     }
 
+    /// Lets a node show the ledger of an earlier council, so long as it does not lead.
+    pub fn forgive(&self, rank: Rank) {
+        self.state.lock().strays.insert(rank);
+    }
+
     /// `None` if the process dies first.
     async fn run_on<T: Send + 'static>(&self, rank: Rank, work: BoxFuture<T>) -> Option<T> {
         let (done, outcome) = oneshot::channel();
@@ -267,6 +271,9 @@ impl Port {
         while watch.changed().await.is_ok() {
             let Standing { leading, ledger, .. } = watch.borrow_and_update().clone();
             let state = &mut *self.world.state.lock();
+            if leading.is_none() && state.strays.contains(&self.rank) {
+                continue;
+            }
             if ledger.0.starts_with(&state.history) {
                 state.history.clone_from(&ledger.0);
             } else if !state.history.starts_with(&ledger.0) {

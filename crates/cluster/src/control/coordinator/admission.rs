@@ -45,9 +45,11 @@ impl Coordinator {
             let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", self.config.node);
             return Err(Unheard::Refused(format!("node {node} cannot join: {difference}; give all the same options")));
         }
-        // It may have slept through the end of its own, whose inputs it would bring into this one.
-        if hello.job.is_some() && hello.job != self.ledger.job {
-            return Err(Unheard::Refused(format!("node {node} is left over from an earlier job; start it again")));
+        // A node must know its job before the job counts on it. It could otherwise sleep through the end of this one
+        // unawares, and bring its inputs into the next.
+        let (theirs, ours) = hello.job.zip(self.ledger.job).ok_or(Unheard::Stranger)?;
+        if theirs != ours {
+            return Err(Unheard::OtherJob);
         }
         self.check_inputs(node, &hello.inputs)?;
         if self.ledger.view.members.get(&node).is_some_and(|&member| member != incarnation) {

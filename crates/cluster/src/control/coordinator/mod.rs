@@ -50,7 +50,10 @@ pub(crate) enum Effect {
 
 /// Why a beat was not taken.
 pub(crate) enum Unheard {
+    /// The node has yet to say hello to this job.
     Stranger,
+    /// It has said hello to another.
+    OtherJob,
     Refused(String),
 }
 

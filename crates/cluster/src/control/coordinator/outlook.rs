@@ -26,7 +26,7 @@ impl Coordinator {
         let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
         let (sources_version, outcome) = (self.ledger.sources_version(), self.outcome().cloned());
         Bulletin {
-            edition: hash_of(&(self.config.incarnation, epoch, sources_version, &outcome, &voters)),
+            edition: hash_of(&(self.config.incarnation, self.ledger.job, epoch, sources_version, &outcome, &voters)),
             job: self.ledger.job.unwrap_or_default(),
             leader: self.config.node,
             voters,
