@@ -1,0 +1,43 @@
+# Two councils at the same addresses
+
+**Problem.** A test stops one node of a job, ends the job, starts another with the same peers and secret, and wakes the
+sleeper. It had always passed here, and then failed in CI. With 80 to 100 copies running at once it failed 68 times in
+800, in three ways: the *new* job's nodes were turned away as left over, `openraft` tripped an assertion, or it hung.
+
+**Wrong guess.** I thought that the sleeper had been stopped before it learnt its job's identity, so that the new leader
+could not recognise it. That window existed, but no log showed it.
+
+**Cause.** The sleeper was still a Raft voter. Founding seats have the same names in every council, and so do the first
+log entries, since seed 0 usually wins term 1. The checksum that keeps jobs apart is seeded by the secret and the number
+of peers, which were the same. So Raft took the two logs for one, and where the old log was longer it won: the new job
+continued with the old ledger. The check that turns leftovers away sat above Raft, and trusted it. The same held for a
+disk from another job with the same secret. We saw only loud failures, but two spliced ledgers could do worse.
+
+**Options.**
+
+1. Seed the checksum with something new for each job. Nodes started by hand share nothing else, and the same command
+   must resume.
+2. Have the founders agree on a name beforehand, or name their seats by incarnation. That is consensus before consensus.
+3. Start each council at a random term, which makes log ids unique. Founders with different terms lose their first
+   election, and the council with the higher term would still overwrite the other.
+4. Let the first command carry a random *charter*, and every message the charter of its sender's log. Chosen
+   (`council/src/charter.rs`). It costs no round trip.
+
+**What option 4 needed beyond the obvious.**
+
+- Refusing every other charter can deadlock one council: three leaders in turn may each log a first command that is
+  never committed. So only a committed charter refuses outright. An uncommitted one yields, unless the sender names one
+  of its entries, which within one council is impossible.
+- That proof comes in some messages and not in others. The first version refused the entries but answered the
+  heartbeats, so the leader never replaced the seat. A seat now remembers the charter that it has found foreign.
+- The verdict on reviving a seat must not count a foreign one towards a quorum.
+- A leader may itself be the one left over, so it turns a node away only after committing an empty command.
+
+The window of the wrong guess is closed too: a leader names the job to a stranger, and counts on the node only once it
+has said that name back.
+
+**Evidence.** The test is unchanged, and passes 600 times of 600 under the same load. Two new scenarios of the council
+fail with charters ignored. 1,600 seeds of the council and 1,500 of the whole simulator pass.
+
+**What remains.** Of two nodes, if one brings the disk of another job with the same secret, nothing says which is right.
+They find no leader, and fail.
