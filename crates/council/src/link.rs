@@ -53,7 +53,7 @@ impl Network {
     }
 
     pub async fn send(&self, to: SeatId, message: Message, limit: Duration) -> Result<Reply, NoReply> {
-        let outcome = self.caller.call(to.rank, Request::Seat(to, self.log.charter(), message), limit).await;
+        let outcome = self.caller.call(to.rank, Request::Seat(to, self.log.charter(), message.into()), limit).await;
         match outcome {
             Ok(Reply::Absent) | Err(NoReply::Gone) => self.note(to, Contact::Gone),
             Ok(Reply::Busy) | Err(NoReply::Silent) => {}

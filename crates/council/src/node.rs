@@ -85,7 +85,7 @@ impl<L: Ledger> Council<L> for RaftCouncil<L> {
             let reply = match unseal(job, &request) {
                 Some(Request::Probe) => Reply::Report(node.report_to_others()),
                 Some(Request::Recruit(id)) => node.enlist(id).await,
-                Some(Request::Seat(id, charter, message)) => node.deliver(id, charter, message).await,
+                Some(Request::Seat(id, charter, message)) => node.deliver(id, charter, *message).await,
                 None => Reply::Busy,
             };
             seal(job, &reply)

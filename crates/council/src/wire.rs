@@ -38,7 +38,7 @@ pub(crate) enum Request {
     /// Asks the process that the id names to take that seat, empty.
     Recruit(SeatId),
     /// For that seat, from one with that charter in its log.
-    Seat(SeatId, Option<Charter>, Message),
+    Seat(SeatId, Option<Charter>, Box<Message>),
 }
 
 #[derive(Serialize, Deserialize)]
