@@ -13,6 +13,7 @@ from .history import select
 from .nodes import describe_results
 
 BUILT = Path(__file__).resolve().parents[2] / "target/release/thresh"
+LINES_SHOWN = 60
 
 
 def main():
@@ -81,7 +82,9 @@ def run_schedules(arguments):
             tally += seen
             print(f"seed {runs[run]}: {f'FAILED, see {folder}' if broken else 'ok'}", flush=True)
             _print_broken(broken)
-            failed += [runs[run]] if broken else []
+            if broken:
+                failed.append(runs[run])
+                _print_evidence(folder)
     for name, number in sorted(tally.items()):
         print(f"{number:10}  {name}")
     print(f"{len(seeds) - len(failed)} of {len(seeds)} schedules kept every promise")
@@ -120,6 +123,15 @@ def _print_broken(broken):
         shown[promise] += 1
         if shown[promise] <= 3:
             print(f"    promise {promise}: {seen}", flush=True)
+
+
+def _print_evidence(folder):
+    """The folder does not outlive a machine that is made for one run."""
+    events = history.load(folder / "history.jsonl")
+    story = [str(event)[:300] for event in events if event["event"] not in ("saved", "lookup")]
+    logs = {log.name: log.read_text().splitlines() for log in sorted(folder.glob("node-*.log"))}
+    for name, lines in {"history.jsonl": story, **logs}.items():
+        print(f"--- {name}", *lines[-LINES_SHOWN:], sep="\n", flush=True)
 
 
 def record(arguments):

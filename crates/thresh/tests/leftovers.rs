@@ -6,7 +6,7 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
-use common::{Bench, Running, peer_addresses, until};
+use common::{Bench, peer_addresses, until};
 use rustix::process::{Pid, Signal, kill_process};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
@@ -24,7 +24,7 @@ fn a_slow_pipe_with_other_reads_does_not_get_the_contigs_of_the_kept_ones() {
     let bench = bench();
     let assemble = |out: &str, reads: &str, delay| {
         let args = format!("assemble {OPTIONS} --nodes 3 --keep-state --state-dir kept -o {out} -");
-        let mut job = Running(bench.command(&args).stdin(Stdio::piped()).spawn().unwrap());
+        let mut job = bench.spawn(bench.command(&args).stdin(Stdio::piped()));
         std::thread::sleep(Duration::from_secs(delay));
         assert!(!bench.path(out).join("contigs.fa").exists(), "contigs came before the reads");
         job.0.stdin.take().unwrap().write_all(reads.as_bytes()).unwrap();

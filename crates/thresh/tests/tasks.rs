@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Bench, Running};
+use common::Bench;
 
 const OPTIONS: &str = "-k 31 --min-count 1 --unitigs -t 1";
 
@@ -12,7 +12,7 @@ fn run_step(bench: &Bench, step: usize, args: &str) {
         command.envs([("SLURM_JOB_ID", "1"), ("SLURM_NODEID", "0")]);
         command.envs([("SLURM_STEP_NUM_TASKS", "3"), ("SLURM_STEP_TASKS_PER_NODE", "3")]);
         command.envs([("SLURM_STEP_ID", step.to_string()), ("SLURM_PROCID", task.to_string())]);
-        Running(command.spawn().unwrap())
+        bench.spawn(&mut command)
     };
     for mut task in [0, 1, 2].map(start) {
         assert!(task.0.wait().unwrap().success());

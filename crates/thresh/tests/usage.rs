@@ -7,7 +7,7 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
-use common::{Bench, Running, until};
+use common::{Bench, until};
 use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
@@ -40,7 +40,7 @@ fn reads_come_through_standard_input_and_named_pipes() {
     ["first", "second"].iter().for_each(|name| mkfifoat(CWD, bench.path(name), Mode::RWXU).unwrap());
     for command in COMMANDS {
         let args = format!("{command} {OPTIONS} --force -o out 0.fq - first second");
-        let mut job = Running(bench.command(&args).stdin(Stdio::piped()).spawn().unwrap());
+        let mut job = bench.spawn(bench.command(&args).stdin(Stdio::piped()));
         job.0.stdin.take().unwrap().write_all(bench.read("1.fq").trim_end().as_bytes()).unwrap();
         bench.write("first", common::gzip(bench.read("2.fq").as_bytes()));
         bench.write("second", bench.read("3.fq"));
@@ -145,7 +145,7 @@ fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
                 Ok(())
             })
         };
-        let mut job = Running(command.process_group(0).spawn().unwrap());
+        let mut job = bench.spawn(command.process_group(0));
         bench.wait_for_members("-o out", 3);
         assert_eq!(bench.processes().len(), 4);
         send(Pid::from_child(&job.0), signal).unwrap();

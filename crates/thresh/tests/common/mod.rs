@@ -3,12 +3,41 @@
 #![allow(dead_code, reason = "each test binary uses its own part of this")]
 
 use std::fs;
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+/// Only a test that hangs takes this long, however busy the machine is.
+const LONGEST_TEST: Duration = Duration::from_secs(600);
+const LOG_LINES_SHOWN: usize = 200;
 
 /// A temporary folder, in which commands are run and file names are meant.
-pub struct Bench(tempfile::TempDir);
+///
+/// If the test fails, the logs in it are shown. If it hangs, its processes are killed, so that it fails.
+pub struct Bench {
+    folder: tempfile::TempDir,
+    _watchdog: mpsc::Sender<()>,
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let mut logs = self.list("");
+            logs.retain(|name| name.starts_with("log") || name.ends_with(".log"));
+            logs.sort();
+            for log in logs {
+                let text = fs::read_to_string(self.path(&log)).unwrap_or_default();
+                let lines: Vec<_> = text.lines().collect();
+                eprintln!("--- {log}\n{}", lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n"));
+            }
+        }
+    }
+}
 
 /// A process that does not outlive its test.
 pub struct Running(pub Child);
@@ -22,22 +51,39 @@ impl Drop for Running {
 
 impl Bench {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        let (folder, (_watchdog, end)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let path = folder.path().to_owned();
+        std::thread::spawn(move || {
+            while end.recv_timeout(LONGEST_TEST) == Err(RecvTimeoutError::Timeout) {
+                eprintln!("the test hangs, so its processes are killed");
+                let pids = processes_in(&path).into_iter().filter_map(|pid| Pid::from_raw(pid as i32));
+                pids.for_each(|pid| _ = kill_process(pid, Signal::KILL));
+            }
+        });
+        Self { folder, _watchdog }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     /// `thresh`, with arguments that are split at white space.
     pub fn command(&self, args: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_thresh"));
-        command.args(args.split_whitespace()).current_dir(self.0.path());
+        command.args(args.split_whitespace()).current_dir(self.folder.path());
         command
     }
 
     pub fn start(&self, args: &str) -> Running {
-        Running(self.command(args).spawn().unwrap())
+        self.spawn(&mut self.command(args))
+    }
+
+    /// Standard error goes to a new log.
+    pub fn spawn(&self, command: &mut Command) -> Running {
+        let name = (0..).map(|number| format!("process-{number:02}.log")).find(|name| !self.path(name).exists());
+        let mut log = fs::File::create(self.path(&name.unwrap())).unwrap();
+        writeln!(log, "{command:?}").unwrap();
+        Running(command.stderr(log).spawn().unwrap())
     }
 
     /// Like [`Bench::start`], with standard error going to the file `log`.
@@ -94,7 +140,7 @@ impl Bench {
     pub fn wait_for(&self, name: &str, job: &mut Running) {
         while !self.path(name).exists() {
             assert!(job.0.try_wait().unwrap().is_none() || self.path(name).exists(), "the job ended without {name}");
-            std::thread::sleep(std::time::Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(10));
         }
     }
 
@@ -131,18 +177,23 @@ impl Bench {
 
     /// The live processes that were started in this folder.
     pub fn processes(&self) -> Vec<u32> {
-        let folder = self.0.path().canonicalize().unwrap();
-        let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-        pids.filter(|pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd == folder)).collect()
+        processes_in(self.folder.path())
     }
 }
 
+fn processes_in(folder: &Path) -> Vec<u32> {
+    let folder = folder.canonicalize().unwrap();
+    let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    pids.filter(|pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd == folder)).collect()
+}
+
 /// Waits for a condition. The limit only turns a hang into a failure.
+#[track_caller]
 pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = std::time::Instant::now();
     while !holds() {
         assert!(began.elapsed().as_secs() < 120, "gave up waiting for {what}");
-        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -163,6 +214,6 @@ pub fn reverse_complement(letters: &str) -> String {
 
 pub fn gzip(text: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    std::io::Write::write_all(&mut encoder, text).unwrap();
+    encoder.write_all(text).unwrap();
     encoder.finish().unwrap()
 }
