@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Declared, Outcome};
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Gate, Reservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tracing::Level;
@@ -69,8 +69,10 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
     }
 
-    let listeners: Vec<_> = (0..nodes).map(|_| thresh_transport::listen("127.0.0.1:0")).collect::<Result<_, _>>()?;
-    let peers: Vec<_> = listeners.iter().map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<_>>()?;
+    // Or another program could be given the port of a dead node, which then could not be restarted.
+    let ports: Vec<_> = (0..nodes).map(|_| Reservation::new()).collect::<Result<_, _>>()?;
+    let peers: Vec<_> = ports.iter().map(Reservation::address).collect::<Result<_, _>>()?;
+    let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let secret_file = setup::secret_file(job, &state)?;
     let config =
         setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;

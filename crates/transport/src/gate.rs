@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -171,18 +171,34 @@ impl Lobby {
 pub fn listen(address: impl ToSocketAddrs) -> io::Result<std::net::TcpListener> {
     let mut failure = io::Error::new(ErrorKind::InvalidInput, "the name has no address");
     for address in address.to_socket_addrs()? {
-        match bind(address) {
-            Ok(listener) => return Ok(listener),
+        match bind(address).and_then(|socket| socket.listen(BACKLOG).map(|()| socket)) {
+            Ok(listener) => return Ok(listener.into()),
             Err(error) => failure = io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")),
         }
     }
     Err(failure)
 }
 
-fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
+    Ok(socket)
+}
+
+/// A loopback port that the kernel hands out to nobody else, even between one [`listen`] on it and the next.
+///
+/// It is bound but does not listen, so a dial is still refused while there is no listener.
+pub struct Reservation(socket2::Socket);
+
+impl Reservation {
+    /// Takes any free port.
+    pub fn new() -> io::Result<Self> {
+        bind((Ipv4Addr::LOCALHOST, 0).into()).map(Self)
+    }
+
+    /// As `host:port`.
+    pub fn address(&self) -> io::Result<String> {
+        Ok(self.0.local_addr()?.as_socket().expect("it is an IP socket").to_string())
+    }
 }

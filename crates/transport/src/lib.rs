@@ -11,5 +11,5 @@ mod socket;
 mod tls;
 
 pub use frame::{read_frame, write_frame};
-pub use gate::{Duplex, Gate, Stream, listen};
+pub use gate::{Duplex, Gate, Reservation, Stream, listen};
 pub use secret::Secret;

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use thresh_transport::{Gate, Secret, listen, read_frame, write_frame};
+use thresh_transport::{Gate, Reservation, Secret, listen, read_frame, write_frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -52,6 +52,18 @@ async fn a_stranger_and_an_absent_peer_are_told_apart() {
     absent.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let refusal = gate("job").dial(&absent.local_addr().unwrap().to_string()).await.err().unwrap();
     assert_eq!(refusal.kind(), ErrorKind::ConnectionRefused);
+}
+
+#[tokio::test]
+async fn a_reserved_port_outlasts_its_listeners_and_refuses_dials_between_them() {
+    let port = Reservation::new().unwrap();
+    let address = port.address().unwrap();
+    for _ in 0..2 {
+        drop(listen(&address).unwrap());
+        assert_eq!(TcpStream::connect(&address).await.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+        let taken = tokio::net::TcpSocket::new_v4().unwrap().bind(address.parse().unwrap());
+        assert_eq!(taken.unwrap_err().kind(), ErrorKind::AddrInUse);
+    }
 }
 
 /// Returns once the server has hung up.
