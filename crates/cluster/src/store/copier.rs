@@ -1,16 +1,17 @@
 //! Where a node's second copies go, and their way there.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
 use crate::config::Location;
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
-use crate::source::BatchId;
+use crate::source::{BatchId, SourceId};
 
 /// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
 const MOST_PARTNERS: usize = 16;
@@ -26,6 +27,19 @@ pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
 }
 
+/// Each source goes round the partners by itself, so it is spread evenly however its batches alternate with others.
+#[derive(Default)]
+pub(crate) struct Turns(Mutex<BTreeMap<SourceId, usize>>);
+
+impl Turns {
+    fn take(&self, source: SourceId) -> usize {
+        let mut turns = self.0.lock();
+        // Or many sources of one batch each would all go to the first partner.
+        let first = turns.len();
+        *turns.entry(source).and_modify(|turn| *turn += 1).or_insert(first)
+    }
+}
+
 /// Sends the second copies of one epoch, over connections of its own.
 ///
 /// Beats and the council must not queue behind batches. Nor may a connection outlast its epoch: an idle one to a host
@@ -37,7 +51,7 @@ pub(crate) struct Copier {
     pub epoch: u64,
     /// Each partner's rank and node number. Empty if the job has one node.
     pub partners: Vec<(usize, usize)>,
-    pub turn: AtomicUsize,
+    pub turns: Turns,
     pub limit: Duration,
     /// That of a link.
     pub patience: Duration,
@@ -49,7 +63,7 @@ impl Copier {
         if self.partners.is_empty() {
             return Ok(());
         }
-        let (peer, node) = self.partners[self.turn.fetch_add(1, Relaxed) % self.partners.len()];
+        let (peer, node) = self.partners[self.turns.take(id.source) % self.partners.len()];
         let request = Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), sync };
         let cause = match self.call(node, &request).await {
             Ok(Response::Done) => return Ok(()),
@@ -75,6 +89,13 @@ impl Copier {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sources_that_alternate_each_go_to_every_partner() {
+        let turns = Turns::default();
+        let partners = [7, 9, 7, 9, 7, 9, 7, 9].map(|source| turns.take(source) % 4);
+        assert_eq!(partners, [0, 1, 1, 2, 2, 3, 3, 0]);
+    }
 
     #[test]
     fn copies_leave_the_rack_or_host_and_are_spread_evenly() {

@@ -6,7 +6,7 @@ mod shelf;
 
 use std::fmt::Debug;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use crate::protocol::messages::{Bulletin, Phase, Roster, State};
 use crate::rpc::Caller;
 use crate::source::Source;
 use crate::store::Store;
-use crate::store::copier::{Copier, partners};
+use crate::store::copier::{Copier, Turns, partners};
 use crate::store::desk::Desk;
 
 /// The parts of a node that outlast its epochs.
@@ -76,7 +76,7 @@ impl Crew {
             patience: roster.patience,
             epoch: roster.epoch,
             partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),
-            turn: AtomicUsize::new(0),
+            turns: Turns::default(),
             limit: roster.disk_patience(),
         };
         Ok(Self { station, team, roster, members, locations, copier: Arc::new(copier), reporter })
