@@ -12,7 +12,7 @@
 
 use thresh_exchange::Grid;
 use thresh_rules::Options;
-use thresh_table::{Budget, shard_bytes, wire_bytes};
+use thresh_table::{Budget, shard_bytes, table_bytes, wire_bytes};
 
 use crate::config::Config;
 
@@ -32,7 +32,7 @@ const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
 const BYTES_PER_INFLATER: u64 = 16 * MIB;
 /// What each of a thread's two hash tables may take without asking.
 const TABLE_BYTES: u64 = 2 * MIB;
-/// The tables count at full speed in this many times the size of a shard.
+/// However short memory is, this many times the size of a shard is kept free for a thread's tables.
 const WORK_PER_SHARD_BYTE: u64 = 2;
 /// What an allocator wastes grows with what it is asked for, so part of the budget is never filled.
 pub(crate) const BUDGET_PER_SLACK_BYTE: u64 = 16;
@@ -51,8 +51,6 @@ const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
 /// is in proportion to k, until most of them are whole reads.
 const K_OF_A_KEPT_BYTE: u64 = 80;
 const K_OF_WHOLE_READS: usize = 105;
-/// Kept shards are made while the budget is at its fullest, so some go to disk even if all would fit in the end.
-const MOST_DISPLACED_BYTES: u64 = 128 * MIB;
 const READ_BASES: u64 = 150;
 const GREATEST_K: usize = 127;
 
@@ -61,6 +59,8 @@ const GREATEST_K: usize = 127;
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,
+    /// The share of their super-k-mers that senders spare by combining. Nodes do not count on any.
+    pub share_spared: f64,
     /// What is assembled.
     pub options: Options,
     /// The size of the team.
@@ -79,7 +79,15 @@ impl Workload {
         let nodes = config.terms.peers.len();
         let links = Grid::new(nodes, config.terms.routing).peers(0).len();
         let options = config.terms.options.clone();
-        Self { bases, options, nodes, links, threads: config.threads, send_budget: config.send_budget }
+        Self {
+            bases,
+            share_spared: 0.0,
+            options,
+            nodes,
+            links,
+            threads: config.threads,
+            send_budget: config.send_budget,
+        }
     }
 
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
@@ -97,18 +105,16 @@ impl Workload {
         self.minimum_for(self.fragment_bytes())
     }
 
-    /// With this much it writes little to disk but the batches.
+    /// With this much it writes little to disk but the batches. The first round has the most super-k-mers, and the
+    /// last the largest tables and kept shards.
     pub fn liked(&self) -> u64 {
-        let kept = if self.keeps_shards() { self.kept_bytes() } else { 0 };
-        let counting = self.pile_bytes() + self.work_bytes(shard_bytes(self.k(), self.kmers(), self.nodes));
-        let walking = self.graph_bytes(self.fragment_bytes()) + kept.max(self.fragment_bytes());
-        self.floor() + counting.max(walking) * BUDGET_PER_SLACK_BYTE / (BUDGET_PER_SLACK_BYTE - 1)
+        let peak = self.round_bytes(self.k()).max(self.round_bytes(self.greatest_k()));
+        self.overhead() + peak.max(LEAST_BUDGET)
     }
 
-    /// What it writes to disk besides the batches, if it has this much memory and no more than it would like.
+    /// What it writes to disk besides the batches, if it has this much memory.
     pub fn spilled(&self, memory: u64) -> u64 {
-        let displaced = if self.keeps_shards() { (self.kept_bytes() * 3 / 5).min(MOST_DISPLACED_BYTES) } else { 0 };
-        self.liked().saturating_sub(memory).max(displaced)
+        self.liked().saturating_sub(memory)
     }
 
     /// The minimum of a node whose fragments have this size.
@@ -126,9 +132,20 @@ impl Workload {
         self.threads.min((memory.saturating_sub(self.overhead()) / BYTES_PER_INFLATER) as usize)
     }
 
-    /// What the threads would like for counting shards of this size.
+    /// What is kept free for the threads to count shards of this size.
     pub(crate) fn work_bytes(&self, shard_bytes: u64) -> u64 {
         self.threads as u64 * WORK_PER_SHARD_BYTE * shard_bytes
+    }
+
+    /// The most of a budget that hash tables may lease. One large partition would otherwise have them hold, for the
+    /// rest of the round, what the kept shards need.
+    pub(crate) fn tables_max(&self, k: usize, budget: u64) -> u64 {
+        self.tables_bytes(k).max(budget.saturating_sub(self.kept_bytes(k)))
+    }
+
+    /// A guess at the size of its fragments.
+    pub(crate) fn fragment_bytes(&self) -> u64 {
+        self.pile_bytes(self.k()) / WIRE_PER_FRAGMENT_BYTE
     }
 
     /// The peak of the graph phases, with the fragments themselves.
@@ -144,22 +161,32 @@ impl Workload {
         PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * per_thread
     }
 
-    fn keeps_shards(&self) -> bool {
-        !self.options.unitigs || self.options.min_count.is_none()
+    /// The most that a round asks of the budget. Kept shards take the place of the super-k-mers as those are counted.
+    fn round_bytes(&self, k: usize) -> u64 {
+        let with_slack = |bytes| bytes * BUDGET_PER_SLACK_BYTE / (BUDGET_PER_SLACK_BYTE - 1);
+        let pile = (self.pile_bytes(k) as f64 * (1.0 - self.share_spared)) as u64;
+        let scattering = pile + self.work_bytes(shard_bytes(k, self.kmers_at(k), self.nodes));
+        let counting = self.kept_bytes(k) + self.tables_bytes(k);
+        let walking = self.graph_bytes(self.fragment_bytes()) + self.kept_bytes(k).max(self.fragment_bytes());
+        with_slack(scattering.max(walking)).max(counting)
     }
 
-    /// In the last round, which keeps the most.
-    fn kept_bytes(&self) -> u64 {
-        self.bases / self.nodes as u64 * self.greatest_k().min(K_OF_WHOLE_READS) as u64 / K_OF_A_KEPT_BYTE
+    fn tables_bytes(&self, k: usize) -> u64 {
+        self.threads as u64 * table_bytes(k, self.kmers_at(k), self.nodes)
     }
 
-    fn fragment_bytes(&self) -> u64 {
-        self.pile_bytes() / WIRE_PER_FRAGMENT_BYTE
+    fn kept_bytes(&self, k: usize) -> u64 {
+        let keeps_shards = !self.options.unitigs || self.options.min_count.is_none();
+        if keeps_shards {
+            self.bases / self.nodes as u64 * k.min(K_OF_WHOLE_READS) as u64 / K_OF_A_KEPT_BYTE
+        } else {
+            0
+        }
     }
 
-    /// One node's super-k-mers, in the first round, which has the most.
-    fn pile_bytes(&self) -> u64 {
-        wire_bytes(self.k(), self.kmers()) / self.nodes as u64
+    /// One node's super-k-mers.
+    fn pile_bytes(&self, k: usize) -> u64 {
+        wire_bytes(k, self.kmers_at(k)) / self.nodes as u64
     }
 
     fn k(&self) -> usize {
@@ -169,10 +196,6 @@ impl Workload {
     fn greatest_k(&self) -> usize {
         let chosen = || if self.options.unitigs { self.k() } else { GREATEST_K };
         self.options.ks.last().copied().unwrap_or_else(chosen)
-    }
-
-    fn kmers(&self) -> u64 {
-        self.kmers_at(self.k())
     }
 
     fn kmers_at(&self, k: usize) -> u64 {

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use crate::budget::{Budget, Lease};
+use crate::budget::{Budget, Lease, Purpose};
 use crate::hash_table::{STAGE, State};
 
 /// A key costs two slots, and about as much again while the table grows and when it is drained.
-const SLOTS_PER_KEY: usize = 4;
+pub const SLOTS_PER_KEY: usize = 4;
 
 /// The room that one table has.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Allowance {
     fn raise(&mut self, keys: usize, key_bytes: usize, budget: &Arc<Budget>) -> bool {
         self.keys = self.keys.max(1 << (budget.table_bytes() / key_bytes).max(2 * STAGE).ilog2());
         while self.keys < keys {
-            let Some(lease) = budget.lease_for_work(self.keys * key_bytes) else { return false };
+            let Some(lease) = budget.lease(Purpose::Table, self.keys * key_bytes) else { return false };
             self.leases.push(lease);
             self.keys *= 2;
         }

@@ -11,13 +11,27 @@ use std::sync::{Arc, OnceLock};
 /// Extents start on a block of the file system, so that each can be given back whole.
 const DISK_BLOCK: u64 = 4096;
 
+/// What memory is leased for.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Pile,
+    Table,
+    /// Whatever outlasts counting, which piles and hash tables do not.
+    Keeping,
+}
+
 /// The memory that the piles, kept shards and hash tables of a node share.
 #[derive(Debug)]
 pub struct Budget {
     bytes_max: u64,
     held: AtomicU64,
-    /// What can go to disk leaves this much for what cannot.
+    /// The same, by [`Purpose`].
+    held_for: [AtomicU64; 3],
+    /// What can go to disk leaves this much to hash tables.
     kept_free: AtomicU64,
+    /// What outlasts counting leaves this much for what follows it.
+    kept_for_later: AtomicU64,
+    tables_max: AtomicU64,
     table_bytes: usize,
     spill_dir: PathBuf,
     /// Made when first needed. It has no name, so it goes with the process.
@@ -32,7 +46,10 @@ impl Budget {
         Self {
             bytes_max: bytes,
             held: AtomicU64::new(0),
+            held_for: Default::default(),
             kept_free: AtomicU64::new(0),
+            kept_for_later: AtomicU64::new(0),
+            tables_max: AtomicU64::new(u64::MAX),
             table_bytes: 0,
             spill_dir: spill_dir.into(),
             file: OnceLock::new(),
@@ -46,15 +63,25 @@ impl Budget {
         Self { table_bytes, ..self }
     }
 
-    /// From now on, what can go to disk does so rather than leave less than `bytes` of the budget.
+    /// From now on, what can go to disk does so rather than leave hash tables less than `bytes`.
     pub fn keep_free(&self, bytes: u64) {
         self.kept_free.store(bytes, Relaxed);
+    }
+
+    /// The same for `bytes` that are not needed until counting is over, so that piles and hash tables may use them.
+    pub fn keep_for_later(&self, bytes: u64) {
+        self.kept_for_later.store(bytes, Relaxed);
+    }
+
+    /// From now on, hash tables work in parts rather than lease more than `bytes` between them.
+    pub fn limit_tables(&self, bytes: u64) {
+        self.tables_max.store(bytes, Relaxed);
     }
 
     /// Counts bytes that cannot be refused. If that overdraws the budget, hash tables give back what they have leased.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Lease {
         self.held.fetch_add(bytes as u64, Relaxed);
-        Lease { budget: self.clone(), bytes: bytes as u64 }
+        self.book(Purpose::Keeping, bytes as u64)
     }
 
     /// Bytes in memory now.
@@ -86,19 +113,29 @@ impl Budget {
     }
 
     /// Sets bytes aside for something that could do without, if there is room.
-    pub(crate) fn lease(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
-        self.lease_within(self.storage_max(), bytes)
-    }
-
-    /// Like [`Budget::lease`], but may take what is kept free.
-    pub(crate) fn lease_for_work(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
-        self.lease_within(self.bytes_max, bytes)
-    }
-
-    fn lease_within(self: &Arc<Self>, limit: u64, bytes: usize) -> Option<Lease> {
-        let bytes = bytes as u64;
+    pub(crate) fn lease(self: &Arc<Self>, purpose: Purpose, bytes: usize) -> Option<Lease> {
+        let (limit, bytes) = (self.limit(purpose, bytes as u64)?, bytes as u64);
         self.held.fetch_update(Relaxed, Relaxed, |held| Some(held + bytes).filter(|&sum| sum <= limit)).ok()?;
-        Some(Lease { budget: self.clone(), bytes })
+        Some(self.book(purpose, bytes))
+    }
+
+    /// The most that may be held in all once so many bytes are granted, if they may be at all.
+    fn limit(&self, purpose: Purpose, bytes: u64) -> Option<u64> {
+        let [piles, tables, _] = self.held_for.each_ref().map(|held| held.load(Relaxed));
+        let leaving = |free: u64| self.bytes_max.checked_sub(free);
+        match purpose {
+            Purpose::Pile => Some(self.storage_max()),
+            Purpose::Table => (tables + bytes <= self.tables_max.load(Relaxed)).then_some(self.bytes_max),
+            Purpose::Keeping => {
+                let for_tables = self.kept_free.load(Relaxed).saturating_sub(tables);
+                leaving(for_tables.max(self.kept_for_later.load(Relaxed).saturating_sub(piles + tables)))
+            }
+        }
+    }
+
+    fn book(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Lease {
+        self.held_for[purpose as usize].fetch_add(bytes, Relaxed);
+        Lease { budget: self.clone(), purpose, bytes }
     }
 
     /// Writes bytes to disk.
@@ -128,11 +165,13 @@ impl Budget {
 /// Memory set aside until this is dropped.
 pub struct Lease {
     budget: Arc<Budget>,
+    purpose: Purpose,
     bytes: u64,
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
+        self.budget.held_for[self.purpose as usize].fetch_sub(self.bytes, Relaxed);
         self.budget.held.fetch_sub(self.bytes, Relaxed);
     }
 }
@@ -148,7 +187,7 @@ enum Content {
 impl Stash {
     /// Fails only if the disk does.
     pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        Ok(Self(match budget.lease(bytes.len()) {
+        Ok(Self(match budget.lease(Purpose::Keeping, bytes.len()) {
             Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
             None => Content::Disk(budget.spill(&bytes)?),
         }))
@@ -204,6 +243,27 @@ impl Drop for Extent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tables_have_what_is_kept_free_once_and_no_more_than_their_limit() {
+        let budget = Arc::new(Budget::new(100, "unused"));
+        budget.keep_free(30);
+        budget.limit_tables(40);
+        assert!(budget.lease(Purpose::Keeping, 71).is_none());
+        let _table = budget.lease(Purpose::Table, 30).unwrap();
+        assert!(budget.lease(Purpose::Table, 11).is_none() && budget.lease(Purpose::Keeping, 70).is_some());
+    }
+
+    #[test]
+    fn what_is_kept_for_later_is_open_to_piles_and_closed_to_what_outlasts_them() {
+        let budget = Arc::new(Budget::new(100, "unused"));
+        budget.keep_for_later(60);
+        let pile = budget.lease(Purpose::Pile, 50).unwrap();
+        let _kept = budget.lease(Purpose::Keeping, 40).unwrap();
+        assert!(budget.lease(Purpose::Keeping, 1).is_none());
+        drop(pile);
+        assert!(budget.lease(Purpose::Keeping, 1).is_none() && budget.lease(Purpose::Pile, 60).is_some());
+    }
 
     #[test]
     fn a_flipped_bit_on_disk_is_an_error_that_names_the_folder() {

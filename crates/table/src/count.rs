@@ -6,12 +6,13 @@
 use std::io;
 use std::sync::Arc;
 
-use thresh_dna::Solid;
+use thresh_dna::{Solid, with_width};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, SLOTS_PER_KEY};
 use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::instructions::Instructions;
+use crate::layout::Layout;
 use crate::pile::Pile;
 use crate::plan::Plan;
 use crate::record::{CARRIED, Record, SLACK, Stream};
@@ -25,6 +26,16 @@ pub struct Counted {
     pub tally: Tally,
     /// What answers lookups, if that was asked for.
     pub kept: Option<Shard>,
+}
+
+/// Roughly what a [`Counter`] asks of the budget, for reads of 150 bases at 40x.
+///
+/// The records in which a read begins and ends are seldom those of another read. Those between them mostly repeat.
+pub fn table_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
+    let reads = total_kmers / (151 - k as u64);
+    let distinct_records = 2 * reads / Layout::new(k, total_kmers, nodes).shards() as u64;
+    // A capacity is a power of two, which on average leaves room for half as many again.
+    distinct_records * 3 / 2 * with_width!(k, W => SLOTS_PER_KEY * size_of::<(Record<W>, State)>()) as u64
 }
 
 /// One thread's tables for counting shards.

@@ -42,7 +42,7 @@ mod tally;
 mod unroll;
 
 pub use budget::{Budget, Lease, Stash};
-pub use count::{Counted, Counter};
+pub use count::{Counted, Counter, table_bytes};
 pub use cut::{Cutter, Origin, Routes};
 pub use layout::{shard_bytes, wire_bytes};
 pub use pile::Pile;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use crate::budget::{Budget, Extent, Lease};
+use crate::budget::{Budget, Extent, Lease, Purpose};
 use crate::pages::{HUGE_PAGE, Pages};
 use crate::parcel;
 use crate::plan::Plan;
@@ -84,7 +84,7 @@ impl Pile {
             return Ok(());
         }
         let capacity = self.chunk_bytes.max(records.len() + SLACK);
-        if let Some(lease) = self.budget.lease(capacity) {
+        if let Some(lease) = self.budget.lease(Purpose::Pile, capacity) {
             heap.chunks.push(Chunk::new(capacity, Some(lease)));
         } else if let Some(open) = heap.chunks.last_mut().filter(|open| open.len > 0) {
             heap.spilled.push(self.budget.spill(open.padded())?);

@@ -127,6 +127,17 @@ impl Sample {
         Self { bases, windows, window: Window::default(), ..self }
     }
 
+    /// The share of the records that senders spare by combining. It counts only what `other` would spare in the same
+    /// slots, since any small piece of sorted reads seems to be all repeats.
+    pub fn share_spared(&self, other: &Self) -> f64 {
+        let shares = |sample: &Self| -> Vec<f64> {
+            let total = sample.slots.iter().map(|slot| f64::from(slot.all)).sum::<f64>().max(1.0);
+            let spared = |slot: &Sightings| f64::from(slot.all) - sample.combined(slot, Remedies::default()).1;
+            sample.slots.iter().map(|slot| spared(slot) / total).collect()
+        };
+        shares(self).into_iter().zip(shares(other)).map(|(own, other)| own.min(other)).sum()
+    }
+
     /// Decides the heat of every slot and the weight of every shard.
     pub fn into_plan(self, remedies: Remedies) -> Plan {
         let layout = self.layout;

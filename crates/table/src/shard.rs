@@ -12,7 +12,7 @@ use thresh_dna::{Kmer, Solid};
 use thresh_rules::Around;
 
 use crate::anchors::{self, Buckets, Finder};
-use crate::budget::{Budget, Lease, Stash};
+use crate::budget::{Budget, Lease, Purpose, Stash};
 use crate::hash_table::{FLAG_BITS, State, hash};
 use crate::plan::Place;
 use crate::record::{Stream, word_at};
@@ -201,7 +201,7 @@ impl Stored {
         }
         let index = build(&bytes)?;
         visit(&bytes, &index);
-        if let Some(lease) = budget.lease(index.bytes()) {
+        if let Some(lease) = budget.lease(Purpose::Keeping, index.bytes()) {
             self.index.get_or_init(|| (index, lease));
         }
         Ok(())

@@ -4,7 +4,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use thresh_cluster::{Workload, mebibytes};
+use thresh_dna::Stretches;
 use thresh_exchange::{Grid, Routing};
+use thresh_rules::Options;
+use thresh_table::Sample;
 
 use crate::args::{Assembly, MOST_NODES, parse_size};
 use crate::machine;
@@ -12,6 +15,8 @@ use crate::volume::Volume;
 
 /// With fewer, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
+/// The starts of this many files are about as much as a small job samples.
+const SAMPLED_FILES: usize = 32;
 
 /// Takes the reads and the options that `assemble` will be given, and reads 8 MB of each file at most. Memory is
 /// reckoned for a repetitive genome at 40x: with less coverage, the same amount of reads needs more.
@@ -40,7 +45,7 @@ pub struct Args {
     json: bool,
 }
 
-/// Bytes are those of each node.
+/// Bytes are those of the node that needs most.
 #[derive(Serialize)]
 struct Plan {
     bases: u64,
@@ -68,9 +73,11 @@ impl Plan {
     fn new(args: &Args, volumes: &[Volume]) -> Result<Self> {
         let (bases, options) = (volumes.iter().map(Volume::bases).sum(), args.assembly.options()?);
         let (threads, memory) = (args.threads.get(), args.memory.unwrap_or_else(machine::memory));
+        let share_spared = share_spared(volumes, &options);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto).peers(0).len();
-            let workload = Workload { bases, options: options.clone(), nodes, links, threads, send_budget: 0 };
+            let workload =
+                Workload { bases, share_spared, options: options.clone(), nodes, links, threads, send_budget: 0 };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
         let fewest = |need: fn(&Workload) -> u64| (1..=MOST_NODES).find(|&nodes| need(&workload(nodes)) <= memory);
@@ -85,8 +92,7 @@ impl Plan {
             None => fewest(Workload::liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
         let (liked, least_memory_bytes) = (workload(nodes).liked(), workload(nodes).minimum());
-        let saved = volumes.iter().map(Volume::packed_bytes).sum::<u64>() * nodes.min(2) as u64 / nodes as u64;
-        let disk_bytes = saved + workload(nodes).spilled(memory);
+        let disk_bytes = most_saved(volumes, nodes) + workload(nodes).spilled(memory);
         Ok(Self {
             bases,
             nodes,
@@ -109,4 +115,32 @@ impl Plan {
         ]
         .join("\n")
     }
+}
+
+/// The batches of the node that has most. It keeps those that it reads, and its part of the others' second copies.
+fn most_saved(volumes: &[Volume], nodes: usize) -> u64 {
+    let total: u64 = volumes.iter().map(Volume::packed_bytes).sum();
+    let mut wholes: Vec<_> = volumes.iter().filter(|volume| !volume.is_divisible).map(Volume::packed_bytes).collect();
+    wholes.sort_unstable();
+    let mut loads = vec![0; nodes];
+    for bytes in wholes.into_iter().rev() {
+        *loads.iter_mut().min().expect("there is a node") += bytes;
+    }
+    let read = loads.into_iter().fold(total / nodes as u64, u64::max);
+    read + (total - read) / (nodes as u64 - 1).max(1)
+}
+
+/// Satellites and adapters take next to no room in a pile, since senders combine their repeats.
+fn share_spared(volumes: &[Volume], options: &Options) -> f64 {
+    let kmers = |k| volumes.iter().map(|volume| volume.kmers(k)).sum();
+    let k = options.first_k(kmers);
+    let mut halves = [(); 2].map(|()| Sample::new(k, kmers(k), MOST_NODES));
+    for volume in volumes.iter().step_by(volumes.len().div_ceil(SAMPLED_FILES)) {
+        let mut spans = Vec::new();
+        let all = volume.sample().stretches(&mut spans);
+        let (earlier, later) = all.spans.split_at(all.spans.len() / 2);
+        halves[0].add(Stretches { spans: earlier, ..all });
+        halves[1].add(Stretches { spans: later, ..all });
+    }
+    halves[0].share_spared(&halves[1])
 }

@@ -12,6 +12,8 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 pub struct Volume {
     sample: Batch,
     scale: f64,
+    /// Several nodes can share the reading of a file, unless it is compressed.
+    pub is_divisible: bool,
 }
 
 enum Stop {
@@ -27,7 +29,8 @@ impl From<InputError> for Stop {
 
 impl Volume {
     pub fn of(path: &Path) -> Result<Self> {
-        let text_bytes = Input::open(path)?.estimated_text_bytes();
+        let input = Input::open(path)?;
+        let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.batches(SAMPLE_BYTES).is_some());
         let first = Mutex::new(None);
         let keep = |_, batch| {
             *first.lock() = Some(batch);
@@ -39,11 +42,19 @@ impl Volume {
         let sample = first.into_inner().expect("every file has a batch");
         // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
         let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
-        Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0) })
+        Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0), is_divisible })
+    }
+
+    pub fn sample(&self) -> &Batch {
+        &self.sample
     }
 
     pub fn bases(&self) -> u64 {
         (self.sample.summary().bases as f64 * self.scale) as u64
+    }
+
+    pub fn kmers(&self, k: usize) -> u64 {
+        (self.sample.summary().kmers(k) as f64 * self.scale) as u64
     }
 
     /// The bytes of one copy of all its batches.

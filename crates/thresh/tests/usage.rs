@@ -188,8 +188,8 @@ fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory()
     };
     let roomy = plan("--memory 1G");
     bench.run(&format!("assemble {OPTIONS} --nodes 3 --keep-state --batch-size 1M -o out all.fq.gz"));
-    let files = (0..3).flat_map(|node| fs::read_dir(bench.path(&format!("out/state/node-{node}"))).unwrap());
-    let disk = files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / 3;
+    let folders = (0..3).map(|node| fs::read_dir(bench.path(&format!("out/state/node-{node}"))).unwrap());
+    let disk = folders.map(|files| files.map(|file| file.unwrap().metadata().unwrap().len()).sum()).max().unwrap();
     for (name, used) in [("bases", bench.json("out/run.json")["bases"].as_u64().unwrap()), ("disk_bytes", disk)] {
         assert!(roomy[name].as_u64().unwrap().abs_diff(used) < used / 10, "{name} is {used}: {roomy}");
     }

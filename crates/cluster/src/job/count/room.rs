@@ -1,11 +1,12 @@
 //! Keeps room in the table's budget for what comes next, and ends a job whose graph cannot fit.
 //!
-//! Fragments are made shard by shard, so the first few foretell the size of all. Whatever can go to disk gives way.
+//! Fragments are made shard by shard, so the first few foretell the size of all. Until there are any, the size of the
+//! input has to. Whatever can go to disk gives way.
 
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_table::{Lease, Plan};
+use thresh_table::{Budget, Lease, Plan};
 
 use crate::job::crew::Crew;
 use crate::memory::{BUDGET_PER_SLACK_BYTE, Workload, mebibytes};
@@ -18,7 +19,6 @@ const MARGIN_PERCENT: u64 = 10;
 pub(super) struct Room<'a> {
     crew: &'a Crew,
     workload: Workload,
-    work_bytes: u64,
     own_shards: u64,
     /// The number of shards that have their fragments, and the size of those.
     made: Mutex<(u64, u64)>,
@@ -31,10 +31,11 @@ impl<'a> Room<'a> {
         if crew.config().memory < 2 * workload.liked() {
             crew.station.observer.run_short();
         }
-        let work_bytes = workload.work_bytes(plan.shard_bytes());
-        let room = Self { crew, workload, work_bytes, own_shards: own_shards as u64, made: Mutex::default() };
-        room.keep_free(work_bytes.min(crew.station.budget.bytes_max() * 3 / 4));
-        room
+        let budget = &crew.station.budget;
+        budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4) + slack(budget));
+        budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()) + slack(budget));
+        budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
+        Self { crew, workload, own_shards: own_shards as u64, made: Mutex::default() }
     }
 
     /// Takes note of a shard's fragments.
@@ -42,7 +43,8 @@ impl<'a> Room<'a> {
         let mut made = self.made.lock();
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
         let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        self.keep_free(to_come.max(self.work_bytes));
+        let budget = &self.crew.station.budget;
+        budget.keep_for_later(to_come + slack(budget));
     }
 
     /// Counts new fragments against the budget, for as long as the lease is held.
@@ -69,12 +71,11 @@ impl<'a> Room<'a> {
         ))))
     }
 
-    fn keep_free(&self, bytes: u64) {
-        let budget = &self.crew.station.budget;
-        budget.keep_free(bytes + budget.bytes_max() / BUDGET_PER_SLACK_BYTE);
-    }
-
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {
         bytes * self.own_shards.max(shards) / shards.max(1)
     }
+}
+
+fn slack(budget: &Budget) -> u64 {
+    budget.bytes_max() / BUDGET_PER_SLACK_BYTE
 }
