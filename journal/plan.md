@@ -6,39 +6,65 @@ An allocation is asked for before the job runs. The aim was estimates within 30%
 
 The plan parses the first megabyte of each file, which gives bases and packed bytes, and scales that by the size of the
 text. Memory comes from the model that nodes divide their own memory by (`crates/cluster/src/memory.rs`). What such a
-sample cannot show is the coverage, so the model assumes a repetitive genome at 40x.
+sample cannot show is the coverage or the rate of errors, so the model assumes a repetitive genome at 40x.
 
-## A wrong guess
+## Wrong guesses
 
 The first version was within 12% for `--unitigs`, but for the default assembly of 20 Mb of `wheat` it planned 101 MB of
 disk where 320 MB were used. The model took the shards that are kept for cleaning to be two thirds of the first round's
 super-k-mers. In fact they grow with k, because fewer super-k-mers repeat: 0.4 bytes for each base of the reads at k=31,
-0.8 at 63, and 1.2 at 113 and 127. The model now goes by the last round.
+0.8 at 63, and 1.2 at 113 and 127.
 
-With that mended, small jobs still spilled 85 to 150 MB on each node, while one of 100 Mb spilled 24 MB. I did not find
-the cause; hash tables that borrow from the same budget are the likeliest. The plan adds a fitted term of at most 128 MiB.
+The second version added a fitted 128 MiB for spills that I could not explain, and was 34 to 39% high on 4 of 20 figures.
+Printing the budget's leases as shards were counted gave the causes. Most were faults of the nodes, not of the estimate.
+
+| What was seen | Remedy |
+|---|---|
+| At k=113, two threads' hash tables leased 229 MB of a budget of 431, where the model allowed 21. Hardly any super-k-mers repeat there, and a key has four words. Kept shards went to disk in their stead. | Tables are sized by distinct records, two for each read. They may lease more only if the kept shards leave it. |
+| Kept shards left room for the tables even when those had taken it, and for the graph while piles still held what the graph would get. | The budget knows what each lease is for. |
+| With `--min-count auto`, no room was kept for the graph until the kept shards were all made. | Its size is guessed from the input until there are fragments. |
+| `skew` needed 37% less than planned, since senders combine its satellite. | The plan runs the table's own sampler over the starts of the files. |
+| A compressed file is read by one node, which keeps a copy of all of it: 31 MB where 20 were planned. | Disk is that of the node with most. |
+
+Sampling the starts of files first took sorted reads for one large repeat, and planned 161 MB where 280 were wanted. Now
+a minimizer must be hot in both halves of the sample. I also took the satellite's share off the kept shards, and disk came
+out 31% low: those hold distinct records, which combining does not lessen.
 
 ## Against runs
 
-`bench/plan.py` gives each run the memory that the plan names, and reports the node that uses most. Nodes have two
-threads. Figures are MB, planned / used. The first seven rows are inputs that played no part in the fitting.
+`bench/plan.py` gives each run the memory that the plan names, and reports the node that uses most. Figures are MB,
+planned / used. The seeds were fresh, and the model was not changed afterwards. Of these rows, earlier seeds of `sorted`
+and the default `skew` had led to the last two mendings. The bases were within 1% each time.
 
-| Input | Nodes | Options | Memory | | Disk | |
+| Input | Nodes × threads | Options | Memory | | Disk | |
 |---|---|---|---|---|---|---|
-| `noisy`, 30 Mb | 3 | unitigs, k=31 | 495 / 461 | +7% | 202 / 201 | +1% |
-| | 5 | default | 476 / 437 | +9% | 256 / 340 | -25% |
-| `diploid`, 30 Mb | 3 | unitigs, k=31 | 495 / 475 | +4% | 202 / 200 | +1% |
-| | 5 | default | 476 / 419 | +14% | 256 / 216 | +18% |
-| `haploid`, 5 Mb, gzip | 3 | unitigs, k=31 | 134 / 96 | **+39%** | 33 / 38 | -12% |
-| | 5 | default | 142 / 103 | **+38%** | 51 / 66 | -22% |
-| `skew`, 100 Mb | 6 | unitigs, k=31 | 790 / 576 | **+37%** | 337 / 335 | 0% |
-| `wheat`, 100 Mb | 6 | default | 1,185 / 1,077 | +10% | 471 / 352 | **+34%** |
-| | 6 | default, `--memory 500M` | 524 / 515 | +2% | 998 / 944 | +6% |
-| `wheat`, 20 Mb | 4 | default | 408 / 329 | +24% | 235 / 251 | -6% |
+| `haploid`, 4 Mb, gzip | 3 × 2 | unitigs, k=31 | 117 / 92 | +28% | 30 / 31 | -3% |
+| | 4 × 2 | default | 153 / 128 | +19% | 27 / 30 | -11% |
+| `skew`, 30 Mb | 4 × 2 | unitigs, k=31 | 344 / 282 | +22% | 152 / 152 | 0% |
+| | 3 × 2 | default | 820 / 693 | +18% | 202 / 210 | -4% |
+| `diploid`, 25 Mb, gzip | 3 × 2 | unitigs, k=63, GFA | 454 / 380 | +19% | 172 / 172 | 0% |
+| | 6 × 1 | default | 340 / 301 | +13% | 100 / 104 | -4% |
+| `noisy`, 40 Mb | 3 × 4 | `-k 31,55` | 785 / 711 | +10% | 270 / 425 | **-36%** |
+| | 4 × 2 | default | 783 / 722 | +8% | 202 / 220 | -8% |
+| | 4 × 2 | default, `--memory 400M` | 419 / 388 | +8% | 566 / 566 | 0% |
+| `sorted`, 30 Mb | 4 × 2 | unitigs, k=31 | 385 / 299 | +29% | 152 / 152 | 0% |
+| `hot`, 30 Mb | 4 × 2 | unitigs, k=31 | 199 / 169 | +18% | 152 / 175 | -13% |
+| `wheat`, 40 Mb | 3 × 4 | default | 1,120 / 948 | +18% | 270 / 281 | -4% |
 
-The bases were within 1% each time. Sixteen of the twenty figures meet the aim, and the four that miss all ask for too
-much. For the bacterium that is 40 MB of fixed allowances. In `skew`, senders combine the satellite's repeats, which
-the model does not count on.
+The four figures that had missed are now +20% and +24% (the bacterium), +12% (`skew` at 100 Mb) and -4% (the disk of
+`wheat` at 100 Mb). Memory always errs high, since a node never fills its limit.
 
-A run that is given far more memory also uses more, since its allocator then keeps what is freed: 710 MB for the last
-row with `--memory 4G`. All these inputs have 150-base reads at 40x. Other coverages were not measured.
+## Where it is wrong
+
+At 0.5% errors, kept shards are a third larger than at 0.18% (1.01 bytes a base against 0.75, at k=63), and the rest goes
+to disk. That is the one miss above. Reads unlike those of the model miss too. These are 800 Mbases of `wheat` with the
+default options, measured before the last two mendings:
+
+| Reads | Memory | Disk |
+|---|---|---|
+| 100 bases | **+32%** | -4% |
+| 250 bases | +10% | -19% |
+| 20x | +5% | **-57%** |
+| 80x | **+52%** | -1% |
+
+A run that is given far more memory also uses more, since its allocator then keeps what is freed.
