@@ -64,12 +64,12 @@ count or contig.
 - **Fixed:** in `partitions` with seed 11, a host was reconnected under a second before the job was stopped, missed the
   end, and failed a minute later. Voters of a serving job now stay longer if nodes are absent, and the unchanged scenario
   passes. A node that is cut off for longer still fails.
-- **Fixed for closed streams, promise 1:** `checker/run --seeds 92091`. One holder of a closed stream's batch was lost and the other cut off.
+- **Fixed, promise 1:** `checker/run --seeds 92091`. One holder of a closed stream's batch was lost and the other cut off.
   A client then sent *other* reads under its name, which were acknowledged, since no member knew the first. When the
   holder came back, the later copy won, and the job failed loudly on the stream's digest where it should have finished.
   Since `dd317f2`, a registrar acknowledges no unknown name of a closed stream while any node is away. The price is that
-  a lost batch can be submitted again only once every node has been started. The test fails without the fix. **The hole
-  remains for a stream that is open,** or that the registrar has not yet heard is closed.
+  a lost batch can be submitted again only once every node has been started. The test fails without the fix. The hole
+  remained for open streams until [witnesses](witnesses.md) replaced that fix.
 - Seeds 92071, 92080 and 92087 failed because their paused nodes got SIGHUP, all at the instant when the shell that had
   started the checker exited.
 

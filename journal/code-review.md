@@ -61,7 +61,7 @@ timed again.
 - **An edit in the middle of a file is noticed by its time of modification alone.**
 - A store that already holds a batch keeps its old epoch when it is sent again. So other reads, submitted under the same
   name in between and never acknowledged, can supersede it. The stream's digest then fails the job. This was seen by
-  reading, and not reproduced.
+  reading; it has since been reproduced and [fixed](witnesses.md).
 - `--without` is for benchmarks and not for users. It stays, out of the short help, since figures are reproduced by it.
 - `Follower::next_bulletin` and `slurm::run` are nearly 60 lines long, and a few more functions over 40. The first is one
   `select!` whose arms share their state.

@@ -8,7 +8,7 @@
 //! | `epochs` | Forms each team, and runs the program on it |
 //! | `job` | The program that takes reads to contigs, run by every member of a team |
 //! | `control` | Who is in the team, and whether the job is over |
-//! | `store` | Saved batches, on this node and on a second |
+//! | `store` | Saved batches, on this node and on a second, and the pledges of their digests |
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the ledger |
 //! | `memory` | What a node needs, and how it divides what it has |

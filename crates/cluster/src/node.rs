@@ -26,12 +26,12 @@ use crate::memory::Workload;
 use crate::platform::Platform;
 use crate::protocol::ledger::{Ledger, Outcome};
 use crate::protocol::messages::GATHERING;
-use crate::protocol::{Purpose, Request, Response};
+use crate::protocol::{Care, Purpose, Request, Response};
 use crate::rpc::{self, Caller};
-use crate::source::BatchId;
+use crate::source::{BatchId, Pledge};
 use crate::store::{Stamp, Store};
 
-/// A batch that comes while the team is forming waits this long for the desk to open.
+/// A batch that comes while the team is forming waits this long for the desk to open, and again for trust.
 const DESK_WAIT: Duration = Duration::from_millis(500);
 /// After the end, members of the council stay this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
@@ -158,16 +158,15 @@ impl Node {
             Request::Stop => self.direct(self.leader.stop()),
             Request::Close { source, extent } => self.direct(self.leader.close(source, extent).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
-            Request::Copy { epoch, id, batch, sync } => {
-                self.hold_copy(Stamp { id, epoch, first: false }, batch, sync).await
+            Request::Copy { epoch, id, batch, care } => {
+                self.hold_copy(Stamp { id, epoch, first: false }, batch, care).await
             }
+            Request::Witness(pledge) => self.witness(pledge).await,
             Request::Relieve { scatter, batch, rank } => match &*station.backlog.lock() {
                 Some(backlog) if backlog.grant(scatter, batch, rank) => Response::Done,
                 _ => Response::Refused("the batch is taken".to_owned()),
             },
-            Request::Reach(source) => {
-                Response::Reach(station.store.holdings(source).last().map_or(0, |held| held.stamp.id.ordinal + 1))
-            }
+            Request::Reach(source) => Response::Reach(station.store.reach(source)),
             Request::Directory | Request::Lookup { .. } if !station.config.terms.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
@@ -212,6 +211,7 @@ impl Node {
         let Ok(Some(desk)) = timeout(DESK_WAIT, async { opened.await.ok()?.clone() }).await else {
             return Response::Later("the team is not ready".to_owned());
         };
+        let is_trusted = self.await_trust(desk.copier.epoch).await;
         let sources = self.station.sources();
         match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
             (None, _) => Response::Refused("the job has no such stream".to_owned()),
@@ -219,22 +219,43 @@ impl Node {
             _ if id.ordinal >= MOST_BATCHES => {
                 Response::Refused("too many batches; use a larger --batch-size".to_owned())
             }
-            (Some(source), Ok(batch)) => desk.submit(source, id.ordinal, batch).await,
+            (Some(source), Ok(batch)) => desk.submit(source, id.ordinal, batch, is_trusted).await,
         }
     }
 
-    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, sync: bool) -> Response {
+    async fn await_trust(&self, epoch: u64) -> bool {
+        let mut bulletins = self.station.bulletin.clone();
+        let news = bulletins.wait_for(|it| it.roster.trusted == epoch || it.roster.epoch > epoch);
+        matches!(timeout(DESK_WAIT, news).await, Ok(Ok(latest)) if latest.roster.trusted == epoch)
+    }
+
+    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, care: Care) -> Response {
         let Ok(batch) = Batch::decode(batch) else {
             return Response::Later("a copy was damaged on its way".to_owned());
         };
-        let limit = self.station.bulletin.borrow().roster.disk_patience();
-        match self.station.store.take(stamp, batch, sync, limit).await {
+        self.keep(stamp.epoch, |limit| self.station.store.take(stamp, batch, care, limit)).await
+    }
+
+    async fn witness(&self, pledge: Pledge) -> Response {
+        self.keep(pledge.epoch, |limit| self.station.store.write(move |store| store.pledge(pledge), true, limit)).await
+    }
+
+    /// Writes for a fellow member. The store's fence is not enough, since that of a new process may be behind.
+    async fn keep<F: Future<Output = io::Result<bool>>>(
+        &self,
+        epoch: u64,
+        write: impl FnOnce(Duration) -> F,
+    ) -> Response {
+        let (is_member, limit) = {
+            let heard = self.station.bulletin.borrow();
+            (heard.admitted && heard.roster.epoch == epoch, heard.roster.disk_patience())
+        };
+        match if is_member { write(limit).await } else { Ok(false) } {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {
                 // The sender accuses the link, and of its two ends the leader could pick the wrong one.
-                if let Some(desk) = self.station.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == stamp.epoch)
-                {
+                if let Some(desk) = self.station.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == epoch) {
                     desk.interrupter.interrupt(Interrupted::Local(error.to_string()));
                 }
                 Response::Later(error.to_string())

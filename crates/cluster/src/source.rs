@@ -1,11 +1,12 @@
 //! Where reads come from, and how their batches are named.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::{Input, InputError};
+use thresh_reads::{Batch, Input, InputError};
 
 pub(crate) const TYPICAL_COMPRESSION: u64 = 5;
 
@@ -19,6 +20,28 @@ pub struct BatchId {
     pub source: SourceId,
     /// Its place in that source, from 0.
     pub ordinal: u64,
+}
+
+impl BatchId {
+    pub(crate) fn all_of(source: SourceId) -> RangeInclusive<Self> {
+        Self { source, ordinal: 0 }..=Self { source, ordinal: u64::MAX }
+    }
+}
+
+/// Says what a stream's batch name stands for. Of two that differ, the earlier was never acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pledge {
+    pub id: BatchId,
+    pub epoch: u64,
+    pub digest: u64,
+    /// Whether the stream ends with this batch.
+    pub is_last: bool,
+}
+
+impl Pledge {
+    pub fn of(id: BatchId, epoch: u64, batch: &Batch) -> Self {
+        Self { id, epoch, digest: batch.digest(), is_last: batch.is_last() }
+    }
 }
 
 /// A fixed hash of plain data.

@@ -10,7 +10,7 @@ use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Phase, Report, State};
 
 pub(crate) struct Progress {
-    /// Only a change of state wakes the watchers.
+    /// Only a change of state, or a request for trust, wakes the watchers.
     report: watch::Sender<Report>,
     gauges: Arc<Gauges>,
     observer: Arc<dyn Observer>,
@@ -61,6 +61,10 @@ impl Reporter {
         self.progress.observer.advance();
     }
 
+    pub fn ask_for_trust(&self) {
+        self.update(|report| report.asks_for_trust = true);
+    }
+
     pub fn all_saved(&self) {
         self.update(|report| report.saved = true);
     }
@@ -82,11 +86,11 @@ impl Reporter {
 
     fn update(&self, change: impl FnOnce(&mut Report)) {
         self.progress.report.send_if_modified(|report| {
-            let before = report.state.clone();
+            let (state, had_asked) = (report.state.clone(), report.asks_for_trust);
             if report.epoch == self.epoch {
                 change(report);
             }
-            report.state != before
+            report.state != state || report.asks_for_trust != had_asked
         });
     }
 }

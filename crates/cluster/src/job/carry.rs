@@ -56,8 +56,8 @@ pub(super) fn recall(crew: &Crew, reads: &Reads, own: Option<Milestone>) -> Resu
         std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)))
     };
     let Some(milestone) = crew.team.all_reduce(own, further)? else { return Ok(None) };
-    let roll = roll::call(crew, &crew.station.store.holdings(milestone.source))?;
-    if roll.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {
+    let roll = roll::call(crew, &crew.station.store.holdings(milestone.source), &[])?;
+    if roll.totals.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {
         return Ok(None);
     }
     Copies::restore(crew, &roll.to_copy)?;

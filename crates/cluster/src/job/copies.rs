@@ -7,6 +7,7 @@ use thresh_reads::Batch;
 use tokio::sync::Semaphore;
 
 use super::crew::Crew;
+use crate::protocol::Care;
 use crate::source::BatchId;
 use crate::store::Stamp;
 
@@ -33,25 +34,25 @@ impl<'a> Copies<'a> {
         crew.reporter.expect(batches.len());
         crew.team.map(batches.to_vec(), |id| {
             let is_irreplaceable = sources.iter().any(|source| source.id == id.source && source.is_stream());
-            copies.send(id, crew.station.store.get(id)?, is_irreplaceable)
+            copies.send(id, crew.station.store.get(id)?, if is_irreplaceable { Care::Sync } else { Care::Write })
         })?;
         copies.finish()
     }
 
     /// Writes the first copy here, and sends the second.
     pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
-        self.send(id, batch.clone(), false)?;
+        self.send(id, batch.clone(), Care::Write)?;
         let is_in_time =
             self.crew.station.store.put(Stamp { id, epoch: self.crew.roster.epoch, first: true }, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }
 
-    fn send(&self, id: BatchId, batch: Batch, sync: bool) -> Result<()> {
+    fn send(&self, id: BatchId, batch: Batch, care: Care) -> Result<()> {
         let bytes = batch.bytes().len().clamp(self.bytes / MOST_IN_FLIGHT, self.bytes);
         let claim = self.crew.team.wait(self.room.clone().acquire_many_owned(bytes as u32))?;
         let (copier, interrupter) = (self.crew.copier.clone(), self.crew.team.interrupter());
         self.crew.team.spawn(async move {
-            copier.copy(id, &batch, sync).await.unwrap_or_else(|cause| interrupter.interrupt(cause));
+            copier.copy(id, &batch, care).await.unwrap_or_else(|cause| interrupter.interrupt(cause));
             drop(claim);
         });
         self.crew.reporter.advance();

@@ -1,9 +1,12 @@
-//! The roll call: each batch's holders tell its registrar, which says who scans it and who makes a second copy.
+//! The roll call: each batch's holders and witnesses tell its registrar, which says who scans it, who makes a second
+//! copy and who becomes a further witness.
+//!
+//! A name stands for what its latest pledge says or, if it has none, for its latest copy.
 //!
 //! No node learns of more than its share of the batches.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,17 +14,23 @@ use thresh_exchange::{Result, Team};
 
 use super::crew::Crew;
 use crate::config::Location;
-use crate::source::{BatchId, Extent, SourceId};
+use crate::source::{BatchId, Extent, Pledge, SourceId};
 use crate::store::Held;
 use crate::store::desk::registrar;
+use crate::store::witnesses::Seating;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Claim {
-    holder: usize,
-    id: BatchId,
-    digest: u64,
-    epoch: u64,
-    first: bool,
+    rank: usize,
+    role: Role,
+    /// A holder tells of its copy in the same terms.
+    says: Pledge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Role {
+    Holder { first: bool },
+    Witness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,83 +42,153 @@ enum Order {
     Copy,
     /// It was never acknowledged, and other reads have since been saved under its name.
     Forget,
+    /// It has too few witnesses.
+    Witness(Pledge),
 }
 
 /// One member's result.
 #[derive(Default)]
 pub(super) struct Roll {
-    /// The digests of the batches that it registers.
+    /// The digests of the batches that it registers, whether or not any member holds them.
     pub register: BTreeMap<BatchId, u64>,
     /// Each batch is scanned by exactly one member. Ascending.
     pub to_scan: Vec<BatchId>,
     /// Batches that it holds and others scan, each with its scanner. Ascending.
     pub to_assist: Vec<(BatchId, usize)>,
     pub to_copy: Vec<BatchId>,
-    /// Of all that the team holds.
-    pub extents: BTreeMap<SourceId, Extent>,
+    pub to_witness: Vec<Pledge>,
+    pub totals: Totals,
 }
 
-pub(super) fn call(crew: &Crew, holdings: &[Held]) -> Result<Roll> {
-    let (team, holder) = (&*crew.team, crew.team.rank());
-    let claim = |held: &Held| Claim {
-        holder,
-        id: held.stamp.id,
-        digest: held.digest,
-        epoch: held.stamp.epoch,
-        first: held.stamp.first,
-    };
-    let claims = send(team, holdings.iter().map(|held| (registrar(held.stamp.id, team.size()), claim(held))))?;
+/// What holds for the whole team.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    /// Of all that the team holds.
+    pub extents: BTreeMap<SourceId, Extent>,
+    /// The highest ordinal known of each source, and whether that batch is its last.
+    tails: BTreeMap<SourceId, (u64, bool)>,
+    /// Whether any member holds less than it did before the roll call.
+    pub has_forgotten: bool,
+}
+
+impl Totals {
+    /// How many batches those sources have whose last one is known.
+    pub fn lengths(&self) -> BTreeMap<SourceId, u64> {
+        self.tails.iter().filter(|(_, tail)| tail.1).map(|(&source, tail)| (source, tail.0 + 1)).collect()
+    }
+
+    fn reach(&mut self, source: SourceId, tail: (u64, bool)) {
+        let known = self.tails.entry(source).or_insert(tail);
+        *known = tail.max(*known);
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        other.extents.into_iter().for_each(|(source, extent)| self.extents.entry(source).or_default().merge(extent));
+        other.tails.into_iter().for_each(|(source, tail)| self.reach(source, tail));
+        Self { has_forgotten: self.has_forgotten || other.has_forgotten, ..self }
+    }
+}
+
+pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result<Roll> {
+    let (team, rank) = (&*crew.team, crew.team.rank());
+    let copies = holdings.iter().map(|&Held { stamp, digest, is_last, .. }| Claim {
+        rank,
+        role: Role::Holder { first: stamp.first },
+        says: Pledge { id: stamp.id, epoch: stamp.epoch, digest, is_last },
+    });
+    let claims = copies.chain(pledges.iter().map(|&says| Claim { rank, role: Role::Witness, says }));
+    let claims = send(team, claims.map(|claim| (registrar(claim.says.id, team.size()), claim)))?;
 
     let firsts = holdings.iter().filter(|held| held.stamp.first).count();
     let (most, all) = team.all_reduce((firsts, firsts), |a, b| (a.0.max(b.0), a.1 + b.1))?;
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
-    let (register, orders) = decide(claims, &crew.locations, firsts_are_even);
+    let streams = crew.station.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
+    let Registrar { register, totals, orders, .. } =
+        Registrar::new(&crew.locations, crew.roster.epoch, streams, firsts_are_even).decide(claims);
 
-    let mut roll = Roll::default();
+    let mut roll = Roll { register, ..Roll::default() };
     for (order, id) in send(team, orders)? {
         match order {
             Order::Scan => roll.to_scan.push(id),
             Order::Assist(scanner) => roll.to_assist.push((id, scanner)),
             Order::Copy => roll.to_copy.push(id),
             Order::Forget => crew.station.store.forget(id),
+            Order::Witness(pledge) => roll.to_witness.push(pledge),
         }
     }
     roll.to_scan.sort_unstable();
     roll.to_assist.sort_unstable();
-    register.iter().for_each(|(id, &digest)| roll.extents.entry(id.source).or_default().add(id.ordinal, digest));
-    roll.extents = team.all_reduce(roll.extents, |mut all, more| {
-        more.into_iter().for_each(|(source, extent)| all.entry(source).or_default().merge(extent));
-        all
-    })?;
-    Ok(Roll { register, ..roll })
+    Ok(Roll { totals: team.all_reduce(totals, Totals::merge)?, ..roll })
 }
 
-/// Each with the rank that it is for.
-type Orders = Vec<(usize, (Order, BatchId))>;
-
 /// A registrar's decisions.
-fn decide(mut claims: Vec<Claim>, locations: &[Location], firsts_are_even: bool) -> (BTreeMap<BatchId, u64>, Orders) {
-    let spans_hosts = Location::span_hosts(locations);
-    let are_apart = |a: usize, b: usize| a != b && (!spans_hosts || locations[a].host != locations[b].host);
-    let (mut register, mut orders, mut scans) = (BTreeMap::new(), Vec::new(), vec![0; locations.len()]);
-    claims.sort_unstable_by_key(|claim| (claim.id, Reverse(claim.epoch), claim.holder));
-    for claims in claims.chunk_by(|a, b| a.id == b.id) {
-        let Claim { id, digest, .. } = claims[0];
-        register.insert(id, digest);
-        let (sound, superseded): (Vec<Claim>, Vec<Claim>) = claims.iter().partition(|claim| claim.digest == digest);
-        orders.extend(superseded.iter().map(|claim| (claim.holder, (Order::Forget, id))));
+struct Registrar<'a> {
+    locations: &'a [Location],
+    seating: Seating,
+    spans_hosts: bool,
+    epoch: u64,
+    streams: BTreeSet<SourceId>,
+    firsts_are_even: bool,
+    /// How many batches it has given each rank.
+    scans: Vec<usize>,
+    register: BTreeMap<BatchId, u64>,
+    totals: Totals,
+    /// Each with the rank that it is for.
+    orders: Vec<(usize, (Order, BatchId))>,
+}
 
+impl<'a> Registrar<'a> {
+    fn new(locations: &'a [Location], epoch: u64, streams: BTreeSet<SourceId>, firsts_are_even: bool) -> Self {
+        let (seating, spans_hosts) = (Seating::of(locations), Location::span_hosts(locations));
+        let (scans, (register, totals, orders)) = (vec![0; locations.len()], Default::default());
+        Self { locations, seating, spans_hosts, epoch, streams, firsts_are_even, scans, register, totals, orders }
+    }
+
+    fn decide(mut self, mut claims: Vec<Claim>) -> Self {
+        claims.sort_unstable_by_key(|it| (it.says.id, it.role != Role::Witness, Reverse(it.says.epoch), it.rank));
+        for claims in claims.chunk_by(|a, b| a.says.id == b.says.id) {
+            let Pledge { id, digest, is_last, .. } = claims[0].says;
+            self.register.insert(id, digest);
+            self.totals.reach(id.source, (id.ordinal, is_last));
+            let (witnesses, holders) = claims.split_at(claims.partition_point(|it| it.role == Role::Witness));
+            let (sound, superseded): (Vec<Claim>, Vec<Claim>) = holders.iter().partition(|it| it.says.digest == digest);
+            self.orders.extend(superseded.iter().map(|claim| (claim.rank, (Order::Forget, id))));
+            self.totals.has_forgotten |= !superseded.is_empty();
+            if !sound.is_empty() {
+                self.totals.extents.entry(id.source).or_default().add(id.ordinal, digest);
+                self.direct_holders(id, &sound);
+            }
+            if self.streams.contains(&id.source) {
+                let latest = witnesses.first().map_or(Pledge { epoch: self.epoch, ..claims[0].says }, |it| it.says);
+                self.find_witnesses(latest, witnesses);
+            }
+        }
+        self
+    }
+
+    fn direct_holders(&mut self, id: BatchId, holders: &[Claim]) {
         // A registrar sees too few of a large team's batches to balance them as well as even ingestion already has.
-        let cost = |claim: &&Claim| (!(firsts_are_even && claim.first), scans[claim.holder], !claim.first);
-        let scanner = sound.iter().min_by_key(cost).expect("the latest claim is sound").holder;
-        scans[scanner] += 1;
+        let cost = |claim: &&Claim| {
+            let is_first = claim.role == Role::Holder { first: true };
+            (!(self.firsts_are_even && is_first), self.scans[claim.rank], !is_first)
+        };
+        let scanner = holders.iter().min_by_key(cost).expect("it has holders").rank;
+        self.scans[scanner] += 1;
         let order_for = |holder| if holder == scanner { Order::Scan } else { Order::Assist(scanner) };
-        orders.extend(sound.iter().map(|claim| (claim.holder, (order_for(claim.holder), id))));
-        if locations.len() > 1 && !sound.iter().any(|claim| are_apart(scanner, claim.holder)) {
-            orders.push((scanner, (Order::Copy, id)));
+        self.orders.extend(holders.iter().map(|claim| (claim.rank, (order_for(claim.rank), id))));
+        let host = |rank: usize| &self.locations[rank].host;
+        let is_apart = |it: &Claim| it.rank != scanner && (!self.spans_hosts || host(it.rank) != host(scanner));
+        if self.locations.len() > 1 && !holders.iter().any(is_apart) {
+            self.orders.push((scanner, (Order::Copy, id)));
         }
     }
-    (register, orders)
+
+    /// Earlier pledges do not count, even of the same reads, since one of other reads may lie in between.
+    fn find_witnesses(&mut self, latest: Pledge, claims: &[Claim]) {
+        let witnesses: Vec<usize> = claims.iter().filter(|claim| claim.says == latest).map(|it| it.rank).collect();
+        let further = self.seating.further_witnesses(&witnesses, latest.id.ordinal as usize);
+        self.orders.extend(further.into_iter().map(|rank| (rank, (Order::Witness(latest), latest.id))));
+    }
 }
 
 /// One exchange of small records. Gives those for this member.
@@ -125,14 +204,37 @@ fn send<T: Serialize + DeserializeOwned>(team: &Team, records: impl IntoIterator
 mod tests {
     use super::*;
 
+    fn id(ordinal: u64) -> BatchId {
+        BatchId { source: 7, ordinal }
+    }
+
+    fn locations() -> [Location; 3] {
+        ["a", "a", "b"].map(|host| Location { host: host.to_owned(), rack: None })
+    }
+
+    fn holder((rank, ordinal, digest, epoch): (usize, u64, u64, u64)) -> Claim {
+        let says = Pledge { id: id(ordinal), epoch, digest, is_last: false };
+        Claim { rank, role: Role::Holder { first: rank == 0 }, says }
+    }
+
+    #[test]
+    fn the_latest_pledge_overrules_any_copy_and_gets_enough_witnesses() {
+        let locations = locations();
+        let witness = |claim| Claim { role: Role::Witness, ..holder(claim) };
+        let latest = witness((0, 0, 5, 3));
+        let claims = vec![holder((2, 0, 6, 4)), witness((2, 0, 6, 2)), witness((1, 0, 5, 1)), latest];
+        let Registrar { register, orders, totals, .. } = Registrar::new(&locations, 5, [7].into(), true).decide(claims);
+        assert_eq!(register, [(id(0), 5)].into());
+        assert!(totals.extents.is_empty() && totals.has_forgotten);
+        let expected = [(2, Order::Forget), (2, Order::Witness(latest.says)), (1, Order::Witness(latest.says))];
+        assert_eq!(orders, expected.map(|(rank, order)| (rank, (order, id(0)))));
+    }
+
     #[test]
     fn a_batch_is_copied_unless_two_hosts_hold_its_latest_content() {
-        let locations = ["a", "a", "b"].map(|host| Location { host: host.to_owned(), rack: None });
-        let id = |ordinal| BatchId { source: 7, ordinal };
-        let claim =
-            |(holder, ordinal, digest, epoch)| Claim { holder, id: id(ordinal), digest, epoch, first: holder == 0 };
-        let claims = [(0, 0, 5, 1), (2, 0, 5, 1), (0, 1, 6, 1), (1, 1, 6, 1), (0, 2, 7, 1), (2, 2, 8, 2)].map(claim);
-        let (register, orders) = decide(claims.to_vec(), &locations, true);
+        let locations = locations();
+        let claims = [(0, 0, 5, 1), (2, 0, 5, 1), (0, 1, 6, 1), (1, 1, 6, 1), (0, 2, 7, 1), (2, 2, 8, 2)].map(holder);
+        let Registrar { register, orders, .. } = Registrar::new(&locations, 3, [].into(), true).decide(claims.to_vec());
         assert_eq!(register.into_values().collect::<Vec<_>>(), [5, 6, 8]);
         let (scan, copy, forget) = (Order::Scan, Order::Copy, Order::Forget);
         let expected = [

@@ -21,6 +21,8 @@ pub struct Ledger {
     /// What each node named when it first joined. If all name the same, that is under node 0.
     pub(crate) declarations: BTreeMap<usize, Vec<SourceId>>,
     pub(crate) view: View,
+    /// The latest epoch whose team was allowed to acknowledge batches, or 0.
+    pub(crate) trusted: u64,
     pub(crate) faults: Vec<Fault>,
     /// With the incarnations that it applies to. Processes started later begin a new run on the same sources.
     pub(crate) outcome: Option<(Outcome, BTreeSet<u64>)>,
@@ -61,6 +63,8 @@ pub enum Command {
     Close(SourceId, Extent),
     /// Starts an epoch, because of these faults.
     Regroup(View, Vec<Fault>),
+    /// Lets the team of this epoch acknowledge batches, unless another has followed it.
+    Trust(u64),
     /// Ends the run of these incarnations.
     End(Outcome, BTreeSet<u64>),
     /// Forgets a run that has ended, and keeps its sources.
@@ -86,7 +90,8 @@ impl thresh_council::Ledger for Ledger {
                 self.faults.extend(faults);
                 self.faults.drain(..self.faults.len().saturating_sub(MOST_FAULTS));
             }
-            Command::Regroup(..) => {}
+            Command::Trust(epoch) if epoch == self.view.epoch => self.trusted = epoch,
+            Command::Regroup(..) | Command::Trust(_) => {}
             Command::End(outcome, witnesses) => drop(self.outcome.get_or_insert((outcome, witnesses))),
             Command::Restart => {
                 self.outcome = None;

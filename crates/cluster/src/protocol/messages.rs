@@ -89,6 +89,8 @@ pub(crate) struct Report {
     pub total: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
+    /// Whether its team has done what it must before it acknowledges batches.
+    pub asks_for_trust: bool,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
     /// Whether it has seen the contigs published, in this epoch or an earlier one.
@@ -135,6 +137,8 @@ pub(crate) struct Roster {
     pub absent: Vec<usize>,
     pub patience: Duration,
     pub spans_hosts: bool,
+    /// The latest epoch whose team was allowed to acknowledge batches, or 0. It may come to be this one.
+    pub trusted: u64,
 }
 
 impl Roster {

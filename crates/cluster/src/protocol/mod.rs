@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::directory::Directory;
 use self::messages::{Beat, Bulletin};
 use self::status::Status;
-use crate::source::{BatchId, Extent, SourceId};
+use crate::source::{BatchId, Extent, Pledge, SourceId};
 
 /// Names one scatter: the epoch, the manifest of the input, and k.
 pub(crate) type ScatterId = (u64, u64, usize);
@@ -28,6 +28,15 @@ pub(crate) enum Purpose {
         epoch: u64,
         from: usize,
     },
+}
+
+/// What a node does with a copy before it answers. Each includes the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Care {
+    Write,
+    Sync,
+    /// It becomes a witness too.
+    Pledge,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,10 +59,12 @@ pub(crate) enum Request {
     Stop,
     /// To a batch's registrar in that epoch: save it.
     Submit { epoch: u64, id: BatchId, batch: Bytes },
-    /// To any node: one more than the last ordinal that it holds of a source.
+    /// To any node: one more than the last ordinal that it knows of in a stream.
     Reach(SourceId),
     /// To any node: hold the second copy of a batch.
-    Copy { epoch: u64, id: BatchId, batch: Bytes, sync: bool },
+    Copy { epoch: u64, id: BatchId, batch: Bytes, care: Care },
+    /// To a member of the pledge's epoch: sync it.
+    Witness(Pledge),
     /// To a batch's scanner: leave it to the member of this rank.
     Relieve { scatter: ScatterId, batch: usize, rank: usize },
     /// To any node: who owns which k-mers.

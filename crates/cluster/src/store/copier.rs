@@ -1,17 +1,19 @@
-//! Where a node's second copies go, and their way there.
+//! Where a node's second copies and third pledges go, and their way there.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
+use super::witnesses::Seating;
 use crate::config::Location;
-use crate::protocol::{Request, Response};
+use crate::protocol::{Care, Request, Response};
 use crate::rpc::Caller;
-use crate::source::{BatchId, SourceId};
+use crate::source::{BatchId, Pledge, SourceId};
 
 /// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
 const MOST_PARTNERS: usize = 16;
@@ -49,8 +51,12 @@ pub(crate) struct Copier {
     /// On whose connections nothing waits for a disk.
     pub prober: Caller,
     pub epoch: u64,
-    /// Each partner's rank and node number. Empty if the job has one node.
-    pub partners: Vec<(usize, usize)>,
+    pub rank: usize,
+    /// The node number of each rank.
+    pub members: Vec<usize>,
+    pub seating: Seating,
+    /// Their ranks. Empty if the job has one node.
+    pub partners: Vec<usize>,
     pub turns: Turns,
     pub limit: Duration,
     /// That of a link.
@@ -58,14 +64,23 @@ pub(crate) struct Copier {
 }
 
 impl Copier {
-    /// Has the next partner write a batch, and sync it if asked to.
-    pub async fn copy(&self, id: BatchId, batch: &Batch, sync: bool) -> Result<(), Interrupted> {
+    /// Has the next partner take a batch. One that is pledged gets enough witnesses, of which this member must be one.
+    pub async fn copy(&self, id: BatchId, batch: &Batch, care: Care) -> Result<(), Interrupted> {
         if self.partners.is_empty() {
             return Ok(());
         }
-        let (peer, node) = self.partners[self.turns.take(id.source) % self.partners.len()];
-        let request = Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), sync };
-        let cause = match self.call(node, &request).await {
+        let partner = self.partners[self.turns.take(id.source) % self.partners.len()];
+        let mut requests = vec![(partner, Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), care })];
+        if care == Care::Pledge {
+            // Each partner has its own, which bounds the connections.
+            let witnesses = self.seating.further_witnesses(&[self.rank, partner], self.rank + partner);
+            requests.extend(witnesses.into_iter().map(|it| (it, Request::Witness(Pledge::of(id, self.epoch, batch)))));
+        }
+        try_join_all(requests.iter().map(|(peer, request)| self.demand(*peer, request))).await.map(drop)
+    }
+
+    async fn demand(&self, peer: usize, request: &Request) -> Result<(), Interrupted> {
+        let cause = match self.call(self.members[peer], request).await {
             Ok(Response::Done) => return Ok(()),
             Ok(Response::Later(cause)) => cause,
             Ok(other) => format!("an unexpected answer, {other:?}"),

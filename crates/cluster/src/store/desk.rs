@@ -1,7 +1,11 @@
 //! Where clients hand in batches.
 //!
-//! In each epoch every batch name has one *registrar*, which has learnt from the roll call what any member holds under
-//! that name. So it alone can tell a batch that is sent again, which is welcome, from another under the same name.
+//! In each epoch every batch name has one *registrar*, which has learnt from the roll call what any member holds or
+//! has witnessed under that name. So it alone can tell a batch that is sent again, which is welcome, from another under
+//! the same name. It acts only in a team that is trusted to know of every batch that has been acknowledged.
+//!
+//! Each acknowledgement, even of a batch that is sent again, follows a pledge of the present epoch. Other reads under
+//! that name can then have been pledged only in an earlier epoch, and every later roll call prefers the later pledge.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,8 +16,8 @@ use thresh_reads::Batch;
 
 use super::copier::Copier;
 use super::{Stamp, Store};
-use crate::protocol::Response;
-use crate::source::{BatchId, Source, hash_of};
+use crate::protocol::{Care, Response};
+use crate::source::{BatchId, Source, SourceId, hash_of};
 
 /// The rank that registers a batch, in a team of `size`.
 pub(crate) fn registrar(id: BatchId, size: usize) -> usize {
@@ -25,40 +29,36 @@ pub(crate) struct Desk {
     pub store: Arc<Store>,
     pub copier: Arc<Copier>,
     pub interrupter: Interrupter,
-    pub rank: usize,
-    pub size: usize,
-    /// Whether the job has had two hosts, and now has one.
-    pub lacks_second_host: bool,
-    /// Whether some of the job's nodes are not in the team, so that the register may lack what they hold.
-    pub lacks_nodes: bool,
+    /// Why this team cannot be trusted to acknowledge batches, if it cannot.
+    pub hindrance: Option<String>,
+    /// How many batches those streams have whose last one is known. This outlasts a ledger that is rolled back.
+    pub lengths: BTreeMap<SourceId, u64>,
     /// The digest under each name that this member registers.
     pub register: Mutex<BTreeMap<BatchId, u64>>,
 }
 
 impl Desk {
-    /// Answers [`Response::Done`] only once the batch is synced on two nodes.
-    pub async fn submit(&self, source: &Source, ordinal: u64, batch: Batch) -> Response {
+    /// Answers [`Response::Done`] only once the batch is synced on two nodes, and its pledge on enough witnesses.
+    pub async fn submit(&self, source: &Source, ordinal: u64, batch: Batch, is_trusted: bool) -> Response {
         let id = BatchId { source: source.id, ordinal };
-        if registrar(id, self.size) != self.rank {
+        if registrar(id, self.copier.members.len()) != self.copier.rank {
             return Response::Later("another node registers this batch".to_owned());
         }
         if source.closed.is_some_and(|extent| ordinal >= extent.batches) {
             return Response::Refused(format!("{source} is closed, and has no batch {ordinal}"));
         }
-        // Every batch of a closed stream has been saved once. Only its holders can tell whether this is the same.
-        if source.closed.is_some() && self.lacks_nodes && !self.register.lock().contains_key(&id) {
-            let remedy = "start the missing nodes, with empty folders if theirs are lost";
-            return Response::Later(format!("a missing node may hold batch {ordinal} of {source}; {remedy}"));
+        if !is_trusted {
+            return Response::Later(self.hindrance.as_deref().unwrap_or("the team is not ready").to_owned());
+        }
+        if let Some(length) = self.lengths.get(&source.id).filter(|&&length| ordinal >= length) {
+            return Response::Refused(format!("{source} has ended after {length} batches, and cannot be added to"));
         }
         if *self.register.lock().entry(id).or_insert(batch.digest()) != batch.digest() {
             return Response::Refused(format!("batch {ordinal} of {source} was submitted before with other reads"));
         }
-        if self.lacks_second_host {
-            return Response::Later("no second host is left to hold a copy".to_owned());
-        }
         let stamp = Stamp { id, epoch: self.copier.epoch, first: true };
-        let here = self.store.take(stamp, batch.clone(), true, self.copier.limit);
-        let (here, there) = tokio::join!(biased; here, self.copier.copy(id, &batch, true));
+        let here = self.store.take(stamp, batch.clone(), Care::Pledge, self.copier.limit);
+        let (here, there) = tokio::join!(biased; here, self.copier.copy(id, &batch, Care::Pledge));
         match here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time)) {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),

@@ -1,4 +1,5 @@
-//! The batches that a node holds, and how a batch comes to be on two nodes.
+//! The batches that a node holds, and how a batch comes to be on two nodes. A streamed batch also has a
+//! [`Pledge`], which is on three.
 //!
 //! # Invariants
 //!
@@ -6,12 +7,14 @@
 //!   roll call finds one copy and makes another. Damage seldom comes alone, and each find costs an epoch, so the first
 //!   has the whole store checked.
 //! - Once it is fenced at an epoch, a store takes nothing from an earlier one. So whatever is acknowledged in one
-//!   epoch is in the holdings with which both of its holders begin the next.
+//!   epoch is in the holdings with which both of its holders begin the next, and likewise for its witnesses.
 //! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
 
 pub mod copier;
 pub mod desk;
+mod pledges;
 mod segment;
+pub mod witnesses;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -23,8 +26,10 @@ pub(crate) use segment::Stamp;
 use thresh_reads::{Batch, Summary};
 use tokio::time::{Instant, timeout_at};
 
+use self::segment::Record;
 use crate::platform::{File, Platform};
-use crate::source::{BatchId, SourceId};
+use crate::protocol::Care;
+use crate::source::{BatchId, Pledge, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
 
@@ -45,9 +50,10 @@ impl Held {
     }
 
     fn read(&self) -> io::Result<Batch> {
-        let (stamp, batch) = segment::read(&*self.file, self.offset)?;
-        let is_right = stamp.id == self.stamp.id && batch.digest() == self.digest;
-        is_right.then_some(batch).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "another is in its place"))
+        match segment::read(&*self.file, self.offset)? {
+            Record::Copy(stamp, batch) if stamp.id == self.stamp.id && batch.digest() == self.digest => Ok(batch),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "another is in its place")),
+        }
     }
 }
 
@@ -63,6 +69,7 @@ pub(crate) struct Store {
 #[derive(Default)]
 struct State {
     held: BTreeMap<BatchId, Held>,
+    pledges: BTreeMap<BatchId, Pledge>,
     fence: u64,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
     idle: Vec<(Arc<dyn File>, u64)>,
@@ -76,15 +83,14 @@ struct State {
 impl Store {
     /// Takes in whatever is sound in the node's folder. It blocks.
     pub fn open(platform: Platform, incarnation: u64) -> io::Result<Self> {
-        let mut state = State::default();
+        let (mut state, mut copies) = (State::default(), Vec::new());
         let mut names = platform.disk.list()?;
         names.sort();
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
-            let take_in = |offset, stamp: Stamp, batch: &Batch| {
-                if state.held.get(&stamp.id).is_none_or(|known| known.stamp.epoch < stamp.epoch) {
-                    state.held.insert(stamp.id, Held::new(stamp, batch, file.clone(), offset));
-                }
+            let take_in = |offset, record| match record {
+                Record::Copy(stamp, batch) => copies.push(Held::new(stamp, &batch, file.clone(), offset)),
+                Record::Pledge(pledge) => state.learn(pledge),
             };
             if let Err(error) = segment::scan(&*file, take_in) {
                 tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
@@ -93,6 +99,10 @@ impl Store {
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
+        // Of several under one name, the pledged one counts, or else the latest.
+        let is_pledged = |held: &Held| state.pledges.get(&held.stamp.id).is_some_and(|it| it.digest == held.digest);
+        copies.sort_by_key(|held| (is_pledged(held), held.stamp.epoch));
+        state.held.extend(copies.into_iter().map(|held| (held.stamp.id, held)));
         Ok(Self {
             platform,
             incarnation,
@@ -109,8 +119,7 @@ impl Store {
 
     /// The copies held of a source, in order.
     pub fn holdings(&self, source: SourceId) -> Vec<Held> {
-        let all = BatchId { source, ordinal: 0 }..=BatchId { source, ordinal: u64::MAX };
-        self.state.lock().held.range(all).map(|(_, held)| held.clone()).collect()
+        self.state.lock().held.range(BatchId::all_of(source)).map(|(_, held)| held.clone()).collect()
     }
 
     /// Writes a copy, unless a sound one is already here, and does not sync it. It blocks.
@@ -122,27 +131,35 @@ impl Store {
         if is_held(&self.state.lock()) {
             let _ = self.get(stamp.id);
         }
-        let idle = {
-            let mut state = self.state.lock();
+        {
+            let state = self.state.lock();
             state.check()?;
             if stamp.epoch < state.fence || is_held(&state) {
                 return Ok(stamp.epoch >= state.fence);
             }
-            state.idle.pop()
-        };
-        let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
-        let written = segment::write(&*file, offset, stamp, batch);
-        let held = Held::new(stamp, batch, file.clone(), offset);
+        }
+        let (file, offset) = self.append(|file, offset| segment::write_copy(file, offset, stamp, batch))?;
+        let held = Held::new(stamp, batch, file, offset);
 
         let mut state = self.state.lock();
-        state.idle.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
-        written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
-        state.note_unsynced(&file);
         let is_in_time = stamp.epoch >= state.fence;
         if is_in_time && !is_held(&state) {
             state.held.insert(stamp.id, held);
         }
         Ok(is_in_time)
+    }
+
+    /// Has a record written at the end of a segment, and gives its place.
+    fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
+        let idle = self.state.lock().idle.pop();
+        let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
+        let written = write(&*file, offset);
+
+        let mut state = self.state.lock();
+        state.idle.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
+        written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
+        state.note_unsynced(&file);
+        Ok((file, offset))
     }
 
     fn new_segment(&self) -> io::Result<(Arc<dyn File>, u64)> {
@@ -200,14 +217,27 @@ impl Store {
         self.platform.scheduler.offload(sync).await
     }
 
-    /// [`Store::put`] for tasks, followed by a sync if asked for.
+    /// [`Store::put`] for tasks.
+    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, care: Care, limit: Duration) -> io::Result<bool> {
+        let pledge = (care == Care::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));
+        let write =
+            move |store: &Store| Ok(store.put(stamp, &batch)? && pledge.map_or(Ok(true), |it| store.pledge(it))?);
+        self.write(write, care != Care::Write, limit).await
+    }
+
+    /// Runs `write`, which blocks and gives whether it was in time, and then syncs if asked to.
     ///
     /// A disk may hang instead of failing. `limit` runs from the start of the sync under way, so that is waited out once.
-    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, sync: bool, limit: Duration) -> io::Result<bool> {
+    pub async fn write(
+        self: &Arc<Self>,
+        write: impl FnOnce(&Store) -> io::Result<bool> + Send + 'static,
+        sync: bool,
+        limit: Duration,
+    ) -> io::Result<bool> {
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
         let taken = async {
-            let is_in_time = self.platform.scheduler.offload(move || store.put(stamp, &batch)).await?;
+            let is_in_time = self.platform.scheduler.offload(move || write(&store)).await?;
             if is_in_time && sync {
                 self.sync().await?;
             }

@@ -4,14 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thresh_cluster::{Client, ClientError, Extent, Submission};
 use thresh_dna::{Kmer, with_width};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::entropy::{millis, one_in, pick};
 use crate::judge::Judge;
-use crate::workload::Workload;
+use crate::workload::{Input, Workload};
+
+/// What a client is told whose batch differs from the one that has its name.
+pub const OTHER_READS: &str = "before with other reads";
+const FORGERS_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Submits a stream from its start, several batches at a time and some of them twice, and closes it.
 pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
@@ -35,9 +40,32 @@ async fn submit_batch(stream: &Submission<'_>, judge: &Judge, input: usize, ordi
     let other = pick(batches);
     if one_in(16) && other.digest() != batches[ordinal].digest() && stream.submit(ordinal as u64, &other).await.is_ok()
     {
-        judge.took_other_reads(input, ordinal);
+        judge.took_other_reads(&format!("batch {ordinal} of input {input}"));
     }
     Ok(())
+}
+
+/// Sends other reads under names that have been acknowledged, for as long as the job runs and whatever befalls it.
+pub async fn forge(client: Arc<Client>, judge: Arc<Judge>) -> Result<(), ClientError> {
+    let attempt = async |(input, ordinal): (usize, usize)| {
+        let Input { declared, batches, .. } = &judge.workload.inputs[input];
+        let other = pick(batches);
+        if other.digest() == batches[ordinal].digest() {
+            return;
+        }
+        let submit = async { client.stream(&declared.name).await?.submit(ordinal as u64, &other).await };
+        match timeout(FORGERS_PATIENCE, submit).await {
+            Ok(Ok(())) => judge.took_other_reads(&format!("batch {ordinal} of input {input}")),
+            Ok(Err(ClientError::Refused(reason))) => {
+                judge.count("forgeries refused", reason.contains(OTHER_READS).into())
+            }
+            _ => {}
+        }
+    };
+    loop {
+        join_all(judge.some_acknowledged(4).into_iter().map(&attempt)).await;
+        sleep(millis(50..=500)).await;
+    }
 }
 
 /// Looks up k-mers over and over. Once the faults are over and the job has published, it stops the job.

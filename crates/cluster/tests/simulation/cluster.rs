@@ -27,6 +27,7 @@ pub enum Role {
     /// Of this input.
     Submitter(usize),
     Querier,
+    Forger,
 }
 
 pub struct Cluster {
@@ -72,6 +73,7 @@ impl Cluster {
         let mut roles = vec![Role::Node; workload.nodes()];
         roles.extend(workload.streams().map(|(input, _)| Role::Submitter(input)));
         roles.extend(workload.terms.serve.then_some(Role::Querier));
+        roles.extend(workload.streams().next().map(|_| Role::Forger));
         Self {
             network: Network::new(pick(&[200, 4 << 10, 1 << 20])),
             pauses: vec![0; roles.len()],
@@ -134,6 +136,7 @@ impl Cluster {
         async move {
             let result = match role {
                 Role::Submitter(input) => clients::submit(client, judge, input).await,
+                Role::Forger => clients::forge(client, judge).await,
                 _ => clients::query(client, judge, is_calm).await,
             };
             window.lock().exit = Some(result.map_err(|error| error.to_string()));

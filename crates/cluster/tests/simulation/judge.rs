@@ -12,6 +12,7 @@ use thresh_cluster::{CONTIGS, GRAPH, MANIFEST};
 use thresh_rules::format::spectrum_tsv;
 
 use crate::disk::{Disk, Image};
+use crate::entropy::pick;
 use crate::workload::Workload;
 
 pub struct Judge {
@@ -167,9 +168,16 @@ impl Judge {
         image.values().any(|file| memchr::memmem::find(file, batch).is_some())
     }
 
-    /// Promise 2: a name stands for one batch.
-    pub fn took_other_reads(&self, input: usize, ordinal: usize) {
-        assert!(self.excuse().is_some(), "promise 2: batch {ordinal} of input {input} is taken with other reads");
+    /// Draws names that have been acknowledged, by input and ordinal.
+    pub fn some_acknowledged(&self, most: usize) -> Vec<(usize, usize)> {
+        let all = Vec::from_iter(self.record.lock().acknowledged.iter().copied());
+        (0..most.min(all.len())).map(|_| pick(&all)).collect()
+    }
+
+    /// Promise 2: a name stands for one batch, even once both copies are lost, for as long as the council is sound.
+    pub fn took_other_reads(&self, which: &str) {
+        let is_excused = self.excuse().is_some() && self.has_council_forgotten();
+        assert!(is_excused, "promise 2: other reads are taken under an acknowledged name: {which}");
     }
 
     /// A client is about to close its stream.

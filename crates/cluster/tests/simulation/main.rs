@@ -38,9 +38,14 @@ fn seeds_keep_every_promise() {
     if seeds.count() >= USUAL_SEEDS.count() {
         let phases = PHASES.map(|phase| format!("faults in phase {phase}"));
         let kinds = Kind::ALL.map(|kind| format!("faults of kind {kind:?}"));
-        let others =
-            ["faults after the first round", "faults never mended", "acknowledgements checked", "lookups checked"]
-                .map(String::from);
+        let others = [
+            "faults after the first round",
+            "faults never mended",
+            "acknowledgements checked",
+            "forgeries refused",
+            "lookups checked",
+        ]
+        .map(String::from);
         for what in phases.iter().chain(&kinds).chain(&others) {
             assert!(tally.get(what).is_some_and(|&times| times > 0), "no {what}");
         }
@@ -65,6 +70,7 @@ fn seeds_that_once_failed_pass() {
         ("a node kept the sources of a lost ledger", &[3054]),
         ("a copy to a partner out of reach waited as if for a disk", &[17775, 18540, 24883]),
         ("a council file that could not be read was written over", &[21471]),
+        ("failing disks made a broken link slow to find", &[1304]),
     ];
     campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect());
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use thresh_cluster::Phase;
 
+use crate::clients::OTHER_READS;
 use crate::cluster::{CANNOT_START, Cluster, Place, Role};
 use crate::disk::Image;
 use crate::entropy::{millis, one_in};
@@ -207,6 +208,10 @@ impl World {
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
+        } else if reason.contains(OTHER_READS) {
+            // The forger has been first. To keep trying would only keep the job from failing.
+            self.judge.took_other_reads(&reason);
+            self.gone.insert(port);
         } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {

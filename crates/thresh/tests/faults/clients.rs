@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use thresh_cluster::{ClientError, Role};
+use thresh_cluster::Role;
 
-use crate::harness::{Job, SAMPLE, STREAM, Setup, Stream, eventually};
+use crate::harness::{Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually};
 use crate::rig::Spot;
 
 /// Pipes half of the stream into `thresh submit`, and kills that once it has had batches acknowledged.
@@ -14,11 +14,6 @@ fn lose_a_client(job: &Job) {
     pipe.write_all(&text[..text.len() / 4 * 3]).unwrap();
     eventually("batches are saved", || (client.output().matches("saved").count() > 3).then_some(()));
     client.kill();
-}
-
-#[track_caller]
-fn assert_refused(answer: Result<(), ClientError>, words: &str) {
-    assert!(matches!(&answer, Err(ClientError::Refused(reason)) if reason.contains(words)), "{answer:?}");
 }
 
 #[test]
@@ -106,21 +101,5 @@ fn a_stream_cannot_be_closed_short_nor_grow_once_closed() {
     job.await_hold(0);
     assert_refused(stream.submit(SAMPLE.batches.len(), &SAMPLE.batches[0]), "closed");
     job.release_all();
-    job.succeeds();
-}
-
-#[test]
-fn other_reads_cannot_take_the_place_of_a_closed_streams_batch_while_its_holders_are_away() {
-    let mut job = Setup::nodes(5).start();
-    job.run_until([4], Spot::COUNT);
-    let stream = job.stream();
-    job.kill([0, 1]);
-    job.release_all();
-    job.await_pause("on no live node");
-
-    let forgery = &SAMPLE.batches[0];
-    let mut others = 1..SAMPLE.batches.len();
-    assert!(others.all(|ordinal| stream.try_to_submit(ordinal, forgery).is_err()), "a forgery was acknowledged");
-    [0, 1].into_iter().for_each(|node| job.start_node(node));
     job.succeeds();
 }

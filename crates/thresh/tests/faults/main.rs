@@ -7,7 +7,7 @@
 //!
 //! | Promise | Tests |
 //! |---|---|
-//! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`] |
+//! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
 //! | 2. Each read counts once | [`clients`], [`messages`] |
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`] |
@@ -20,6 +20,7 @@ mod rig;
 mod clients;
 mod crashes;
 mod disks;
+mod forgeries;
 mod launcher;
 mod lookups;
 mod losses;

@@ -191,12 +191,18 @@ impl Coordinator {
         } else if let Some((view, faults)) = regrouping {
             effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
             commands.push(Command::Regroup(view, faults));
+        } else if self.is_asked_for_trust() {
+            commands.push(Command::Trust(self.ledger.view.epoch));
         }
         if !commands.is_empty() {
             self.proposing = true;
             effects.push(Effect::Propose(Command::All(commands)));
         }
         effects
+    }
+
+    fn is_asked_for_trust(&self) -> bool {
+        self.ledger.trusted != self.ledger.view.epoch && self.reports().any(|(_, report)| report.asks_for_trust)
     }
 
     fn nodes(&self) -> usize {

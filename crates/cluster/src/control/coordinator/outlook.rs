@@ -25,12 +25,21 @@ impl Coordinator {
         let View { epoch, ref members, patience, spans_hosts } = self.ledger.view;
         let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
         let (sources_version, outcome) = (self.ledger.sources_version(), self.outcome().cloned());
+        let trusted = self.ledger.trusted;
         Bulletin {
-            edition: hash_of(&(self.config.incarnation, self.ledger.job, epoch, sources_version, &outcome, &voters)),
+            edition: hash_of(&(
+                self.config.incarnation,
+                self.ledger.job,
+                epoch,
+                trusted,
+                sources_version,
+                &outcome,
+                &voters,
+            )),
             job: self.ledger.job.unwrap_or_default(),
             leader: self.config.node,
             voters,
-            roster: Roster { epoch, absent, patience, spans_hosts },
+            roster: Roster { epoch, absent, patience, spans_hosts, trusted },
             admitted: false,
             sources_version,
             sources: (epoch > 0).then(|| self.ledger.sources.clone()),

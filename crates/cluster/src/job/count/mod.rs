@@ -268,7 +268,8 @@ impl Table {
         let work: Vec<_> = lacking.zip(crew.copier.partners.iter().copied().cycle()).collect();
         let spares = Arc::new(Spares { budget: crew.station.budget.clone(), arrived: Mutex::default() });
         crew.team.exchange_into(spares.clone(), |post| {
-            let send = |((&shard, sealed), (partner, node)): ((&u32, &mut Sealed), _)| {
+            let send = |((&shard, sealed), partner): ((&u32, &mut Sealed), usize)| {
+                let node = crew.members[partner];
                 sealed.spare_on = Some(node);
                 let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
                 let fragments = sealed.fragments.as_ref().expect("the threshold was given").0.to_bytes();

@@ -27,6 +27,7 @@ use crate::source::Source;
 use crate::store::Store;
 use crate::store::copier::{Copier, Turns, partners};
 use crate::store::desk::Desk;
+use crate::store::witnesses::Seating;
 
 /// The parts of a node that outlast its epochs.
 pub(crate) struct Station {
@@ -75,7 +76,10 @@ impl Crew {
             prober,
             patience: roster.patience,
             epoch: roster.epoch,
-            partners: partners(team.rank(), &locations).into_iter().map(|rank| (rank, members[rank])).collect(),
+            rank: team.rank(),
+            members: members.clone(),
+            seating: Seating::of(&locations),
+            partners: partners(team.rank(), &locations),
             turns: Turns::default(),
             limit: roster.disk_patience(),
         };

@@ -91,7 +91,7 @@ impl Census {
         let batches =
             if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
         let remedy = if source.is_stream() {
-            "start all nodes and submit the stream again"
+            "submit the stream again"
         } else {
             "let a node read the file, as it was when the job began"
         };

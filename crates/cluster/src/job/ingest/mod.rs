@@ -8,6 +8,7 @@
 
 mod census;
 mod files;
+mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -53,21 +54,24 @@ pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
 pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
     crew.enter(0, Phase::Ingest);
-    let (mut files, mut is_desk_open) = (crew.config().inputs.clone(), false);
+    let (mut files, mut desk, mut is_checked) = (crew.config().inputs.clone(), None, false);
     loop {
         let sources = crew.station.sources();
         let (holdings, censuses) = take_census(crew, &sources, &mut files)?;
         let is_complete = censuses.iter().all(Census::is_complete);
-        if is_complete || !is_desk_open {
-            let mut roll =
-                if censuses.iter().all(Census::is_blank) { Roll::default() } else { roll::call(crew, &holdings)? };
-            if !is_desk_open {
-                is_desk_open = true;
-                open_desk(crew, std::mem::take(&mut roll.register));
+        if is_complete || !is_checked {
+            let mut roll = call_roll(crew, &sources, &censuses, &holdings)?;
+            if desk.is_none() {
+                desk = Some(open_desk(crew, &sources, &censuses, &mut roll)?);
             }
             crew.reporter.set_state(State::Working);
             Copies::restore(crew, &roll.to_copy)?;
+            if roll.totals.has_forgotten {
+                // The census counted those copies.
+                continue;
+            }
             check_contents(crew, &sources, &censuses, &roll, unchanged)?;
+            is_checked = true;
             if is_complete {
                 return seal(crew, &holdings, roll);
             }
@@ -77,7 +81,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
             crew.reporter.set_state(State::Working);
             files::read(crew, &sources, &files, &censuses, &errands[crew.team.rank()])?;
         } else {
-            await_rest(crew, &sources, &censuses)?;
+            await_rest(crew, &sources, &censuses, desk.as_ref().and_then(|desk| desk.hindrance.clone()))?;
         }
         crew.barrier()?;
     }
@@ -101,29 +105,49 @@ fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Resul
     Ok((holdings.concat(), all))
 }
 
-fn open_desk(crew: &Crew, register: BTreeMap<BatchId, u64>) {
-    crew.station.desk.send_replace(Some(Arc::new(Desk {
+fn call_roll(crew: &Crew, sources: &[Source], censuses: &[Census], holdings: &[Held]) -> Result<Roll> {
+    if !sources.iter().any(Source::is_stream) && censuses.iter().all(Census::is_blank) {
+        return Ok(Roll::default());
+    }
+    let pledges: Vec<_> = sources.iter().flat_map(|source| crew.station.store.pledges(source.id)).collect();
+    roll::call(crew, holdings, &pledges)
+}
+
+fn open_desk(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &mut Roll) -> Result<Arc<Desk>> {
+    let streams = || sources.iter().zip(censuses).filter(|(source, _)| source.is_stream());
+    let held = |source: &Source| roll.totals.extents.get(&source.id).copied().unwrap_or_default();
+    let hindrance = if crew.lacks_second_host() {
+        Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned())
+    } else if streams().all(|(source, census)| census.closed == Some(held(source))) {
+        // A team that holds all that the streams were closed with has nothing to learn from others.
+        None
+    } else {
+        trust::doubt(crew)?
+    };
+    let desk = Arc::new(Desk {
         store: crew.station.store.clone(),
         copier: crew.copier.clone(),
         interrupter: crew.team.interrupter(),
-        rank: crew.team.rank(),
-        size: crew.team.size(),
-        lacks_second_host: crew.lacks_second_host(),
-        lacks_nodes: !crew.roster.absent.is_empty(),
-        register: Mutex::new(register),
-    })));
+        hindrance,
+        lengths: roll.totals.lengths(),
+        register: Mutex::new(std::mem::take(&mut roll.register)),
+    });
+    crew.station.desk.send_replace(Some(desk.clone()));
+    if desk.hindrance.is_none() && streams().next().is_some() {
+        trust::earn(crew, std::mem::take(&mut roll.to_witness))?;
+    }
+    Ok(desk)
 }
 
-fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census]) -> Result<()> {
+fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census], hindrance: Option<String>) -> Result<()> {
     let mut wants: Vec<String> =
         censuses.iter().zip(sources).filter_map(|(census, source)| census.want(source)).collect();
     if wants.len() > MOST_WANTS_NAMED {
         let more = wants.drain(MOST_WANTS_NAMED..).count();
         wants.push(format!("and so for {more} more sources"));
     }
-    if crew.lacks_second_host() && sources.iter().any(Source::is_open) {
-        wants.push("no second host is left to hold copies of a stream's batches: start a node on one".to_owned());
-    }
+    let needs_client = sources.iter().zip(censuses).any(|(source, census)| source.is_stream() && !census.is_complete());
+    wants.extend(hindrance.filter(|_| needs_client));
     if !wants.is_empty() {
         crew.reporter.set_state(State::Paused(wants.join("; ")));
         return crew.sleep(RETRY);
@@ -144,7 +168,7 @@ fn check_contents(
     unchanged: &mut Unchanged,
 ) -> Result<()> {
     for (source, census) in sources.iter().zip(censuses) {
-        let held = roll.extents.get(&source.id).copied().unwrap_or_default();
+        let held = roll.totals.extents.get(&source.id).copied().unwrap_or_default();
         if census.is_complete() && census.closed.is_some_and(|closed| closed != held) {
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
             return Err(crew.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
@@ -178,12 +202,12 @@ fn seal(crew: &Crew, holdings: &[Held], roll: Roll) -> Result<Reads> {
     crew.team.spawn(async move { drop(store.sync().await.inspect(|()| reporter.all_saved())) });
 
     let (mut first_numbers, mut batches) = (BTreeMap::new(), 0);
-    for (&source, extent) in &roll.extents {
+    for (&source, extent) in &roll.totals.extents {
         first_numbers.insert(source, batches);
         batches += extent.batches as usize;
     }
     let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
     let to_scan = roll.to_scan.into_iter().map(|id| (number(id), id)).collect();
     let to_assist = roll.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
-    Ok(Reads { manifest: hash_of(&roll.extents), summary, batches, to_scan, to_assist, carried: None })
+    Ok(Reads { manifest: hash_of(&roll.totals.extents), summary, batches, to_scan, to_assist, carried: None })
 }

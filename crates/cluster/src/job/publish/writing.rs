@@ -73,7 +73,7 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
 /// Into a part on each member, and a copy on its partner. Gives this member's checksum, and every member's copies.
 fn write_parts(crew: &Crew, text: &Text) -> Result<(u32, Vec<Vec<Copy>>)> {
     let team = &*crew.team;
-    let partner = crew.copier.partners.first().map(|&(rank, _)| rank);
+    let partner = crew.copier.partners.first().copied();
     let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
     let (mut files, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
     for (rank, holders) in team.all_gather(own_holders.clone())?.into_iter().enumerate() {

@@ -70,6 +70,11 @@ impl Stream {
         self.runtime.block_on(submit(&self.patient, ordinal, batch))
     }
 
+    /// Gives the answer, if one comes soon.
+    pub fn submit_and_abandon(&self, ordinal: usize, batch: &Batch) -> Option<Result<(), ClientError>> {
+        self.runtime.block_on(async { tokio::time::timeout(BRIEFLY, submit(&self.patient, ordinal, batch)).await.ok() })
+    }
+
     /// Tries them all at once, for a short time. Gives those that were acknowledged.
     pub fn try_to_save(&self, ordinals: impl IntoIterator<Item = usize>) -> Vec<usize> {
         let attempt = async |ordinal: usize| match submit(&self.hasty, ordinal, &SAMPLE.batches[ordinal]).await {
@@ -81,8 +86,14 @@ impl Stream {
         self.runtime.block_on(attempts).into_iter().flatten().collect()
     }
 
-    pub fn try_to_submit(&self, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {
-        self.runtime.block_on(async { self.hasty.stream(STREAM).await?.submit(ordinal as u64, batch).await })
+    /// Tries a batch under each of these ordinals at once, for a short time.
+    pub fn try_to_submit(
+        &self,
+        ordinals: impl IntoIterator<Item = usize>,
+        batch: &Batch,
+    ) -> Vec<Result<(), ClientError>> {
+        let attempts = ordinals.into_iter().map(|ordinal| submit(&self.hasty, ordinal, batch));
+        self.runtime.block_on(futures_util::future::join_all(attempts))
     }
 
     /// Says that the stream consists of its first `batches`.
@@ -104,6 +115,11 @@ impl Stream {
         self.save(second);
         self.close();
     }
+}
+
+#[track_caller]
+pub fn assert_refused(answer: Result<(), ClientError>, words: &str) {
+    assert!(matches!(&answer, Err(ClientError::Refused(reason)) if reason.contains(words)), "{answer:?}");
 }
 
 async fn submit(client: &Client, ordinal: usize, batch: &Batch) -> Result<(), ClientError> {

@@ -8,7 +8,7 @@ mod storage;
 
 use std::time::{Duration, Instant};
 
-pub use client::Stream;
+pub use client::{Stream, assert_refused};
 pub use job::{Job, Setup};
 pub use process::{Process, thresh};
 pub use sample::{Assembly, FILE, SAMPLE, STREAM};

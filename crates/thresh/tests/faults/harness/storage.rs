@@ -51,6 +51,12 @@ impl Job {
         self.all().filter(|&node| self.segments(node).iter().any(holds)).count()
     }
 
+    /// The nodes that have written these bytes.
+    pub fn holders(&self, bytes: &[u8]) -> Vec<usize> {
+        let holds = |(path, _): &(PathBuf, File)| fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes);
+        self.all().filter(|&node| self.segments(node).iter().any(holds)).collect()
+    }
+
     fn synced_sizes(&self) -> BTreeMap<PathBuf, u64> {
         let size = |(node, event)| match event {
             Event::Synced { file, bytes } => Some((self.disk(node).join(file), bytes)),

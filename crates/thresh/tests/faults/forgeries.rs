@@ -1,0 +1,177 @@
+//! Promise 1 when a client sends other reads under the name of a batch that has been acknowledged.
+
+use std::ops::Range;
+
+use thresh_cluster::{ClientError, NodeStatus, Role};
+use thresh_reads::Batch;
+
+use crate::harness::{Job, SAMPLE, Setup, Stream, assert_refused, eventually};
+use crate::rig::Spot;
+
+/// It differs from every batch but the one whose name no test here uses.
+fn forgery() -> &'static Batch {
+    &SAMPLE.batches[0]
+}
+
+#[track_caller]
+fn forgeries_are_refused(stream: &Stream, ordinals: Range<usize>) {
+    ordinals.skip(1).for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery()), "with other reads"));
+}
+
+/// Waits for a team of just these nodes.
+#[track_caller]
+fn await_team(job: &Job, members: &[usize]) {
+    let is_placed =
+        |it: &NodeStatus| if members.contains(&it.node) { it.phase.is_some() } else { it.role == Role::Absent };
+    job.await_status(&format!("the team is {members:?}"), |status| status.nodes.iter().all(is_placed));
+}
+
+/// Cuts every link but those among these nodes. Clients reach all.
+fn connect_only(job: &Job, nodes: &[usize]) {
+    let links = job.all().flat_map(|from| job.all().map(move |to| (from, to)));
+    let cuts = links.filter(|(from, to)| from != to && !(nodes.contains(from) && nodes.contains(to)));
+    job.change(|script| script.cuts = cuts.collect());
+}
+
+#[test]
+fn other_reads_cannot_take_the_place_of_an_open_streams_batch_while_its_holders_are_away() {
+    let mut job = Setup::nodes(5).run();
+    let (stream, [first, second]) = (job.half_saved(), Stream::halves());
+    job.kill([0, 1]);
+    forgeries_are_refused(&stream, first);
+    stream.save(second);
+    job.start_node(0);
+    stream.close();
+    job.succeeds();
+}
+
+#[test]
+fn other_reads_cannot_take_the_place_of_a_closed_streams_batch_while_its_holders_are_away() {
+    let mut job = Setup::nodes(5).start();
+    job.run_until([4], Spot::COUNT);
+    job.kill([0, 1]);
+    job.release_all();
+    job.await_pause("on no live node");
+
+    forgeries_are_refused(&job.stream(), 0..SAMPLE.batches.len());
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.succeeds();
+}
+
+#[test]
+fn only_the_same_reads_restore_a_batch_whose_holders_are_gone_for_good() {
+    let mut job = Setup::nodes(5).start();
+    job.run_until([4], Spot::COUNT);
+    job.kill([0, 1]);
+    job.release_all();
+    job.await_pause("submit the stream again");
+
+    let stream = job.stream();
+    forgeries_are_refused(&stream, 0..SAMPLE.batches.len());
+    (2..5).for_each(|node| job.hold(node, Spot::SCATTER));
+    stream.save(0..SAMPLE.batches.len());
+    job.release_all();
+    job.survives_losing(&[0, 1]);
+}
+
+/// Nodes 5 and 6 do not vote.
+#[test]
+fn nothing_is_acknowledged_while_all_who_may_know_of_a_batch_are_away_or_empty() {
+    let mut job = Setup::nodes(7).run();
+    let (stream, [first, _]) = (job.half_saved(), Stream::halves());
+    let is_put_off = |job: &Job, awaited: &str| {
+        let reason = format!("nodes {awaited} may be the only ones that know");
+        job.await_pause(&reason);
+        let gives_reason = |answer: &Result<(), ClientError>| match answer {
+            Err(ClientError::Unanswered(_, cause)) => cause.contains(&reason),
+            other => panic!("a forgery is not put off: {other:?}"),
+        };
+        eventually("every registrar has given the reason", || {
+            let answers = stream.try_to_submit(first.clone().skip(1), forgery());
+            (answers.iter().filter(|answer| gives_reason(answer)).count() == answers.len()).then_some(())
+        });
+    };
+    job.kill([4, 5, 6]);
+    is_put_off(&job, "4-6");
+    job.wipe(5);
+    job.start_node(5);
+    is_put_off(&job, "4, 6");
+
+    job.start_node(6);
+    forgeries_are_refused(&stream, first.clone());
+    job.start_node(4);
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_stream_goes_on_and_its_names_are_kept_while_node_after_node_is_lost() {
+    let mut job = Setup::nodes(8).run();
+    let (stream, [first, second]) = (job.half_saved(), Stream::halves());
+    for victim in [7, 6, 5] {
+        job.destroy(victim);
+        // The victim was the registrar of one of these, so only a team without it can acknowledge them all.
+        stream.save(second.clone().take(victim + 1));
+    }
+    job.kill([3, 4]);
+    forgeries_are_refused(&stream, first);
+    stream.save(0..SAMPLE.batches.len());
+    stream.close();
+    job.survives_losing(&[3, 4, 5, 6, 7]);
+}
+
+/// Gives the one node that takes in a batch while no node can reach another. So the batch is not acknowledged.
+fn strand(job: &Job, team: &[usize], ordinal: usize, batch: &Batch) -> usize {
+    await_team(job, team);
+    // Each member acknowledges one, so all are ready and this client knows their team.
+    let stream = job.stream();
+    stream.save(1..4);
+    connect_only(job, &[]);
+    eventually("one node has it", || {
+        assert_eq!(stream.submit_and_abandon(ordinal, batch), None);
+        job.holders(batch.bytes()).pop()
+    })
+}
+
+/// The true batch is stranded on one node, and then other reads on a second. Sent again, the true one is acknowledged.
+#[test]
+fn a_batch_that_is_sent_again_outranks_other_reads_that_came_in_between() {
+    let mut job = Setup::nodes(3).run();
+    let (ordinal, other_than) = (4, |nodes: &[usize]| Vec::from_iter((0..3).filter(|it| !nodes.contains(it))));
+    let holder = strand(&job, &[0, 1, 2], ordinal, &SAMPLE.batches[ordinal]);
+    connect_only(&job, &other_than(&[holder]));
+    let rival = strand(&job, &other_than(&[holder]), ordinal, forgery());
+
+    connect_only(&job, &other_than(&[rival]));
+    await_team(&job, &other_than(&[rival]));
+    let stream = job.stream();
+    stream.save(0..SAMPLE.batches.len());
+
+    job.kill(other_than(&[holder, rival]));
+    connect_only(&job, &[holder, rival]);
+    job.await_role(rival, Role::Member);
+    stream.close();
+    job.succeeds();
+}
+
+/// Node 2 misses the closing, node 1 forgets it, and node 0 is away.
+#[test]
+fn a_stream_whose_closing_is_undone_by_an_old_disk_cannot_grow() {
+    let mut job = Setup::nodes(3).run();
+    let (stream, all) = (job.stream(), SAMPLE.batches.len());
+    stream.save(0..all);
+    let old = job.snapshot(1);
+    job.kill([2]);
+    job.hold(0, Spot::SCATTER);
+    stream.close();
+    job.kill([0, 1]);
+
+    job.replace_disk(1, &old);
+    [1, 2].into_iter().for_each(|node| job.start_node(node));
+    job.await_status("the stream is open again", |status| !status.open_streams.is_empty());
+    let stream = job.stream();
+    assert_refused(stream.submit(all, forgery()), "cannot be added to");
+    forgeries_are_refused(&stream, 0..all);
+    stream.close();
+    job.succeeds();
+}
