@@ -89,7 +89,9 @@ impl Coordinator {
         if !is_due || members.len() < self.config.terms.copies() {
             return None;
         }
-        let patience = next_patience(old.patience, members.len(), breakage.is_some());
+        // What breaks sooner than any time-out, such as a failing disk, would not be helped by a longer one.
+        let may_have_timed_out = breakage.is_some() && now >= self.epoch_began + old.patience;
+        let patience = next_patience(old.patience, members.len(), may_have_timed_out);
         let spans_hosts = self.spans_hosts();
         Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
     }
@@ -149,9 +151,9 @@ impl Coordinator {
     }
 }
 
-/// A link may be silent for longer in a larger team, and half as long again after each breakage among the living.
-fn next_patience(patience: Duration, members: usize, has_broken: bool) -> Duration {
+/// A link may be silent for longer in a larger team, and half as long again after each time-out among the living.
+fn next_patience(patience: Duration, members: usize, has_timed_out: bool) -> Duration {
     let least = LEAST_PATIENCE + PATIENCE_PER_MEMBER * members as u32;
-    let wanted = if has_broken { patience * 3 / 2 } else { patience };
+    let wanted = if has_timed_out { patience * 3 / 2 } else { patience };
     wanted.clamp(least, 4 * least)
 }
