@@ -87,6 +87,17 @@ pub struct Job {
     folder: TempDir,
 }
 
+/// The processes then show their logs.
+impl Drop for Job {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("--- script\n{:?}\n--- status\n{:?}", Board(self.folder.path()).script(), self.status());
+            let moves = self.events().into_iter().filter(|(_, it)| matches!(it, Event::Held(_) | Event::Entered(_)));
+            eprintln!("--- last moves\n{:?}", moves.collect::<BTreeMap<_, _>>());
+        }
+    }
+}
+
 impl Job {
     fn new(setup: Setup) -> Self {
         let folder = tempfile::tempdir().unwrap();
@@ -235,13 +246,17 @@ impl Job {
 
     // What the job says
 
+    fn status(&self) -> Option<Status> {
+        // A client that has found a leader stays with it, even if that has been cut off.
+        let client = Client::new(self.gate.clone(), &self.peers, PATIENCE / 20);
+        self.runtime.block_on(client.status()).ok()
+    }
+
     #[track_caller]
     pub fn await_status(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
         let mut last = String::new();
         eventually(what, || {
-            // A client that has found a leader stays with it, even if that has been cut off.
-            let client = Client::new(self.gate.clone(), &self.peers, PATIENCE / 20);
-            let status = self.runtime.block_on(client.status()).ok()?;
+            let status = self.status()?;
             let brief = format!("{:?}", (status.epoch, status.phase, status.leader, &status.voters, &status.pause));
             if std::mem::replace(&mut last, brief) != last {
                 eprintln!("waiting until {what}: {last}");
