@@ -10,6 +10,8 @@ mod outlook;
 mod regrouping;
 mod standstill;
 mod strikes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

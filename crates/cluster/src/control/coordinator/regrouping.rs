@@ -142,8 +142,9 @@ impl Coordinator {
     /// Whether nodes that are all starting afresh may yet be joined by more.
     pub(super) fn is_gathering(&self, now: Duration) -> bool {
         let is_afresh = self.followers.values().all(|follower| follower.report.epoch == 0) && self.are_all_newcomers();
-        let are_all_here = self.followers.values().filter(|follower| follower.inputs.is_none()).count() == self.nodes();
-        is_afresh && !are_all_here && now < self.last_arrival + GATHERING
+        let may_more_come = self.followers.len() < self.nodes() && now < self.last_arrival + GATHERING;
+        // One that has come is waited for, however long the council takes to commit its inputs.
+        is_afresh && (may_more_come || self.followers.values().any(|follower| follower.inputs.is_some()))
     }
 
     fn are_all_newcomers(&self) -> bool {

@@ -1,0 +1,87 @@
+//! Orders of events that real processes and the simulator seldom come upon.
+
+use thresh_council::Ledger as _;
+use thresh_exchange::Routing;
+use thresh_rules::Options;
+
+use super::*;
+use crate::config::Terms;
+use crate::protocol::messages::{Beat, GATHERING, Hello};
+
+const NODES: usize = 4;
+
+fn config() -> Config {
+    let terms = Terms {
+        options: Options { ks: vec![31], min_count: None, unitigs: true, min_contig_len: 1, gfa: false },
+        peers: (0..NODES).map(|node| format!("host:{node}")).collect(),
+        own_inputs: true,
+        serve: false,
+        parts: false,
+        routing: Routing::Direct,
+        remedies: Default::default(),
+        relief_from: None,
+        spare_shards: false,
+    };
+    Config {
+        terms,
+        node: 0,
+        incarnation: 0,
+        job_id: 0,
+        location: Location::default(),
+        inputs: Vec::new(),
+        out: Default::default(),
+        spill_dir: Default::default(),
+        threads: 1,
+        memory: 0,
+        send_budget: 0,
+        pause_limit: Duration::from_secs(100),
+    }
+}
+
+fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect> {
+    let hello = Hello {
+        job: coordinator.ledger().job,
+        terms: coordinator.terms.clone(),
+        location: Location::default(),
+        inputs: vec![],
+    };
+    let (hello, report) = (Some(hello), Report::default());
+    let beat = Beat { node, incarnation: node as u64, number: 1, hello, report, edition: 0, sources_version: None };
+    coordinator.on_beat(now, beat).ok().expect("it is welcome")
+}
+
+/// Commits what is proposed, and what follows from that.
+fn commit(coordinator: &mut Coordinator, now: Duration, mut effects: Vec<Effect>) {
+    while let Some(effect) = effects.pop() {
+        let Effect::Propose(command) = effect else { continue };
+        let mut ledger = coordinator.ledger().clone();
+        ledger.apply(command);
+        effects.extend(coordinator.on(now, Event::Committed(Arc::new(ledger))));
+        effects.extend(coordinator.on(now, Event::Answered));
+    }
+}
+
+fn tick(coordinator: &mut Coordinator, now: Duration) {
+    let proposals = coordinator.on(now, Event::Tick);
+    commit(coordinator, now, proposals);
+}
+
+fn founded() -> Coordinator {
+    let (mut coordinator, _) = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None);
+    tick(&mut coordinator, Duration::ZERO);
+    coordinator
+}
+
+#[test]
+fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
+    let mut coordinator = founded();
+    let proposals = (0..NODES).flat_map(|node| beat(&mut coordinator, Duration::ZERO, node)).collect();
+    let late = 2 * GATHERING;
+    commit(&mut coordinator, late, proposals);
+    for node in 0..NODES {
+        beat(&mut coordinator, late, node);
+        tick(&mut coordinator, late);
+    }
+    let view = &coordinator.ledger().view;
+    assert_eq!((view.epoch, view.members.len()), (1, NODES));
+}
