@@ -94,7 +94,7 @@ impl Leader {
                 biased;
                 _ = standing.changed() => {}
                 Some(effect) = queue.recv() => self.carry_out(effect, &mut errands),
-                Some(Ok(Some(event))) = errands.join_next() => {
+                Some(Ok(event)) = errands.join_next() => {
                     // The coordinator must see what it proposed before it proposes again.
                     self.refresh(&standing.borrow().clone());
                     self.feed(event);
@@ -110,7 +110,7 @@ impl Leader {
         }
     }
 
-    fn carry_out(&self, effect: Effect, errands: &mut JoinSet<Option<Event>>) {
+    fn carry_out(&self, effect: Effect, errands: &mut JoinSet<Event>) {
         match effect {
             Effect::Warn(warning) => tracing::warn!("{warning}"),
             Effect::Propose(command) => {
@@ -118,12 +118,14 @@ impl Leader {
                 errands.spawn(async {
                     // A refusal means that the term is over, which the standing shows.
                     let _ = proposal.await;
-                    Some(Event::Answered)
+                    Event::Answered
                 });
             }
             Effect::Probe(node) => {
                 let caller = self.caller.clone();
-                errands.spawn(async move { is_gone(&caller, node).await.then_some(Event::Gone(node)) });
+                errands.spawn(async move {
+                    if is_gone(&caller, node).await { Event::Gone(node) } else { Event::NotGone(node) }
+                });
             }
         }
     }

@@ -31,6 +31,8 @@ pub(crate) enum Event {
     Tick,
     /// No process listens at this node's address.
     Gone(usize),
+    /// A probe has ended without finding that.
+    NotGone(usize),
     /// The ledger has changed.
     Committed(Arc<Ledger>),
     /// The last proposal has been committed or refused.
@@ -86,6 +88,8 @@ pub(crate) struct Coordinator {
     departures: BTreeMap<usize, String>,
     /// When the first complaint about the present view came, and whom all of them accuse.
     complaints: Option<(Duration, BTreeSet<usize>)>,
+    /// The accused whose probes are under way.
+    probing: BTreeSet<usize>,
     proposing: bool,
     stopping: bool,
     epoch_began: Duration,
@@ -115,6 +119,7 @@ impl Coordinator {
             reached: (0, Phase::Start),
             departures: BTreeMap::new(),
             complaints: None,
+            probing: BTreeSet::new(),
             proposing: false,
             stopping: false,
             epoch_began: now,
@@ -131,6 +136,7 @@ impl Coordinator {
         match event {
             Event::Tick => self.tick(now),
             Event::Gone(node) => self.lose(node, "its process is gone"),
+            Event::NotGone(node) => _ = self.probing.remove(&node),
             Event::Committed(ledger) => self.adopt(now, ledger),
             Event::Answered => self.proposing = false,
             Event::ClientSeen => self.client_seen = now,

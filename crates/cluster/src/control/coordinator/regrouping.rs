@@ -22,11 +22,14 @@ impl Coordinator {
             return Vec::new();
         };
         let (_, probed) = self.complaints.get_or_insert_with(|| (now, BTreeSet::new()));
-        accused.into_iter().filter(|&accused| probed.insert(accused)).map(Effect::Probe).collect()
+        let newly_accused: Vec<_> = accused.into_iter().filter(|&accused| probed.insert(accused)).collect();
+        self.probing.extend(&newly_accused);
+        newly_accused.into_iter().map(Effect::Probe).collect()
     }
 
     pub(super) fn lose(&mut self, node: usize, why: &str) {
         self.followers.remove(&node);
+        self.probing.remove(&node);
         self.liveness.forget(node);
         self.leave_out(node, why);
     }
@@ -109,7 +112,9 @@ impl Coordinator {
     /// Once all who are accused have shown themselves alive, benches the repeat offenders and says what happened.
     fn judge_complaints(&mut self, now: Duration) -> Option<String> {
         let (since, accused) = self.complaints.as_ref()?;
-        let has_answered = |&node: &usize| self.liveness.has_heard_since(node, *since + SETTLING / 2);
+        // A beat alone proves little, since a busy leader may read it long after its sender has died.
+        let has_answered =
+            |node: &usize| !self.probing.contains(node) && self.liveness.has_heard_since(*node, *since + SETTLING / 2);
         if now < *since + SETTLING || !accused.iter().all(has_answered) {
             return None;
         }

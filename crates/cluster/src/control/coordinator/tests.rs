@@ -39,14 +39,18 @@ fn config() -> Config {
 }
 
 fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect> {
+    report(coordinator, now, node, Report::default())
+}
+
+fn report(coordinator: &mut Coordinator, now: Duration, node: usize, report: Report) -> Vec<Effect> {
     let hello = Hello {
         job: coordinator.ledger().job,
         terms: coordinator.terms.clone(),
         location: Location::default(),
         inputs: vec![],
     };
-    let (hello, report) = (Some(hello), Report::default());
-    let beat = Beat { node, incarnation: node as u64, number: 1, hello, report, edition: 0, sources_version: None };
+    let (hello, number) = (Some(hello), 1 + now.as_millis() as u64);
+    let beat = Beat { node, incarnation: node as u64, number, hello, report, edition: 0, sources_version: None };
     coordinator.on_beat(now, beat).ok().expect("it is welcome")
 }
 
@@ -84,4 +88,21 @@ fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
     }
     let view = &coordinator.ledger().view;
     assert_eq!((view.epoch, view.members.len()), (1, NODES));
+}
+
+#[test]
+fn a_beat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_link() {
+    let (mut coordinator, at) = (founded(), Duration::from_millis);
+    for node in (0..NODES).chain(0..NODES) {
+        let proposals = beat(&mut coordinator, at(0), node);
+        commit(&mut coordinator, at(0), proposals);
+    }
+    tick(&mut coordinator, at(0));
+    let state = State::Broken { accused: vec![3], cause: "it closed the link".to_owned() };
+    report(&mut coordinator, at(10), 1, Report { epoch: 1, state, ..Report::default() });
+    beat(&mut coordinator, at(400), 3);
+    tick(&mut coordinator, at(400));
+    let proposals = coordinator.on(at(410), Event::Gone(3));
+    commit(&mut coordinator, at(410), proposals);
+    assert_eq!(Vec::from_iter(coordinator.ledger().faults.iter().map(|fault| fault.node)), [Some(3)]);
 }
