@@ -97,6 +97,7 @@ impl Node {
             Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
         let follower = Follower {
+            store: station.store.clone(),
             config,
             council: council.clone(),
             council_file,

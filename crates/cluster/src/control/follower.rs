@@ -19,9 +19,10 @@ use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
 use crate::protocol::ledger::{Ledger, Outcome};
-use crate::protocol::messages::{Beat, Bulletin, Hello, State, beat_interval};
+use crate::protocol::messages::{Beat, Bulletin, Hello, LEAST_PATIENCE, Report, State, beat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
+use crate::store::Store;
 
 /// How late the leader's answer may be before other nodes are tried.
 const OVERDUE: Duration = Duration::from_millis(1000);
@@ -41,6 +42,7 @@ pub(crate) struct Follower {
     pub council_file: Arc<CouncilFile>,
     pub caller: Arc<Caller>,
     pub progress: Arc<Progress>,
+    pub store: Arc<Store>,
     pub bulletin: watch::Sender<Bulletin>,
     /// Set by the first leader that answers.
     pub job: OnceLock<u64>,
@@ -189,7 +191,7 @@ impl Follower {
         let hello =
             hello.then(|| Hello { job, terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
         let sources_version = known.sources.map(|_| known.sources_version);
-        let report = self.progress.report();
+        let report = Report { is_disk_stuck: self.store.sync_age() > LEAST_PATIENCE, ..self.progress.report() };
         let beat = Beat {
             node: *node,
             incarnation: *incarnation,

@@ -95,6 +95,8 @@ pub(crate) struct Report {
     pub saved: bool,
     /// Whether it has seen the contigs published, in this epoch or an earlier one.
     pub published: bool,
+    /// Whether a sync has been under way for longer than a link may be silent.
+    pub is_disk_stuck: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -217,6 +217,11 @@ impl Store {
         self.platform.scheduler.offload(sync).await
     }
 
+    /// For how long the sync that is under way has been.
+    pub fn sync_age(&self) -> Duration {
+        self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     /// [`Store::put`] for tasks.
     pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, care: Care, limit: Duration) -> io::Result<bool> {
         let pledge = (care == Care::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));

@@ -39,8 +39,10 @@ impl Coordinator {
         self.leave_out(node, why);
     }
 
+    /// A node whose disk still hangs would stall the clients again, so it is tried only if the job is paused anyway.
     pub(super) fn is_benched(&self, now: Duration, node: usize) -> bool {
-        self.strikes.is_benched(now, node, self.pause.is_some())
+        let is_stuck = self.followers.get(&node).is_some_and(|follower| follower.report.is_disk_stuck);
+        is_stuck && self.pause.is_none() || self.strikes.is_benched(now, node, self.pause.is_some())
     }
 
     fn leave_out(&mut self, node: usize, why: &str) {

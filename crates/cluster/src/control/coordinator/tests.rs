@@ -76,6 +76,16 @@ fn founded() -> Coordinator {
     coordinator
 }
 
+fn in_first_epoch() -> Coordinator {
+    let mut coordinator = founded();
+    for node in (0..NODES).chain(0..NODES) {
+        let proposals = beat(&mut coordinator, Duration::ZERO, node);
+        commit(&mut coordinator, Duration::ZERO, proposals);
+    }
+    tick(&mut coordinator, Duration::ZERO);
+    coordinator
+}
+
 #[test]
 fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
     let mut coordinator = founded();
@@ -92,12 +102,7 @@ fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
 
 #[test]
 fn a_beat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_link() {
-    let (mut coordinator, at) = (founded(), Duration::from_millis);
-    for node in (0..NODES).chain(0..NODES) {
-        let proposals = beat(&mut coordinator, at(0), node);
-        commit(&mut coordinator, at(0), proposals);
-    }
-    tick(&mut coordinator, at(0));
+    let (mut coordinator, at) = (in_first_epoch(), Duration::from_millis);
     let state = State::Broken { accused: vec![3], cause: "it closed the link".to_owned() };
     report(&mut coordinator, at(10), 1, Report { epoch: 1, state, ..Report::default() });
     beat(&mut coordinator, at(400), 3);
@@ -105,4 +110,21 @@ fn a_beat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_l
     let proposals = coordinator.on(at(410), Event::Gone(3));
     commit(&mut coordinator, at(410), proposals);
     assert_eq!(Vec::from_iter(coordinator.ledger().faults.iter().map(|fault| fault.node)), [Some(3)]);
+}
+
+#[test]
+fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
+    let mut coordinator = in_first_epoch();
+    coordinator.bench(Duration::ZERO, 3, "its disk hangs");
+    for second in 1..60 {
+        let (now, is_disk_stuck) = (Duration::from_secs(second), second < 50);
+        for node in 0..NODES {
+            let (epoch, state) = (coordinator.ledger().view.epoch, State::AwaitingStreams);
+            let own = Report { epoch, state, is_disk_stuck: is_disk_stuck && node == 3, ..Report::default() };
+            let proposals = report(&mut coordinator, now, node, own);
+            commit(&mut coordinator, now, proposals);
+        }
+        tick(&mut coordinator, now);
+        assert_eq!(coordinator.ledger().view.members.contains_key(&3), !is_disk_stuck, "after {second} s");
+    }
 }
