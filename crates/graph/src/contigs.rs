@@ -5,7 +5,7 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_rules::{Rules, rank};
+use thresh_rules::rank;
 
 use crate::census::Census;
 use crate::mail::{self, Routes};
@@ -65,20 +65,6 @@ impl Contigs {
     pub fn census(&self, team: &Team) -> Result<Census> {
         let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => Census::of::<W>(chunk.contigs(), self.k)));
         Ok(team.map(self.chunks.iter().collect(), of_chunk)?.into_iter().sum())
-    }
-
-    /// Drops this node's contigs that are not to be written, and gives their k-mers. No other node is involved.
-    pub fn keep_written(&mut self, team: &Team, rules: &Rules) -> Result<Census> {
-        let k = self.k;
-        let dropped = team.map(self.chunks.iter_mut().collect(), |chunk| {
-            let (kept, dropped): (Vec<_>, Vec<_>) =
-                chunk.contigs().partition(|contig| rules.is_written(contig.weight(k)));
-            let dropped = with_width!(k, W => Census::of::<W>(dropped, k));
-            *chunk =
-                Chunk { records: kept.iter().flat_map(|contig| contig.record).copied().collect(), count: kept.len() };
-            Ok(dropped)
-        })?;
-        Ok(dropped.into_iter().sum())
     }
 }
 

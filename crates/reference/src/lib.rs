@@ -32,7 +32,9 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         outcome = run(k, &outcome.contigs);
     }
     let k = outcome.rules.k;
-    outcome.contigs.retain(|contig| outcome.rules.is_written(contig.weight(k)));
+    if !options.unitigs {
+        outcome.contigs = with_width!(k, W => round::written::<W>(outcome.contigs, &outcome.rules));
+    }
     rounds.push(figures(&outcome));
     Assembly {
         contigs: output::fasta(&outcome.contigs, k),

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, Spectrum};
-use thresh_rules::{Around, CLEANING_PASSES, Options, Rules, Step};
+use thresh_rules::{Around, CLEANING_PASSES, Options, Rules, Step, Weight};
 
 use crate::counts::Counts;
 use crate::junctions::End;
@@ -104,19 +104,40 @@ fn rescue<const W: usize>(mut graph: Vec<Unitig>, table: &Table<W>) -> Vec<Uniti
 }
 
 fn clean<const W: usize>(graph: Vec<Unitig>, rules: &Rules) -> Vec<Unitig> {
-    let weight = |end: End| graph[end.path()].weight(rules.k);
-    let junctions = junctions::<W>(&graph, rules.k);
-    let held_ends = junctions.groups().flat_map_iter(|group| {
-        group.iter().filter(move |arrival| {
-            let leads_on = group.iter().any(|other| arrival.leads_to(other));
-            let rivals = group.iter().filter(|other| arrival.is_beside(other)).map(|other| weight(other.end));
-            weight(arrival.end).is_held(leads_on, rivals)
-        })
-    });
-    let mut held = vec![false; graph.len()];
-    for arrival in held_ends.collect::<Vec<_>>() {
-        held[arrival.end.path()] = true;
-    }
+    let held = at_either_end::<W>(&graph, rules.k, |unitig, leads_on, rivals| unitig.is_held(leads_on, rivals));
     let stays = |(unitig, held): (Unitig, bool)| (held || !rules.is_suspect(unitig.weight(rules.k))).then_some(unitig);
     unitigs::<W>(&graph.into_iter().zip(held).filter_map(stays).collect::<Vec<_>>(), rules.k)
+}
+
+/// The contigs of the last round that are written.
+pub fn written<const W: usize>(contigs: Vec<Unitig>, rules: &Rules) -> Vec<Unitig> {
+    let doubted =
+        at_either_end::<W>(&contigs, rules.k, |contig, leads_on, rivals| rules.is_doubted(contig, leads_on, rivals));
+    let stays = |(contig, doubted): (Unitig, bool)| {
+        (!doubted && rules.is_long_enough(contig.weight(rules.k))).then_some(contig)
+    };
+    contigs.into_iter().zip(doubted).filter_map(stays).collect()
+}
+
+/// For each unitig, whether one of its ends passes a test. The test is given the unitig, whether that end leads on, and
+/// the unitigs on the same side of its junction.
+fn at_either_end<const W: usize>(
+    graph: &[Unitig],
+    k: usize,
+    test: impl Fn(Weight, bool, Vec<Weight>) -> bool + Sync,
+) -> Vec<bool> {
+    let weight = |end: End| graph[end.path()].weight(k);
+    let junctions = junctions::<W>(graph, k);
+    let passing = junctions.groups().flat_map_iter(|group| {
+        group.iter().filter(|arrival| {
+            let leads_on = group.iter().any(|other| arrival.leads_to(other));
+            let rivals = group.iter().filter(|other| arrival.is_beside(other)).map(|other| weight(other.end));
+            test(weight(arrival.end), leads_on, rivals.collect())
+        })
+    });
+    let mut passed = vec![false; graph.len()];
+    for arrival in passing.collect::<Vec<_>>() {
+        passed[arrival.end.path()] = true;
+    }
+    passed
 }

@@ -11,6 +11,9 @@ use crate::Rules;
 /// A second pass costs as much as the first, and removes less than a thousandth as much.
 pub const CLEANING_PASSES: usize = 1;
 
+/// A short contig that leads nowhere is doubted up to this far above the ceiling for errors.
+const DEAD_END_TENTHS: u64 = 15;
+
 /// All that cleaning knows of a unitig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Weight {
@@ -47,14 +50,27 @@ impl Rules {
         unitig.kmers <= 2 * self.k as u64 && unitig.mean_is_at_most(self.error_tenths)
     }
 
-    /// Whether a contig of the last round is written. With `unitigs`, all are.
+    /// Whether a contig of the last round is long enough to be written.
+    pub fn is_long_enough(&self, contig: Weight) -> bool {
+        contig.kmers + self.k as u64 > self.min_contig_len as u64
+    }
+
+    /// Whether one end of a contig of the last round makes it too likely an error to be written. The arguments are
+    /// those of [`Weight::is_held`], but the contig itself must be among the `rivals`.
     ///
     /// In a repeat of a thousand copies, many reads share each error, and its count comes near the coverage. Removing
     /// such a unitig would join its neighbours, wrongly if it is a true variant. So it stays in the graph, where it
-    /// stops walks, and is only left out of the files.
-    pub fn is_written(&self, contig: Weight) -> bool {
-        let k = self.k as u64;
-        let doubtful = self.doubt_tenths > 0 && contig.kmers <= k && contig.mean_is_at_most(self.doubt_tenths);
-        contig.kmers + k > self.min_contig_len as u64 && !doubtful
+    /// stops walks, and is only left out of the files. The deeper the rival, the more counts its errors explain.
+    pub fn is_doubted(&self, contig: Weight, leads_on: bool, rivals: impl IntoIterator<Item = Weight>) -> bool {
+        let is_explained_by = |tenths| contig.mean_is_at_most(self.error_tenths.saturating_add(tenths));
+        contig.kmers <= self.k as u64
+            && (!leads_on && is_explained_by(DEAD_END_TENTHS)
+                || rivals.into_iter().any(|rival| is_explained_by(self.echo_tenths(rival))))
+    }
+
+    /// The mean count that an error in a unitig may reach.
+    fn echo_tenths(&self, unitig: Weight) -> u64 {
+        (u128::from(unitig.total_count) * u128::from(self.echo_millionths) / (100_000 * u128::from(unitig.kmers)))
+            as u64
     }
 }

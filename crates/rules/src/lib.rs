@@ -34,7 +34,8 @@
 //!    which neither end [`Weight::is_held`]; then compact again. That one rule removes tips, the weak sides of
 //!    bubbles, false connections and islands.
 //! 6. The unitigs that remain are the round's contigs. **Write** those of the last round that pass
-//!    [`Rules::is_written`], in canonical form, with links only among them.
+//!    [`Rules::is_long_enough`] and of which neither end [`Rules::is_doubted`], in canonical form, with links only among
+//!    them. Ends are judged among all of the contigs, written or not.
 //!
 //! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
 //! never removed, whatever its neighbours' coverage: that keeps the subgenomes of a polyploid apart.

@@ -23,8 +23,8 @@ pub struct Rules {
     pub min_count: u64,
     /// The greatest mean count of a unitig that cleaning may remove. Anything above is credible.
     pub error_tenths: u64,
-    /// The greatest mean count of a short contig that is too likely an error in a repeat to be written.
-    pub doubt_tenths: u64,
+    /// The count that one error in a repeat may reach, in millionths of the repeat's own.
+    pub echo_millionths: u64,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
 }
@@ -34,16 +34,15 @@ impl Rules {
     pub fn new(options: &Options, k: usize, spectrum: &Spectrum) -> Self {
         let shape = Shape::of(spectrum);
         let (valley, coverage) = shape.map_or((0, 0), |shape| (shape.valley, shape.coverage_tenths));
-        let (doubt_tenths, min_contig_len) = match options.unitigs {
-            true => (0, 0),
-            false => ((10 * valley + 18).min(coverage * 4 / 5), options.min_contig_len),
-        };
+        // The share of singletons is about that of misread k-mers. One wrong base can misread a k-mer in 3k ways, so
+        // each way gets a 3k-th of that share. A 2k-th allows for chance.
+        let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Mass::of(spectrum, ..).occurrences.max(1);
         Self {
             k,
             min_count: options.min_count.unwrap_or(valley.min(coverage / 30).max(LEAST_MIN_COUNT)),
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
-            doubt_tenths,
-            min_contig_len,
+            echo_millionths: singletons as u64 / (2 * k as u64),
+            min_contig_len: options.min_contig_len,
         }
     }
 }

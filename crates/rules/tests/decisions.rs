@@ -34,7 +34,7 @@ fn series(options: &Options, read_length: usize, depth: f64) -> Vec<usize> {
 }
 
 fn rules(min_count: u64) -> Rules {
-    Rules { k: 31, min_count, error_tenths: 40, doubt_tenths: 60, min_contig_len: 50 }
+    Rules { k: 31, min_count, error_tenths: 40, echo_millionths: 1000, min_contig_len: 50 }
 }
 
 fn weight(kmers: u64, mean: u64) -> Weight {
@@ -55,7 +55,7 @@ fn without_a_valley_the_thresholds_are_the_least() {
     rippled.add(400, 300);
     for spectrum in [Spectrum::default(), rippled] {
         let rules = Rules::new(&DEFAULTS, 31, &spectrum);
-        assert_eq!((rules.min_count, rules.error_tenths, rules.doubt_tenths), (2, 20, 0));
+        assert_eq!((rules.min_count, rules.error_tenths), (2, 20));
     }
 }
 
@@ -106,11 +106,27 @@ fn an_end_holds_unless_it_is_dead_or_outweighed() {
 }
 
 #[test]
-fn short_or_doubtful_contigs_are_written_only_as_unitigs() {
-    let contigs = [weight(19, 30), weight(20, 30), weight(31, 6), weight(32, 6), weight(1, 0)];
-    assert_eq!(contigs.map(|contig| rules(2).is_written(contig)), [false, true, false, true, false]);
-    let unitigs = Rules::new(&Options { unitigs: true, ..DEFAULTS }, 31, &sequenced(150, 40.0, 31).1);
-    assert_eq!(contigs.map(|contig| unitigs.is_written(contig)), [true; 5]);
+fn the_least_length_is_in_bases() {
+    assert_eq!([19, 20].map(|kmers| rules(2).is_long_enough(weight(kmers, 30))), [false, true]);
+}
+
+#[test]
+fn a_short_contig_is_doubted_as_far_as_a_dead_end_or_a_rival_explains_it() {
+    let is_doubted = |own, leads_on, rival_mean| rules(2).is_doubted(own, leads_on, [own, weight(500, rival_mean)]);
+    assert_eq!([4, 5].map(|mean| is_doubted(weight(31, mean), true, 20)), [true, false]);
+    assert_eq!([5, 6].map(|mean| is_doubted(weight(31, mean), false, 20)), [true, false]);
+    assert_eq!([9, 10].map(|mean| is_doubted(weight(31, mean), true, 5_000)), [true, false]);
+    assert!(!is_doubted(weight(32, 1), false, 5_000), "one wrong base makes no more than k k-mers");
+}
+
+#[test]
+fn the_echo_of_a_repeat_follows_the_error_rate_with_or_without_a_valley() {
+    // Each wrong letter comes a third as often as errors do.
+    let expected = 2000 / 3;
+    for (depth, k) in [(40.0, 31), (40.0, 127), (25.0, 127)] {
+        let echo = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).echo_millionths;
+        assert!((expected..2 * expected).contains(&echo), "{echo} at {depth}x and k = {k}");
+    }
 }
 
 #[test]

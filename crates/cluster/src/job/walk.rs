@@ -29,11 +29,8 @@ pub(super) fn walk<const W: usize>(
     let mut changes = Changes::default();
     if !crew.config().terms.options.unitigs {
         crew.enter(rules.k, Phase::Clean);
-        (contigs, changes) =
-            thresh_graph::clean::<W>(team, contigs, rules, &Resident { table, plan: table.plan(), owners })?;
-        if is_last {
-            changes.removed = changes.removed + contigs.keep_written(team, rules)?;
-        }
+        let resident = Resident { table, plan: table.plan(), owners };
+        (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
     }
 
     let own = (contigs.census(team)?, changes, contigs.count());

@@ -2,7 +2,7 @@
 
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
-use thresh_rules::Rules;
+use thresh_rules::{Rules, Weight};
 
 use crate::mail::Outbox;
 use crate::sequence::Word;
@@ -16,6 +16,8 @@ pub(super) enum Question {
     Held,
     /// Whether they can now be passed and, if not, whom they hold.
     Passable,
+    /// Whom they doubt, now that the graph is final. This alone is asked of the junctions that did not change too.
+    Doubted,
 }
 
 /// What a junction tells one end.
@@ -27,6 +29,8 @@ pub(super) enum Answer {
     Held,
     /// The unitig is to be glued here.
     Open,
+    /// The unitig is not to be written.
+    Doubted,
 }
 
 impl Answer {
@@ -37,7 +41,7 @@ impl Answer {
     /// Also gives the number of the end that it is for.
     pub fn read(record: Word) -> (usize, Self) {
         let word = u64::from_le_bytes(record) as usize;
-        (word >> 2, [Self::Loose, Self::Held, Self::Open][word & 3])
+        (word >> 2, [Self::Loose, Self::Held, Self::Open, Self::Doubted][word & 3])
     }
 }
 
@@ -71,11 +75,15 @@ impl<const W: usize> Crossroads<W> {
                     pair.iter().try_for_each(|visit| Answer::Open.send(visit, outbox))?;
                     updated.truncate(start);
                 }
+                _ if question == Question::Doubted => {}
                 meeting => judge(meeting, rules, outbox)?,
             }
         }
         updated.extend_from_slice(old);
         self.visits = updated;
+        if question == Question::Doubted {
+            self.visits.chunk_by(Visit::meets).try_for_each(|meeting| doubt(meeting, rules, outbox))?;
+        }
         Ok(())
     }
 
@@ -92,13 +100,29 @@ impl<const W: usize> Crossroads<W> {
 /// Tells the suspects at one junction whether it holds them. The others stay whatever it says.
 fn judge<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
     for suspect in meeting.iter().filter(|visit| rules.is_suspect(visit.weight)) {
-        let leads_on = meeting.iter().any(|other| suspect.touch.faces(&other.touch));
-        let rivals = meeting.iter().filter(|other| other.touch.enters == suspect.touch.enters);
-        let held = suspect.weight.is_held(leads_on, rivals.map(|rival| rival.weight));
+        let held = suspect.weight.is_held(leads_on(suspect, meeting), rivals(suspect, meeting));
         let answer = if held { Answer::Held } else { Answer::Loose };
         answer.send(suspect, outbox)?;
     }
     Ok(())
+}
+
+/// Tells the contigs that one junction doubts. Those that are too short are left out whatever it says.
+fn doubt<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    let is_doubted = |visit: &&Visit<W>| {
+        rules.is_long_enough(visit.weight)
+            && rules.is_doubted(visit.weight, leads_on(visit, meeting), rivals(visit, meeting))
+    };
+    meeting.iter().filter(is_doubted).try_for_each(|visit| Answer::Doubted.send(visit, outbox))
+}
+
+fn leads_on<const W: usize>(visit: &Visit<W>, meeting: &[Visit<W>]) -> bool {
+    meeting.iter().any(|other| visit.touch.faces(&other.touch))
+}
+
+/// The unitigs on the same side of the junction, this one too.
+fn rivals<const W: usize>(visit: &Visit<W>, meeting: &[Visit<W>]) -> impl Iterator<Item = Weight> {
+    meeting.iter().filter(|other| other.touch.enters == visit.touch.enters).map(|rival| rival.weight)
 }
 
 fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {

@@ -1,6 +1,7 @@
 //! The unitigs' side of cleaning: their records, and what their junctions last said of them.
 
 use thresh_exchange::Result;
+use thresh_rules::{Rules, Weight};
 
 use super::crossroads::Answer;
 use crate::census::Census;
@@ -82,13 +83,12 @@ impl Home {
 
     /// Removes the unitigs that are loose at both ends, and gives their k-mers.
     pub fn remove_loose<const W: usize>(&mut self, k: usize) -> Census {
-        for (number, unitig) in self.unitigs.iter_mut().enumerate() {
-            if unitig.present && unitig.answers == [Answer::Loose; 2] {
-                unitig.present = false;
-                self.removed.push(number);
-            }
-        }
-        Census::of::<W>(self.removed.iter().map(|&number| self.piece(number)), k)
+        self.remove::<W>(k, |_, answers| answers == [Answer::Loose; 2])
+    }
+
+    /// Removes the contigs that are not to be written, and gives their k-mers.
+    pub fn remove_unwritten<const W: usize>(&mut self, rules: &Rules) -> Census {
+        self.remove::<W>(rules.k, |weight, answers| !rules.is_long_enough(weight) || answers.contains(&Answer::Doubted))
     }
 
     /// The records of the unitigs that are still here.
@@ -97,6 +97,17 @@ impl Home {
         let present = (0..self.unitigs.len()).filter(|&number| self.unitigs[number].present);
         present.for_each(|number| records.extend_from_slice(self.piece(number).record));
         records
+    }
+
+    fn remove<const W: usize>(&mut self, k: usize, goes: impl Fn(Weight, [Answer; 2]) -> bool) -> Census {
+        assert!(self.removed.is_empty(), "earlier removals have been announced");
+        for (number, unitig) in self.unitigs.iter_mut().enumerate().filter(|(_, unitig)| unitig.present) {
+            if goes(Piece::read(&self.records[unitig.offset as usize..]).weight(k), unitig.answers) {
+                unitig.present = false;
+                self.removed.push(number);
+            }
+        }
+        Census::of::<W>(self.removed.iter().map(|&number| self.piece(number)), k)
     }
 
     fn piece(&self, number: usize) -> Piece<'_> {

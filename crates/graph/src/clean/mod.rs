@@ -1,4 +1,4 @@
-//! Rescue and the removal of errors: steps 4 and 5 of a round, as [`thresh_rules`] defines them.
+//! Rescue, the removal of errors and the filter: steps 4 to 6 of a round, as [`thresh_rules`] defines them.
 //!
 //! The graph is held twice over. Each unitig lives in a [`Home`], and each of its ends is registered at the
 //! [`Crossroads`] that owns its junction. Homes announce the unitigs that came and went, and crossroads answer for the
@@ -44,12 +44,14 @@ impl Add for Changes {
     }
 }
 
-/// Turns a round's unitigs into its contigs. The length filter is left to [`Contigs::keep_written`].
+/// Turns a round's unitigs into its contigs. Of the last round's, only those that are written remain, and the others count
+/// as removed.
 pub fn clean<const W: usize>(
     team: &Team,
     unitigs: Contigs,
     rules: &Rules,
     counts: &impl Counts<W>,
+    is_last: bool,
 ) -> Result<(Contigs, Changes)> {
     let join_rounds = unitigs.join_rounds;
     let mut graph = Graph::<W>::new(team, unitigs, rules)?;
@@ -58,6 +60,9 @@ pub fn clean<const W: usize>(
     for _ in 0..CLEANING_PASSES {
         changes.removed = changes.removed + graph.remove_errors()?;
         graph.compact()?;
+    }
+    if is_last {
+        changes.removed = changes.removed + graph.remove_unwritten()?;
     }
     drop(graph.crossroads);
     let lists = team.map(graph.homes, |home| Ok(home.into_records()))?;
@@ -107,6 +112,14 @@ impl<'a, const W: usize> Graph<'a, W> {
         Ok(removed.into_iter().sum())
     }
 
+    /// Removes the contigs that are short or doubted. Nothing is glued afterwards, so they still stop walks.
+    fn remove_unwritten(&mut self) -> Result<Census> {
+        self.consult(Question::Doubted)?;
+        let removed =
+            self.team.map(self.homes.iter_mut().collect(), |home| Ok(home.remove_unwritten::<W>(self.rules)))?;
+        Ok(removed.into_iter().sum())
+    }
+
     /// Glues the unitigs that the last additions or removals left alone at a junction, face to face.
     fn compact(&mut self) -> Result<()> {
         let opened = self.consult(Question::Passable)?;
@@ -128,7 +141,8 @@ impl<'a, const W: usize> Graph<'a, W> {
         let homes = self.homes.iter_mut().collect();
         let (_, news) =
             mail::shuffle(team, self.crossroads_routes, homes, |home, outbox| home.announce::<W>(rules.k, outbox))?;
-        let work = self.crossroads.iter_mut().zip(news.buckets()).filter(|(_, runs)| !runs.is_empty()).collect();
+        let is_asked = |runs: &[&[Word]]| question == Question::Doubted || !runs.is_empty();
+        let work = self.crossroads.iter_mut().zip(news.buckets()).filter(|(_, runs)| is_asked(runs)).collect();
         let (_, answers) = mail::shuffle(team, self.home_routes, work, |(crossroads, runs), outbox| {
             crossroads.update(&Visit::sorted(&runs), question, rules, outbox)
         })?;

@@ -77,6 +77,19 @@ fn hostile_graphs_are_cleaned_as_the_reference_cleans_them() {
 }
 
 #[test]
+fn a_variant_is_left_out_only_if_errors_in_its_rival_explain_it() {
+    let mut rng = Rng::with_seed(1);
+    let (repeat, singletons) = (random_letters(&mut rng, 200), random_letters(&mut rng, 10_000));
+    let mut variant = repeat[70..131].to_vec();
+    variant[30] = if variant[30] == b'A' { b'C' } else { b'A' };
+    let mut reads = [vec![repeat; 1_000], vec![variant; 3]].concat();
+    let (options, layout) = (options(&[31], Some(2), 0), Layout { partitions: 5, nodes: 3, threads: 1, seed: 1 });
+    assert_eq!(check(&reads, &options, layout).removed.kmers, 0);
+    reads.push(singletons);
+    assert_eq!(check(&reads, &options, layout).removed.kmers, 31);
+}
+
+#[test]
 fn a_graph_of_many_buckets_is_cleaned_as_the_reference_cleans_it() {
     let mut rng = Rng::with_seed(1);
     let genome: Vec<_> = (0..600).map(|_| random_letters(&mut rng, 1_000)).collect();

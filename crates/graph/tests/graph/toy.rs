@@ -91,11 +91,7 @@ pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: boo
     let kmers: Vec<_> = graph.map(|(&kmer, &(count, _))| (kmer, count)).collect();
     run(&kmers, rules.k, layout, |team, unitigs| {
         let holder = Holder { table, k: rules.k, layout, rank: team.rank() };
-        let (mut contigs, mut changes) = clean(team, unitigs, rules, &holder).unwrap();
-        if last {
-            changes.removed = changes.removed + contigs.keep_written(team, rules).unwrap();
-        }
-        (contigs, changes)
+        clean(team, unitigs, rules, &holder, last).unwrap()
     })
 }
 
