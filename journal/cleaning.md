@@ -51,8 +51,39 @@ base in a satellite or a transposon with so many copies that several reads share
 | the same, up to 4 | 85.27 | 1,383 | 7.0 |
 
 A higher ceiling also makes false joins (35 instead of 24), since removing a true branch lets a walk through. Leaving a
-doubtful contig unwritten makes none, so I kept that, with the limit 1.8 above the valley. Knowing which k-mers of a
+doubtful contig unwritten makes none, so I kept that, at first with the limit 1.8 above the valley. Knowing which k-mers of a
 unitig were carried gained nothing, so unitigs do not record it.
+
+## Doubt follows the rival
+
+That flat limit had a cliff. With 0.5% errors the last round's spectrum often has no valley, and then nothing was
+doubted: over 100 cuts. It was also wasteful. Of the short contigs that it left out of `wheat`, 701 were true and 131
+false. Listing each contig with its neighbours showed that nearly all false ones have a dead end, or lie beside a
+unitig hundreds of times as deep, whose errors they are.
+
+So each end now judges. A contig of up to k k-mers is doubted if its mean is at most the ceiling plus either 1.5, at a
+dead end, or its rival's mean times the share of singletons over 2k. That needs no valley, and costs one more question
+to the junctions in the last round. The constants were chosen on the first five rows; the others came after.
+
+| Reads | Flat limit | By each end |
+|---|---|---|
+| `wheat`, 20 Mb, seed 1 | 85.7 / 1,448 / 7.1 | 86.2 / 1,449 / 6.3 |
+| `wheat`, 10 Mb, seed 2 | 85.9 / 1,510 / 8.4 | 86.5 / 1,512 / 8.6 |
+| `noisy`, 10 Mb, seed 1 | 86.4 / 1,163 / 112 | 85.7 / 1,161 / 26 |
+| `noisy`, 10 Mb, seed 2 | 85.6 / 1,149 / 113 | 84.8 / 1,147 / 26 |
+| `skew`, 10 Mb, seed 3 | 76.3 / 1,237 / 155 | 76.6 / 1,238 / 130 |
+| `wheat`, 20 Mb, seed 2 | 86.3 / 1,521 / 7.6 | 86.8 / 1,522 / 6.9 |
+| the same at 20x | 81.8 / 932 / 11.0 | 82.6 / 934 / 9.7 |
+| `wheat`, 20 Mb, seed 3 | 87.1 / 1,514 / 6.2 | 87.7 / 1,515 / 6.4 |
+| `wheat`, 100 Mb, seed 1 | 84.4 / 1,442 / 5.7 | 85.0 / 1,443 / 4.3 |
+| `noisy`, 20 Mb, seed 3 | 85.8 / 1,173 / 40 | 86.1 / 1,174 / 17 |
+| `noisy`, 10 Mb, seed 4 | 85.8 / 1,176 / 161 | 85.0 / 1,175 / 29 |
+| `skew`, 10 Mb, seed 4 | 73.9 / 1,195 / 267 | 74.3 / 1,196 / 243 |
+
+`-k 95` gives the same bytes on the first row, and the four bacteria the same NG50 on three seeds each. My first margin
+for a dead end, 1.0, looked best on `wheat` and `noisy`, and took `skew` from 155 cuts to 209. Leaving doubted contigs
+out of what is carried, or removing them from the graph, moved `noisy` by less than 2 cuts and did not help `wheat`. The time is
+unchanged: at 20 Mb on 8 threads of a busy machine, 6.3 and 6.5 s against 6.5 and 6.7, and 1.5 and 1.4 for `--unitigs`.
 
 ## Rescue
 
@@ -77,6 +108,7 @@ mistake: across a run of empty counts I took the far end as the valley, and chos
 
 ## What is still weak
 
-- Errors shared by many copies of a repeat. With 0.5% errors (`noisy`, 10 Mb) the default scores 86.7, 1,162 and 43
-  cuts, nearly all of them in false contigs. Small genomes fare worse per megabase: 16 cuts at 2 Mb, 9.9 at 10 Mb.
+- With 0.5% errors there are still 17 to 29 cuts, most of them now in contigs that are otherwise true.
+- Adapters are not trimmed. Where many short inserts end at the same place in a satellite, satellite and adapter make
+  a well-covered contig that costs several cuts. At 10 Mb, `wheat` had six of them and `skew` 99.
 - Two equally weak tips on one junction hold each other in place. This shows at min-count 1.

@@ -49,6 +49,7 @@ at 10x falls from 338 to 276. Below about 15x, a haploid is better served by a s
 ## The default against its peers
 
 Fraction / auNG / cuts on `wheat` (`bench/quality/polyploid.sh`). The rules were chosen on seed 1 at 20 Mb.
+A later filter added half a point to the default's fraction ([cleaning.md](cleaning.md#doubt-follows-the-rival)).
 
 | Assembler | 20 Mb, seed 1 | seed 2 | seed 3 | 100 Mb, seed 1 |
 |---|---|---|---|---|
@@ -74,4 +75,5 @@ NGA50 in kilobases (misassemblies), by QUAST 5.2, and seconds on 8 threads of a 
 The aim was 0.9 times the best. Three genomes reach 0.95 or more; *V. cholerae* misses, at 0.62. Even its true unitigs
 at k=127 reach only 0.72. MEGAHIT goes on to k=141 and collapses short repeats: the contig that sets its NGA50 is 506
 bases shorter than the stretch of genome that it spans. We lose the rest to a few gaps beside branches, which is luck:
-the default's middle k is 113 there, and 111 gives 167.
+the default's middle k is 113 there, and 111 gives 167. Other seeds, and five ways to go further, are in
+[beyond-unitigs.md](beyond-unitigs.md).
