@@ -8,6 +8,11 @@ use thresh_dna::Kmer;
 
 /// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;
+/// A small job on many nodes has smaller partitions, so that a hot minimizer stands out from the rest of its slot.
+const SLOTS_PER_NODE: u64 = 256;
+const LEAST_PARTITION_KMERS: u64 = 4000;
+/// The number of slots, unless there are fewer partitions or very many shards.
+const SLOT_BITS: u32 = 14;
 /// The size of a shard's records, unless there would be too many shards for a sender's cache.
 const SHARD_BYTES: u64 = 8 << 20;
 const CACHED_SHARD_BITS: u32 = 10;
@@ -42,7 +47,8 @@ impl Layout {
         let bits_for = |count: u64| count.next_power_of_two().ilog2();
         // Long k-mers take more room.
         let load = total_kmers.saturating_mul(k.div_ceil(32) as u64);
-        let home_bits = bits_for(load / PARTITION_KMERS);
+        let telling_partitions = (SLOTS_PER_NODE * nodes as u64).min(load / LEAST_PARTITION_KMERS).min(1 << SLOT_BITS);
+        let home_bits = bits_for((load / PARTITION_KMERS).max(telling_partitions));
         let shard_bits = bits_for(SHARDS_PER_NODE * nodes.max(1) as u64)
             .min(BALANCING_SHARD_BITS_MAX)
             .max(bits_for(wire_bytes(k, total_kmers) / SHARD_BYTES).min(CACHED_SHARD_BITS))
@@ -55,7 +61,7 @@ impl Layout {
         let longest = (k - 3).min(16);
         let m =
             (7..longest).find(|&m| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1)).unwrap_or(longest);
-        Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(14)) }
+        Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS)) }
     }
 
     pub fn shards(&self) -> usize {
@@ -102,16 +108,23 @@ impl Layout {
 
     /// The home of a junction, on either strand.
     pub fn home<const W: usize>(&self, junction: Kmer<W>) -> u32 {
-        let (mut forward, mut reverse, mut least) = (0, 0, u32::MAX);
-        for at in 0..self.k - 1 {
-            let base = u32::from(junction.base(at));
-            forward = forward >> 2 | base << (2 * self.m - 2);
-            reverse = (reverse << 2 | base ^ 3) & self.mmer_mask();
-            if at + 1 >= self.m {
-                least = least.min(rank(forward, reverse));
-            }
-        }
-        self.home_of_rank(least)
+        self.home_of_rank(self.ranks(|at| junction.base(at), self.window()).fold(u32::MAX, u32::min))
+    }
+
+    /// The ranks of the first m-mers of a sequence, without the bit that depends on the strand.
+    #[inline(always)]
+    pub fn ranks(self, base_at: impl Fn(usize) -> u8, mmers: usize) -> impl Iterator<Item = u32> {
+        let push = move |(forward, reverse): (u32, u32), base: u8| {
+            (
+                forward >> 2 | u32::from(base) << (2 * self.m - 2),
+                (reverse << 2 | u32::from(base) ^ 3) & self.mmer_mask(),
+            )
+        };
+        let mut strands = (0..self.m - 1).map(&base_at).fold((0, 0), push);
+        (0..mmers).map(move |at| {
+            strands = push(strands, base_at(at + self.m - 1));
+            rank(strands.0, strands.1) | 1
+        })
     }
 
     /// The least rank of a window is a small number, so it is hashed again.

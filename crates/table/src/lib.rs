@@ -15,7 +15,7 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Decide where things go | `layout`, `sample`, `plan` |
+//! | Decide where things go | `layout`, `sample`, `plan`, `split` |
 //! | Cut, at the sender | `scan` finds the runs, and `cut` makes a `record` of each and a `parcel` of those |
 //! | Receive | `pile`, within the `budget` |
 //! | Count | `count` merges equal records, `unroll` counts their k-mers, and `tally` adds up |
@@ -38,6 +38,7 @@ mod record;
 mod sample;
 mod scan;
 mod shard;
+mod split;
 mod tally;
 mod unroll;
 

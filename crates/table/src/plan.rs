@@ -1,9 +1,10 @@
 //! Where every junction and k-mer belongs. All nodes and clients of a job hold the same plan.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Kmer, mix};
+use thresh_dna::Kmer;
 
 use crate::layout::Layout;
+use crate::split::locate_each;
 
 /// One partition of one shard.
 #[derive(
@@ -36,8 +37,8 @@ pub(crate) enum Heat {
     Cold,
     /// Send each distinct one of a batch once, with its weight.
     Combined,
-    /// Deal their junctions out over all shards.
-    Split,
+    /// Deal their junctions out over all shards, so many consecutive ones at a time. The number is odd.
+    Split(u8),
 }
 
 /// The partitioning of one round of one job.
@@ -88,7 +89,10 @@ impl Plan {
         let home = self.layout.home(junction);
         match self.heat[self.layout.slot_of(home)] {
             Heat::Cold | Heat::Combined => self.place_of(home),
-            Heat::Split => self.split_place(junction),
+            Heat::Split(_) => {
+                let ranks: Vec<_> = self.layout.ranks(|at| junction.base(at), self.layout.window()).collect();
+                locate_each(self, &ranks, |_| junction).next().expect("there is one junction").1
+            }
         }
     }
 
@@ -99,15 +103,5 @@ impl Plan {
 
     pub(crate) fn place_of(&self, home: u32) -> Place {
         Place { shard: self.layout.shard_of(home), partition: self.layout.partition_of(home) }
-    }
-
-    /// Where a junction goes if its home is split.
-    pub(crate) fn split_place<const W: usize>(&self, junction: Kmer<W>) -> Place {
-        let hash = mix(junction.canonical(self.k() - 1).digest());
-        let partition = ((hash & 0xffff) as u32 * self.split_partitions) >> 16;
-        Place {
-            shard: (hash >> (64 - self.layout.shard_bits)) as u32,
-            partition: (1 << self.layout.partition_bits) + partition,
-        }
     }
 }

@@ -88,8 +88,9 @@ pub fn bases_at<const W: usize>(packed: &[u8], first: usize, len: usize) -> Kmer
     Kmer(words)
 }
 
+/// Clears all but the first `len` bases.
 #[inline(always)]
-fn keep_bases(words: &mut [u64], len: usize) {
+pub fn keep_bases(words: &mut [u64], len: usize) {
     // Row `r` has set bits up to base `256 + r` and clear ones after, so a mask of any length is a slice of a row.
     static MASKS: [[u8; 136]; 4] = {
         let (mut masks, mut at) = ([[0; 136]; 4], 0);

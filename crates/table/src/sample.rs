@@ -25,12 +25,21 @@ const COMBINED_SHARE_MAX: f64 = 0.6;
 /// A slot that outweighs this share of a node's fair load is split, which leaves a margin for a wrong guess.
 const NODE_SHARE_MAX: f64 = 0.6;
 /// The same for records that were seen only once. If they really are all distinct, each costs four times the usual work.
-const LONE_SHARE_MAX: f64 = 0.3;
+const LONE_SHARE_MAX: f64 = 0.06;
+/// In a sparse sample all records are seen once, so they must also outweigh so many ordinary slots.
+const LONE_SLOTS_MIN: f64 = 5.0;
 /// A slot that outweighs one part in so many of the job is split even if its node could take it, or one thread would
 /// be left counting it alone, far outside its cache.
 const PARTS_MIN: f64 = 1000.0;
 /// That does not matter with fewer k-mer occurrences than this.
 const GIANT_KMERS: f64 = 2e6;
+
+/// Junctions that stay together when their slot is split. Longer runs cost fewer bytes, but spread an adapter worse,
+/// since all that share a core go one way whatever lies beside it.
+const SPLIT_RUN: u8 = 3;
+/// The same for a slot whose bytes matter more, since it has this share of the job in records that were seen once.
+const BULKY_SPLIT_RUN: u8 = 5;
+const BULKY_SHARE: f64 = 0.01;
 
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,14 +152,16 @@ impl Sample {
         let layout = self.layout;
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
-        let too_heavy = |load: f64, share: f64| load > (total * self.job_share(share)).max(EVIDENCE_MIN);
+        let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / layout.slots() as f64);
+        let [load_max, lone_max] = [NODE_SHARE_MAX / self.nodes as f64, lone_share]
+            .map(|share| (total * share.min(self.giant_share())).max(EVIDENCE_MIN));
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
-            if remedies.split && (too_heavy(load, NODE_SHARE_MAX) || too_heavy(self.slots[slot].lone(), LONE_SHARE_MAX))
-            {
-                heat[slot] = Heat::Split;
-                // A record is split into one for each junction.
-                split_load += load * layout.window() as f64 / 2.0;
+            if remedies.split && (load > load_max || self.slots[slot].lone() > lone_max) {
+                let run = if self.slots[slot].lone() > total * BULKY_SHARE { BULKY_SPLIT_RUN } else { SPLIT_RUN };
+                heat[slot] = Heat::Split(run);
+                // A record has half a window of junctions, and one more piece than it has boundaries between their runs.
+                split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
             } else {
                 weights[layout.shard_of_slot(slot)] += load;
             }
@@ -168,10 +179,9 @@ impl Sample {
         }
     }
 
-    /// The share of the job that is a share of one node's load, or that makes a giant partition if that is less.
-    fn job_share(&self, node_share: f64) -> f64 {
-        let giant_share = (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64);
-        giant_share.min(node_share / self.nodes as f64)
+    /// The share of the job that makes a giant partition.
+    fn giant_share(&self) -> f64 {
+        (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64)
     }
 
     /// Whether a slot is worth combining, and how many of its sampled records would then be sent.

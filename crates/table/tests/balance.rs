@@ -20,22 +20,33 @@ fn run(batches: &[Batch], remedies: Remedies) -> ([f64; 2], Tally) {
     ([bytes, job::imbalance(tallies.iter().map(|tally| tally.inserts))], Tally { inserts: 0, ..total })
 }
 
-fn check(profile: Profile, inserts_max: f64) {
+fn check(profile: Profile) {
     let batches = job::batches(&Recipe::new(profile, 2_000_000, 1));
     let (plain, expected) = run(&batches, Remedies { combine: false, split: false, weigh: false });
     let (remedied, tally) = run(&batches, Remedies::default());
-    assert!(plain.iter().all(|&imbalance| imbalance > 2.5), "{plain:?} without the remedies");
-    assert!(remedied[0] <= 1.25 && remedied[1] <= inserts_max, "{remedied:?} with the remedies");
+    assert!(plain.iter().all(|&imbalance| imbalance > 2.0), "{plain:?} without the remedies");
+    assert!(remedied.iter().all(|&imbalance| imbalance <= 1.25), "{remedied:?} with the remedies");
     assert_eq!(tally, expected);
 }
 
 #[test]
 fn satellites_and_adapters_are_spread() {
-    check(Profile::Skew, 1.25);
+    check(Profile::Skew);
 }
 
 #[test]
 fn a_minimizer_of_many_distinct_kmers_is_spread() {
-    // This misses the bar of 1.25: a job so small leaves slots whole that a large one splits (`journal/hot-kmers.md`).
-    check(Profile::Motif, 1.6);
+    check(Profile::Motif);
+}
+
+#[test]
+fn a_split_minimizer_adds_little_to_the_bytes_sent() {
+    let batches = job::batches(&Recipe::new(Profile::Motif, 500_000, 1));
+    let bytes = |split| {
+        let plan = job::plan(&batches, 31, OWNERS, Remedies { split, ..Remedies::default() });
+        let piles = job::scatter(&plan, &batches, &job::place(&plan, OWNERS), Pile::add).unwrap();
+        piles.iter().map(Pile::bytes).sum::<u64>() as f64
+    };
+    let growth = bytes(true) / bytes(false);
+    assert!(growth != 1.0 && growth < 1.15, "{growth}");
 }

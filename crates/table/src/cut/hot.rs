@@ -6,8 +6,9 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::hash_table::{Counts, FLAG_BITS};
-use crate::plan::{Heat, Place, Plan};
+use crate::plan::{Heat, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
+use crate::split::locate_each;
 
 /// Distinct records held back at most. It bounds a sender's memory whatever the batch.
 const HELD_MAX: usize = 30_000;
@@ -43,13 +44,15 @@ impl<const W: usize> Combiner<W> {
     /// Gives all that is held back to `send(shard, record, times)`.
     #[inline(never)]
     pub fn flush(&mut self, plan: &Plan, mut send: impl FnMut(u32, Record<W>, u64)) {
-        let pieces = &mut self.pieces_by_shard;
+        let (pieces, mut ranks) = (&mut self.pieces_by_shard, Vec::new());
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
-            if plan.heat[plan.layout.slot_of(home)] != Heat::Split {
+            let Heat::Split(usual_run) = plan.heat[plan.layout.slot_of(home)] else {
                 return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
-            }
-            split(plan, home, record, |shard, piece| pieces.add(Addressed(piece, shard.into()), state));
+            };
+            split(plan, (home, usual_run.into()), &mut ranks, record, |shard, piece| {
+                pieces.add(Addressed(piece, shard.into()), state)
+            });
             if pieces.len_bound() > held_max(plan) {
                 pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
             }
@@ -63,20 +66,31 @@ fn held_max(plan: &Plan) -> usize {
 }
 
 /// Cuts a record whose home is split wherever the place of its junctions changes.
-fn split<const W: usize>(plan: &Plan, home: u32, record: Record<W>, mut visit: impl FnMut(u32, Record<W>)) {
+fn split<const W: usize>(
+    plan: &Plan,
+    (home, usual_run): (u32, usize),
+    ranks: &mut Vec<u32>,
+    record: Record<W>,
+    mut visit: impl FnMut(u32, Record<W>),
+) {
     let (bytes, header) = (record.bytes(), record.header());
     let junction = |at: usize| bases_at::<W>(&bytes, HEADER_BASES + at, plan.k() - 1);
+    let base_at = |at: usize| bytes[(HEADER_BASES + at) / 4] >> (at % 4 * 2) & 3;
+    ranks.clear();
+    ranks.extend(plan.layout.ranks(base_at, header.kmers() + plan.layout.window()));
     // `None` is a junction that the neighbouring run answers for.
-    let mut places: [Option<Place>; 64] = [None; 64];
+    let (mut homes, mut places) = ([0; 64], [None; 64]);
+    for (at, (home, place)) in locate_each(plan, ranks, junction).enumerate() {
+        (homes[at], places[at]) = (home, Some(place));
+    }
     let (mut first, mut last) = (0, header.kmers());
-    (first..=last).for_each(|at| places[at] = Some(plan.split_place(junction(at))));
     for (side, (flank, inner)) in [(first, first + 1), (last, last - 1)].into_iter().enumerate() {
         if !header.foreign()[side] {
             continue;
         }
-        if places[flank] != places[inner] || Some(plan.locate_junction(junction(flank))) != places[inner] {
+        if places[flank] != places[inner] {
             places[flank] = None;
-        } else if plan.layout.home(junction(flank)) < home {
+        } else if homes[flank] < home {
             // The neighbouring run is split too, and the k-mer that both hold lies within one partition after all.
             // It must arrive there once, so it is left to the run with the lesser home.
             (first, last) = if side == 0 { (inner, last) } else { (first, inner) };
@@ -86,11 +100,12 @@ fn split<const W: usize>(plan: &Plan, home: u32, record: Record<W>, mut visit: i
     for run in places[first..=last].chunk_by(|a, b| a == b) {
         let foreign = [start > first, start + run.len() <= last];
         let kmers = run.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]);
-        // Two k-mers at a time, or a homopolymer would send its one junction a record of every length.
-        for done in (0..kmers).step_by(2) {
+        // A longer run is a tandem repeat, which would send its few junctions a record of every length.
+        let step = if run.len() > usual_run { 2 } else { usual_run + 1 };
+        for done in (0..kmers).step_by(step) {
             let Some(place) = run[0] else { break };
-            let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + 2 >= kmers];
-            let header = Header::new((kmers - done).min(2), foreign_ends, place.partition);
+            let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + step >= kmers];
+            let header = Header::new((kmers - done).min(step), foreign_ends, place.partition);
             let piece = Record::untrimmed(&bytes, HEADER_BASES + start - usize::from(foreign[0]) + done, header);
             visit(place.shard, piece.trimmed(plan.k()));
         }

@@ -61,7 +61,7 @@ impl Routes {
         let routed: Vec<bool> = lane_of_shard.iter().map(Option::is_some).collect();
         let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
             (Heat::Cold, true) => COLD,
-            (Heat::Combined, true) | (Heat::Split, _) => HOT,
+            (Heat::Combined, true) | (Heat::Split(_), _) => HOT,
             (_, false) => SKIPPED,
         };
         let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
