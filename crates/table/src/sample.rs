@@ -34,11 +34,9 @@ const PARTS_MIN: f64 = 1000.0;
 /// That does not matter with fewer k-mer occurrences than this.
 const GIANT_KMERS: f64 = 2e6;
 
-/// Junctions that stay together when their slot is split. Longer runs cost fewer bytes, but spread an adapter worse,
-/// since all that share a core go one way whatever lies beside it.
-const SPLIT_RUN: u8 = 3;
-/// The same for a slot whose bytes matter more, since it has this share of the job in records that were seen once.
-const BULKY_SPLIT_RUN: u8 = 5;
+/// A slot is taken for distinct sequence, and not for a repeat, if its records are seen once nearly as often as usual.
+const DISTINCT_SHARE_MIN: f64 = 0.9;
+/// With this share of the job, what a slot costs in bytes matters more than how evenly it is spread.
 const BULKY_SHARE: f64 = 0.01;
 
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
@@ -155,10 +153,13 @@ impl Sample {
         let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / layout.slots() as f64);
         let [load_max, lone_max] = [NODE_SHARE_MAX / self.nodes as f64, lone_share]
             .map(|share| (total * share.min(self.giant_share())).max(EVIDENCE_MIN));
+        let mut cold = Sightings::default();
+        self.slots.iter().zip(&heat).filter(|(_, heat)| **heat == Heat::Cold).for_each(|(slot, _)| cold.add(*slot));
+        let usual_lone_share = cold.lone() / f64::from(cold.all.max(1));
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
             if remedies.split && (load > load_max || self.slots[slot].lone() > lone_max) {
-                let run = if self.slots[slot].lone() > total * BULKY_SHARE { BULKY_SPLIT_RUN } else { SPLIT_RUN };
+                let run = self.slots[slot].split_run(usual_lone_share, total);
                 heat[slot] = Heat::Split(run);
                 // A record has half a window of junctions, and one more piece than it has boundaries between their runs.
                 split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
@@ -200,6 +201,16 @@ impl Sample {
 impl Sightings {
     fn lone(&self) -> f64 {
         f64::from(self.first) - f64::from(self.second)
+    }
+
+    /// How many junctions stay together if the slot is split. Longer runs cost fewer bytes, but all the variants of a
+    /// repeat that share a core go one way.
+    fn split_run(&self, usual_lone_share: f64, total_load: f64) -> u8 {
+        match self.lone() {
+            lone if lone < DISTINCT_SHARE_MIN * usual_lone_share * f64::from(self.all) => 1,
+            lone if lone < BULKY_SHARE * total_load => 3,
+            _ => 5,
+        }
     }
 
     fn add(&mut self, other: Self) {

@@ -35,21 +35,25 @@ pub fn locate_each<const W: usize>(
     junction: impl Fn(usize) -> Kmer<W>,
 ) -> impl Iterator<Item = (u32, Place)> {
     let (layout, window) = (plan.layout, plan.layout.window());
-    let (mut minimizer, mut located, mut valid_before) = (Minimizer::default(), Default::default(), 0);
-    ranks.windows(window).enumerate().map(move |(at, ranks)| {
-        if at == 0 || at > minimizer.first || ranks[window - 1] <= minimizer.rank {
-            (minimizer, valid_before) = (Minimizer::of(ranks, at), at);
-        }
-        if at >= valid_before {
-            let home = layout.home_of_rank(minimizer.rank);
-            located = (home, plan.place_of(home));
-            if let Heat::Split(run) = plan.heat[layout.slot_of(home)] {
+    let (mut minimizer, mut heat, mut located, mut valid_before) =
+        (Minimizer::default(), Heat::Cold, Default::default(), 0);
+    ranks.windows(window).enumerate().map(
+        #[inline(always)]
+        move |(at, ranks)| {
+            if at == 0 || at > minimizer.first || ranks[window - 1] <= minimizer.rank {
+                (minimizer, valid_before) = (Minimizer::of(ranks, at), at);
+                let home = layout.home_of_rank(minimizer.rank);
+                (heat, located) = (plan.heat[layout.slot_of(home)], (home, plan.place_of(home)));
+            }
+            if let Heat::Split(run) = heat
+                && at >= valid_before
+            {
                 let skipped = skipped(minimizer.first - at, at + window - 1 - minimizer.last, run.into());
                 (located.1, valid_before) = (place_by_core(plan, junction(at), skipped, run.into()), at + skipped + 1);
             }
-        }
-        located
-    })
+            located
+        },
+    )
 }
 
 /// The bases before the core, if so many m-mers lie before and after the minimizer: `(before - after - 1) / 2`, modulo
@@ -57,7 +61,7 @@ pub fn locate_each<const W: usize>(
 #[inline(always)]
 fn skipped(before: usize, after: usize, run: u32) -> usize {
     let (minus_one, half) = (run - 1, run.div_ceil(2));
-    ((before as u32 + minus_one * (after as u32 + 1)) * half % run) as usize
+    if run == 1 { 0 } else { ((before as u32 + minus_one * (after as u32 + 1)) * half % run) as usize }
 }
 
 #[inline(always)]
@@ -105,7 +109,7 @@ mod tests {
         let mut draw = |alphabet: &[u8], len| (0..len).map(|_| *rng.choice(alphabet).unwrap()).collect::<Vec<_>>();
         let (plain, tied) = (draw(b"ACGT", 600), [draw(b"AAAT", 300), b"ACG".repeat(60), b"AT".repeat(80)].concat());
         for k in (15..=127).step_by(2) {
-            for run in [3, 5] {
+            for run in [1, 3, 5] {
                 with_width!(k, W => check::<W>(k, run, &tied));
                 let runs = with_width!(k, W => check::<W>(k, run, &plain));
                 assert!(k < 31 || runs * usize::from(run) < 3 * (plain.len() - k) / 2, "{runs} runs at k={k}");
