@@ -1,8 +1,8 @@
 # An independent reading of the code
 
 A reader who had written none of it went through the sources of all crates with three questions: do the folders show
-the way from reads to contigs, do imports point one way, and is each mechanism written once? Tests were sampled; the
-checker, the benchmarks and the fuzz targets were not read. Changes that landed during the review were read in part.
+the way from reads to contigs, do imports point one way, and is each mechanism written once? Tests were sampled. The
+checker, the benchmarks and the fuzz targets had a later reading, described below. Changes that landed during the review were read in part.
 
 ## What was wrong
 
@@ -49,10 +49,22 @@ choice of instructions hid in a kernel. `table`, `cluster` and `thresh` now begi
 - Publishing wrote whole files and parts in one function of interleaved conditions. They are two.
 - `table/tests/balance.rs` allowed inserts twice the mean. That did test something: without splitting they are 2.3 and
   2.9 times the mean. But it let through, unseen, that `skew` meets the bar of 1.25, at 1.16, and `motif` misses it, at
-  1.51. The first is now held to the bar, and the second to 1.6, with the miss stated.
+  1.51. The first is now held to the bar, and so is the second, since [its cause](hot-kmers.md#splitting-in-runs) was found.
 
 The table's example took the same time before and after, within the noise of a loaded machine. Whole jobs were not
 timed again.
+
+## The checker, the benchmarks and the fuzz targets
+
+Nothing in them was dead. The two checkers each made a secret and each had a loop for waiting, and now share both. The
+scenario `partitions` passed without a word where namespaces are refused, and now lists them as skipped. Several
+expressions that were too clever are spelt out. No demand, limit, workload or seed changed. CI type-checks the fuzz
+targets (`fuzz/check`), which nothing had compiled; `segments` spells the format of a record by itself, and that is not
+checked. `bench/speed` and `bench/scale` still each have their own inputs, timer and digest.
+
+Framing and write-then-rename were looked at again, and left. The two framings share a four-byte length and no more, and
+`exchange` would have to depend on TLS to get it. Of the five renames, one spans hosts, one goes through the simulated
+disk, one must lose a race, and the other two are two and four lines in crates that share no I/O.
 
 ## Left as it is
 

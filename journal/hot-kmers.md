@@ -43,12 +43,47 @@ The simulator's profiles, which I had not looked at while tuning, with all remed
 - **Bytes are not work.** A record that is really distinct costs about four times the average in inserts. Slots of records
   that the sample saw only once are therefore split at half the weight of others.
 
+## Splitting in runs
+
+In the tables above a split junction travelled alone, at about ten times the bytes, so `motif` missed the bar of 1.4. Now
+it goes by a *core* that its neighbours share: all but a few of its bases, starting at the minimizer's position modulo the
+length of a run (`split.rs`). Unlike a second minimizer, that gives runs of exactly that length, and no core is favoured.
+Ranking hot m-mers last would have put a look-up into the scan of every base. I built neither of those.
+
+One length of run does not suit all. With 1,000 owners, as bytes a k-mer, and the busiest owner's bytes:
+
+| Junctions in a run | `motif`, 50 Mb | `wheat`, 50 Mb | `skew`, 50 Mb | `hot`, 100 Mb |
+|---|---|---|---|---|
+| 1 | 2.49, 1.26 | 1.77, 1.27 | 1.51, 1.29 | 0.87, 1.48 |
+| 3 | 1.41, 1.61 | 1.18, 1.24 | 0.94, 1.47 | 0.50, **2.96** |
+| 5 | 1.33, 1.88 | 1.18, **2.05** | 0.93, **3.48** | |
+
+All the variants of a repeat or an adapter that share a core go to one owner, and each free base makes four times as
+many. I nearly kept runs of three for all, before I tried `hot`. So the sample decides for each slot: a repeat is split
+junction by junction as before, distinct sequence in threes, and in fives if it is a hundredth of the job. (The first row
+also had the coarser slots that are described next, which is why its `wheat` and `skew` are dear.)
+
+With 64 owners and 2 Mb, `motif` had left inserts at 1.5 times the mean. The motif was not to blame: plain `wheat` did the
+same. With 16 slots for each owner, a slot of distinct records could not be told from an ordinary one. A small job now has
+up to 256 for each, and such a slot is split at a fifth of the weight.
+
+| On a fresh seed | Owners | Bytes a k-mer | Busiest owner, bytes / inserts | Before, on other seeds |
+|---|---|---|---|---|
+| `motif`, 100 Mb | 1,000 | 1.38 | 1.19 / 1.21 | 1.91; 1.29 / 1.24 |
+| `motif`, 100 Mb | 64 | 1.35 | 1.01 / 1.03 | |
+| `motif`, 10 Mb | 64 | 1.24 | 1.05 / 1.05 | 1.48; 1.04 / 1.41 |
+| `motif`, 2 Mb | 64 | 1.09 | 1.05 / 1.06 | 1.26; 1.05 / 1.48 |
+| `wheat`, 2 Mb | 64 | 0.96 | 1.05 / 1.05 | 0.98; 1.04 / 1.56 |
+| `wheat`, 100 Mb | 1,000 | 1.22 | 1.15 / 1.23 | 1.21; 1.14 / 1.24 |
+| `skew`, 100 Mb | 1,000 | 1.08 | 1.27 / 1.33 | 1.07; 1.27 / 1.41 |
+| `hot`, 100 Mb | 1,000 | 0.84 | 1.53 / 1.39 | 0.87; 1.48 / 1.37 |
+
 ## What it costs
 
-A split junction travels alone, at about ten times the bytes. That is why `motif` misses the bar of 1.4 bytes. A second
-minimizer would keep runs together, but near a motif or a repeat it too would often be shared; I did not build it.
+The scan and the cold path are as they were. A split record now has its minimizer found again. By a profile of 40 Mb on a
+busy machine, one pass over `skew` spends 0.65 s of CPU in splitting where it spent 0.48, `wheat` 0.19 where it spent 0.13,
+and `motif` 2.3 where it spent 3.3.
 
 Senders pay for combining and splitting even when they rescan for a few shards, since a split junction may go anywhere.
 
-In a small job nothing under two million k-mers is split for its own sake. With 64 owners and a genome of 2 or 10 Mb,
-`motif` leaves inserts at 1.4 to 1.5 times the mean.
+The bar for bytes is at k=31. At k=63 `motif` costs 2.1 bytes a k-mer, since a run is no longer and a k-mer is.

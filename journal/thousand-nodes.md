@@ -45,4 +45,5 @@ The busiest owner over the mean, as bytes received / inserts, at 100 Mb. All but
 
 On one machine the failure shows in memory more than in time, since a hot node gets the cores that others leave idle:
 `skew` on 1,000 nodes takes 10.2 s without the remedies and 10.1 with them, and `hot` is 9% slower with them. On 8 nodes,
-`skew` took 2.48 s and `wheat` 2.58. `motif` costs 1.9 bytes a k-mer and hop, against the bar of 1.4.
+`skew` took 2.48 s and `wheat` 2.58. `motif` cost 1.9 bytes a k-mer and hop, against the bar of 1.4,
+until junctions were [split in runs](hot-kmers.md#splitting-in-runs).
