@@ -23,22 +23,31 @@ def disk_of(folder):
         return 0
 
 
-thresh, scratch, nodes, *arguments = sys.argv[1:]
-plan = json.loads(subprocess.check_output([thresh, "plan", "--json", "--nodes", nodes, *arguments]))
-given = [] if "--memory" in arguments else ["--memory", str(plan["memory_bytes"])]
-with tempfile.TemporaryDirectory(dir=os.path.realpath(scratch)) as out:
-    job = subprocess.Popen([thresh, "assemble", "--log", "warn", "-o", out, "--nodes", nodes, *given, *arguments])
-    disk = 0
-    while job.poll() is None:
-        disk = max([disk, *map(disk_of, glob.glob(f"{out}/state/node-*"))])
-        time.sleep(0.02)
-    with open(f"{out}/run.json") as file:
-        run = json.load(file)
-memory = max(node["peak_rss_bytes"] for node in run["per_node"])
-for name, planned, used in [
-    ("Mbases", plan["bases"], run["bases"]),
-    ("memory MB", plan["memory_bytes"], memory),
-    ("disk MB", plan["disk_bytes"], disk),
-]:
-    print(f"{name} {planned / 1e6:.0f} / {used / 1e6:.0f} ({planned / used - 1:+.0%})", end="; ")
-print(f"least {plan['least_memory_bytes'] / 1e6:.0f}")
+def use_of(command, scratch):
+    """Runs an assembly, and gives its bases, and the most memory and disk that any node took."""
+    with tempfile.TemporaryDirectory(dir=os.path.realpath(scratch)) as out:
+        job, disk = subprocess.Popen([*command, "-o", out]), 0
+        while job.poll() is None:
+            disk = max([disk, *map(disk_of, glob.glob(f"{out}/state/node-*"))])
+            time.sleep(0.02)
+        if job.returncode:
+            sys.exit("the run failed")
+        with open(f"{out}/run.json") as file:
+            run = json.load(file)
+    return run["bases"], max(node["peak_rss_bytes"] for node in run["per_node"]), disk
+
+
+def main(thresh, scratch, nodes, *arguments):
+    plan = json.loads(subprocess.check_output([thresh, "plan", "--json", "--nodes", nodes, *arguments]))
+    given = [] if "--memory" in arguments else ["--memory", str(plan["memory_bytes"])]
+    uses = use_of([thresh, "assemble", "--log", "warn", "--nodes", nodes, *given, *arguments], scratch)
+    planned = {"Mbases": plan["bases"], "memory MB": plan["memory_bytes"], "disk MB": plan["disk_bytes"]}
+    for (name, figure), used in zip(planned.items(), uses):
+        print(f"{name} {figure / 1e6:.0f} / {used / 1e6:.0f} ({figure / used - 1:+.0%})", end="; ")
+    print(f"least {plan['least_memory_bytes'] / 1e6:.0f}")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 5:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])

@@ -30,7 +30,7 @@ class Loss:
         folder = tools.state / f"node-{leader if self.of_leader else (leader + nodes // 2) % nodes}"
         process = int((folder / "pid").read_text())
         await_phase(tools, self.phase)
-        time.sleep(self.share * phase_seconds[self.phase])
+        time.sleep(self.share * phase_seconds)
         try:
             os.kill(process, signal.SIGSTOP if self.silent else signal.SIGKILL)
         except ProcessLookupError:

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from dataclasses import replace
+from functools import partial
 from statistics import median
 
 from .figures import Table
@@ -12,9 +13,14 @@ from .losses import Loss, await_phase, leader_of
 from .tools import CORES, call
 
 
-def against(peers, tools, inputs, reads, k=31):
-    runners = {"thresh": tools.thresh(reads, k, inputs.answer(reads, k))}
-    runners |= {peer: getattr(tools, peer)(reads, k) for peer in peers}
+def ours(tools, inputs, reads, k=31):
+    return tools.thresh(reads, k, inputs.answer(reads, k))
+
+
+def against(peers, tools, inputs, reads, k=31, also=None):
+    """`peers` are names of methods of `tools`."""
+    runners = {"thresh": ours(tools, inputs, reads, k)}
+    runners |= {peer: getattr(tools, peer)(reads, k) for peer in peers} | (also or {})
     return Table(f"{reads.title}, k={k}", tools.in_turns(runners))
 
 
@@ -26,16 +32,14 @@ def plain(tools, inputs):
 def gzip(tools, inputs):
     """16 gzip files, against Cuttlefish 3 and against the same reads in two files"""
     many, two = (inputs.gzipped(inputs.plain(), count) for count in (16, 2))
-    ours = lambda reads: tools.thresh(reads, 31, inputs.answer(reads, 31))
-    runners = {"thresh": ours(many), "cuttlefish": tools.cuttlefish(many, 31), "thresh, 2 files": ours(two)}
-    yield Table(f"{many.title}, k=31", tools.in_turns(runners))
+    yield against(["cuttlefish"], tools, inputs, many, also={"thresh, 2 files": ours(tools, inputs, two)})
 
 
 def long_k(tools, inputs):
     """k=63 against Cuttlefish 3, and k=127 against k=31"""
     reads = inputs.plain()
     yield against(["cuttlefish"], tools, inputs, reads, 63)
-    runners = {f"thresh, k={k}": tools.thresh(reads, k, inputs.answer(reads, k)) for k in (31, 127)}
+    runners = {f"thresh, k={k}": ours(tools, inputs, reads, k) for k in (31, 127)}
     yield Table(reads.title, tools.in_turns(runners))
 
 
@@ -47,10 +51,8 @@ def uneven(tools, inputs):
 
 def large(tools, inputs):
     """five times the genome, against Cuttlefish 3 and against the usual size"""
-    reads, small = inputs.plain(scale=5), inputs.plain()
-    ours = lambda reads: tools.thresh(reads, 31, inputs.answer(reads, 31))
-    runners = {"thresh": ours(reads), "cuttlefish": tools.cuttlefish(reads, 31), "thresh, a fifth": ours(small)}
-    yield Table(f"{reads.title}, k=31", tools.in_turns(runners))
+    small = {"thresh, a fifth": ours(tools, inputs, inputs.plain())}
+    yield against(["cuttlefish"], tools, inputs, inputs.plain(scale=5), also=small)
 
 
 def slow(tools, inputs):
@@ -78,16 +80,16 @@ def rerun(tools, inputs):
 
 
 def losing(losses, tools, inputs, *options):
+    """Each loss is timed by the undisturbed runs so far, which go first in every turn."""
     reads, nodes, calm = inputs.plain(), 16, []
-    run = lambda **more: tools.thresh(reads, 31, inputs.answer(reads, 31), "--log", "debug", *options, nodes=nodes, **more)
+    runner = partial(tools.thresh, reads, 31, inputs.answer(reads, 31), "--log", "debug", *options, nodes=nodes)
 
-    def undisturbed(once=run()):
-        calm.append(once())
+    def undisturbed():
+        calm.append(runner()())
         return calm[-1]
 
     def disturbed(loss):
-        seconds = lambda: {loss.phase: median(timing.phases[loss.phase] for timing in calm)}
-        return run(meanwhile=lambda: loss.inflict(tools, nodes, seconds()))
+        return runner(meanwhile=lambda: loss.inflict(tools, nodes, median(run.phases[loss.phase] for run in calm)))
 
     results = tools.in_turns({"undisturbed": undisturbed} | {str(loss): disturbed(loss) for loss in losses})
     missed = {name: sum(not timing.faults for timing in timings) for name, timings in list(results.items())[1:]}
@@ -110,12 +112,15 @@ def rescan(tools, inputs):
     yield losing(SWEEP[2:], tools, inputs, "--without", "spares")
 
 
+def pinned(cores):
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
 def lookups(tools, inputs):
     """clients of four nodes that are kept to a quarter of the cores; then one node is killed under the load"""
     reads, cores = inputs.plain(), sorted(os.sched_getaffinity(0))
     split = max(1, CORES // 4)
     node_cores, client_cores = cores[:split], cores[split:] or cores
-    pinned = lambda cores: ["taskset", "--cpu-list", ",".join(map(str, cores))]
     loads = {}
 
     def load(name, *options):

@@ -155,7 +155,8 @@ def check(arguments):
     """Adds what was gathered from the hosts afterwards to the end of the history."""
     events = history.load(arguments.history)
     job = select(events, "job")[0]
-    job["ending"] = arguments.expect or job["ending"].replace("unknown", "finish")
+    if arguments.expect or job["ending"] == "unknown":
+        job["ending"] = arguments.expect or "finish"
     gathered = [dict(event="output", sha256=digest) for digest in arguments.sha256]
     gathered += [dict(event="output", **describe_results(out)) for out in arguments.out]
     gathered += [dict(event="node_exit", node="?", code=code) for code in arguments.exit_codes]

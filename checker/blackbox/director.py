@@ -2,21 +2,16 @@
 
 import contextlib
 import random
-import secrets
 import time
 
 from .clients import Job, Stream, prepare
 from .faults import Faults
 from .history import History
 from .network import Loopback, Namespaces
-from .nodes import Nodes
+from .nodes import Nodes, Stalled, make_secret
 
 PATIENCE = 100  # seconds; longer than the pause limit, so that a job that gives up is heard to
 SETTLING = 2  # seconds in one epoch, after which second copies must have been restored
-
-
-class Stalled(Exception):
-    """What was waited for did not happen, so the rest of the schedule makes no sense."""
 
 
 def play(thresh, schedule, folder, partitions):
@@ -24,9 +19,7 @@ def play(thresh, schedule, folder, partitions):
     history = History(folder / "history.jsonl")
     facts = dict(hosts=schedule.hosts, ending=schedule.ending, serve=schedule.serve)
     workload = prepare(thresh, schedule.workload, schedule.assembly, history, **facts)
-    secret = folder / "secret"
-    secret.touch(mode=0o600)
-    secret.write_text(secrets.token_hex(32) + "\n")
+    secret = make_secret(folder)
     with contextlib.ExitStack() as stack:
         network = (Namespaces if partitions else Loopback)(len(schedule.hosts))
         stack.callback(network.close)
@@ -156,8 +149,4 @@ class Director:
         self._wait("the nodes to exit", lambda: not self._nodes.running())
 
     def _wait(self, what, happened, interval=0.2):
-        deadline = time.monotonic() + PATIENCE
-        while not happened():
-            if time.monotonic() > deadline or not (self._nodes.running() or happened()):
-                raise Stalled(what)
-            time.sleep(interval)
+        self._nodes.wait(what, happened, PATIENCE, interval)

@@ -13,6 +13,7 @@ class Faults:
         self.leader = 0  # as last reported
 
     def inject(self, fault):
+        """Each kind of fault in a schedule is the name of a method."""
         return getattr(self, fault.kind)(fault) if self._free() else _nothing
 
     def crash(self, fault):

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import secrets
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,17 @@ from .promises import FINISHED_OUT
 
 NEW_PROCESS = "--- started ---"
 TOTALS = ("reads", "bases", "kmers_total", "kmers_distinct")
+
+
+class Stalled(Exception):
+    """What was waited for did not happen, so the faults that were to follow make no sense."""
+
+
+def make_secret(folder):
+    secret = folder / "secret"
+    secret.touch(mode=0o600)
+    secret.write_text(secrets.token_hex(32) + "\n")
+    return secret
 
 
 def last_words(text):
@@ -45,6 +57,15 @@ class Nodes:
 
     def have_published(self):
         return any((out / "contigs.fa").exists() for out in self._all_outs)
+
+    def wait(self, what, look, patience, interval):
+        """Returns what `look` finds, unless time runs out or no node is left to bring it about."""
+        deadline = time.monotonic() + patience
+        while not (found := look()):
+            if time.monotonic() > deadline or not (self.running() or look()):
+                raise Stalled(what)
+            time.sleep(interval)
+        return found
 
     def start(self, ranks):
         self._history.add("awake", nodes=list(ranks))

@@ -8,8 +8,8 @@ from collections import Counter
 from pathlib import Path
 
 from blackbox.commands import BUILT
-from blackbox.director import Stalled
 from blackbox.history import History, select
+from blackbox.nodes import Stalled
 
 from . import scenarios, verdict
 from .stage import Stage
@@ -18,9 +18,7 @@ from .truth import CONTIGS, UNITIGS, Truth
 
 def main():
     known = {scenario.__name__: scenario for scenario in scenarios.ALL}
-    parser = argparse.ArgumentParser(
-        description="Strikes a job of full size, one scenario at a time."
-    )
+    parser = argparse.ArgumentParser(description="Strikes a job of full size, in named scenarios.")
     option = parser.add_argument
     option("reads", nargs="+", type=Path, help="eight or more plain FASTQ files")
     option("--thresh", default=str(BUILT), help="the binary [target/release/thresh]")
@@ -52,14 +50,13 @@ def _play(scenario, arguments, truth):
     finally:
         stage.close()
     broken = verdict.check(history.events, truth)
-    print(
-        f"{name}: {f'FAILED, see {folder}' if broken else 'ok'}; {_tally(history.events)}",
-        flush=True,
-    )
+    outcome = f"FAILED, see {folder}" if broken else "ok"
+    print(f"{name}: {outcome}; {_tally(history.events)}", flush=True)
     for promise, seen in broken[:4]:
         print(f"    promise {promise}: {seen}", flush=True)
-    for large in [*folder.glob("state-*"), *folder.glob("out*")] if broken else [folder]:
-        shutil.rmtree(large)
+    all_but_the_logs = [*folder.glob("state-*"), *folder.glob("out*")]
+    for unwanted in all_but_the_logs if broken else [folder]:
+        shutil.rmtree(unwanted)
     return not broken
 
 

@@ -57,7 +57,10 @@ def flapping(stage):
 def partitions(stage):
     """Up to half of the hosts are cut off, both ways or one, and a node dies meanwhile."""
     stage.start(streams=1, serve=True, partitions=can_partition())
-    for phase in ["ingest", "scatter", "link"] if stage.network.partitions else []:
+    if not stage.network.partitions:
+        stage.fault("skipped partition")
+        return stage.finish()
+    for phase in ["ingest", "scatter", "link"]:
         stage.reach(phase)
         hosts, dead = range(stage.size // NODES_ON_A_HOST), stage.pick(1)
         inside = stage.dice.sample(hosts, stage.dice.randint(1, len(hosts) // 2))
@@ -204,13 +207,11 @@ def intruders(stage):
     stage.start(streams=2, serve=True)
     stage.settle(0)
     (reads := stage.folder / "other.fa").write_text(">other\n" + "ACGGT" * 20 + "\n")
-    for rank in range(stage.size):
-        peers = ",".join(f"127.0.0.2:{20000 + peer}" for peer in range(stage.size))
+    peers = ",".join(f"127.0.0.2:{20000 + peer}" for peer in range(stage.size))
+    for rank in range(2 * NODES_ON_A_HOST + 1):
         place = ["--state-dir", stage.folder / f"state-{rank}", "-o", stage.folder / "other"]
         job = ["--secret-file", stage.secret, "--force", "--pause-limit", "0", *place, reads]
         stage.intrude("node", "--peers", peers, "--rank", str(rank), *job)
-        if rank == 2 * NODES_ON_A_HOST:
-            break
     stage.kill(stage.nodes.running())
     stage.nodes.start(stage.nodes.ranks)
     stage.finish()

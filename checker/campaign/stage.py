@@ -1,16 +1,14 @@
 """One job of full size with its clients, and the means to strike it. It passes no judgement."""
 
 import os
-import secrets
 import subprocess
 import time
 from pathlib import Path
 from types import SimpleNamespace
 
 from blackbox.clients import Job
-from blackbox.director import Stalled
 from blackbox.network import PORT, Loopback, Namespaces
-from blackbox.nodes import Nodes
+from blackbox.nodes import Nodes, make_secret
 
 from .truth import digest_of
 
@@ -43,7 +41,7 @@ class WatchedNodes(Nodes):
         self._closing.set()
         self._watcher.join()
         self.look_at_results()
-        self._all_outs = set()
+        self._all_outs = set()  # or they would be read once more
         super().close()
 
 
@@ -64,9 +62,7 @@ class Stage:
         self.thresh, self.truth, self.folder = thresh, truth, folder
         self.history, self.dice, self.size = history, dice, size
         self.out = folder / "out"
-        self.secret = folder / "secret"
-        self.secret.touch(mode=0o600)
-        self.secret.write_text(secrets.token_hex(32) + "\n")
+        self.secret = make_secret(folder)
         self.links = [folder / f"reads-{number}.fq" for number in range(len(truth.files))]
         for link, file in zip(self.links, truth.files):
             link.symlink_to(file)
@@ -74,9 +70,8 @@ class Stage:
     def start(self, streams=0, serve=False, memory="400M", batch_size="8M", partitions=False):
         """The first `streams` files are submitted once, and cannot be had again."""
         self.network = network = (Hosts if partitions else Loopback)(self.size)
-        peers, hosts = ",".join(network.peers), [
-            f"host{r // NODES_ON_A_HOST}" for r in range(self.size)
-        ]
+        peers = ",".join(network.peers)
+        hosts = [f"host{rank // NODES_ON_A_HOST}" for rank in range(self.size)]
         command = [self.thresh, "node", "--peers", peers, "--secret-file", self.secret]
         command += self.truth.assembly
         command += ["--threads", "1", "--memory", memory, "--batch-size", batch_size]
@@ -85,9 +80,8 @@ class Stage:
         self.history.add("job", hosts=hosts, streams=streams, serve=serve)
         layout = SimpleNamespace(hosts=hosts, serve=serve, shared_out=True)
         self.nodes = WatchedNodes(command, layout, network, self.folder, self.history)
-        self.job = Job(
-            [*network.client_prefix, self.thresh], peers, self.secret, self.truth, self.history
-        )
+        client = [*network.client_prefix, self.thresh]
+        self.job = Job(client, peers, self.secret, self.truth, self.history)
         self.serve = serve
         self.nodes.start(self.nodes.ranks)
         for stream in range(streams):
@@ -101,9 +95,8 @@ class Stage:
             for word, *numbers in map(bytes.split, client.stdout):
                 if word == b"closed":
                     return self.history.add("closed", stream=stream, batches=int(numbers[0]))
-                self.history.add(
-                    "saved", stream=stream, ordinal=int(numbers[0]), reads=int(numbers[1])
-                )
+                ordinal, reads = map(int, numbers)
+                self.history.add("saved", stream=stream, ordinal=ordinal, reads=reads)
             self.job.closing.wait(0.5)
 
     def close(self):
@@ -112,36 +105,34 @@ class Stage:
         self.network.close()
 
     def wait(self, what, look, interval=0.05):
-        deadline = time.monotonic() + PATIENCE
-        while not (found := look()):
-            if time.monotonic() > deadline or not (self.nodes.running() or look()):
-                raise Stalled(what)
-            time.sleep(interval)
-        return found
+        return self.nodes.wait(what, look, PATIENCE, interval)
+
+    def await_status(self, what, suits):
+        def look():
+            status = self.job.status()
+            return status and suits(status) and status
+
+        return self.wait(what, look)
 
     def reach(self, phase):
         """Gives the status once the job is at least there, or None once it has published."""
 
         def look():
             status = self.job.status()
-            is_there = status and PHASES.index(status["phase"]) >= PHASES.index(phase)
-            return [status] if is_there else self.nodes.have_published() and [None]
+            if status and PHASES.index(status["phase"]) >= PHASES.index(phase):
+                return status
+            return self.nodes.have_published()
 
-        return self.wait(phase, look)[0]
+        found = self.wait(phase, look)
+        return None if found is True else found
 
     def settle(self, after_epoch):
         """Waits for a later team that has its second copies and its voters."""
 
-        def look():
-            status = self.job.status() or dict(epoch=0)
-            return (
-                status["epoch"] > after_epoch
-                and status["saved"]
-                and status["is_council_whole"]
-                and status
-            )
+        def is_settled(status):
+            return status["epoch"] > after_epoch and status["saved"] and status["is_council_whole"]
 
-        return self.wait("a settled team", look)
+        return self.await_status("a settled team", is_settled)
 
     def pick(self, number):
         running = self.nodes.running()
@@ -166,11 +157,7 @@ class Stage:
             for descriptor in (process / "fd").iterdir():
                 is_spill = os.readlink(descriptor).endswith("(deleted)")
                 if is_spill and (size := descriptor.stat().st_size):
-                    with open(descriptor, "r+b", buffering=0) as file:
-                        for at in self.dice.choices(range(size), k=20):
-                            os.pwrite(
-                                file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at
-                            )
+                    _flip_bits(descriptor, self.dice.choices(range(size), k=20))
                     self.fault("corrupt spill", [rank])
         except (OSError, IndexError):
             pass  # the node has closed the file, or has ended
@@ -184,9 +171,7 @@ class Stage:
     def finish(self):
         self.wait("the contigs", self.nodes.have_published)
         if self.serve:
-            status = self.wait(
-                "word of them", lambda: (it := self.job.status()) and it["published"] and it
-            )
+            status = self.await_status("word of them", lambda status: status["published"])
             self.history.add("settled", noticed=status["faults"])
             self.wait("a lookup", lambda: self.job.look_up(list(self.truth.counts), timeout=20))
             self.job.stop()
@@ -194,3 +179,10 @@ class Stage:
 
     def await_exits(self):
         self.wait("the nodes to exit", lambda: not self.nodes.running())
+
+
+def _flip_bits(path, offsets):
+    with open(path, "r+b", buffering=0) as file:
+        for at in offsets:
+            byte = os.pread(file.fileno(), 1, at)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 4]), at)

@@ -55,10 +55,8 @@ def _count(files):
     patterns = "\n".join(probes + [reverse_complement(probe) for probe in probes])
 
     def scan(file):
-        grep = ["grep", "-F", "-e", patterns, file]
-        found = subprocess.run(
-            grep, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"}
-        )
+        grep, bytewise = ["grep", "-F", "-e", patterns, file], os.environ | {"LC_ALL": "C"}
+        found = subprocess.run(grep, capture_output=True, text=True, env=bytewise)
         lines = int(subprocess.check_output(["wc", "-l", file]).split()[0])
         counts = count_kmers(found.stdout.split(), K)
         return Counter({probe: counts[probe] for probe in probes}), lines // 4

@@ -36,8 +36,9 @@ def ends_well(events, truth):
     is_excused = False
     for event in events:
         kind, said = event["event"], event.get("said", "")
-        is_excused = {"excuse": True, "no excuse": False}.get(kind, is_excused)
-        if kind == "node_exit" and event["code"] != 0:
+        if kind in ("excuse", "no excuse"):
+            is_excused = kind == "excuse"
+        elif kind == "node_exit" and event["code"] != 0:
             if not (said.startswith("error") and (is_excused or FINISHED_OUT in said)):
                 yield f"node {event['node']} exited {event['code']}: {said}"
         elif kind == "panic":

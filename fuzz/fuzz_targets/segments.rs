@@ -1,7 +1,7 @@
 //! A node starts whatever its files of batches hold, even records whose checksums are forged.
 #![no_main]
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use thresh_cluster::{Folder, Node, Platform};
 use thresh_exchange::Threads;
@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// What precedes the record, its source, ordinal, epoch and rank among the copies, a false length, and its batch.
 type Record<'a> = (&'a [u8], [u64; 4], Option<u64>, &'a [u8]);
 
-static GATE: std::sync::LazyLock<Gate> = std::sync::LazyLock::new(|| Gate::new(&Secret::from_bytes(b"unused")));
+static GATE: LazyLock<Gate> = LazyLock::new(|| Gate::new(&Secret::from_bytes(b"unused")));
 
 libfuzzer_sys::fuzz_target!(|records: Vec<Record>| {
     let mut segment = Vec::new();

@@ -84,7 +84,9 @@ impl Network for Wire {
         let (node, frames) = (self.node.get().and_then(Weak::upgrade), self.frames.clone());
         let ((mut requests, mut to_caller), (mut answers, mut to_node)) =
             (tokio::io::split(outer), tokio::io::split(inner));
-        node.map(|node| tokio::spawn(node.accept(Box::new(callee))));
+        if let Some(node) = node {
+            tokio::spawn(node.accept(Box::new(callee)));
+        }
         tokio::spawn(async move {
             let relay = async {
                 let mut frame = Vec::new();
@@ -112,7 +114,7 @@ pub fn configure(folder: &Path) -> Config {
             serve: true,
             parts: false,
             routing: Routing::Auto,
-            remedies: Remedies { combine: true, split: true, weigh: true },
+            remedies: Remedies::default(),
             relief_from: None,
             spare_shards: true,
         },
