@@ -62,6 +62,10 @@ expressions that were too clever are spelt out. No demand, limit, workload or se
 targets (`fuzz/check`), which nothing had compiled; `segments` spells the format of a record by itself, and that is not
 checked. `bench/speed` and `bench/scale` still each have their own inputs, timer and digest.
 
+The scenarios `spilling` and `rotting` have lost most of their bite, since nodes with 128M now [spill far less](plan.md):
+at full size they damaged 0 and 20 files, where they had damaged 6 and 640. Their limits were left alone. A copy with 96M
+damaged 6 and 639, and kept every promise.
+
 Framing and write-then-rename were looked at again, and left. The two framings share a four-byte length and no more, and
 `exchange` would have to depend on TLS to get it. Of the five renames, one spans hosts, one goes through the simulated
 disk, one must lose a race, and the other two are two and four lines in crates that share no I/O.
