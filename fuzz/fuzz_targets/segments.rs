@@ -8,7 +8,7 @@ use thresh_exchange::Threads;
 use thresh_transport::{Gate, Secret};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What precedes the record, its source, ordinal, epoch and rank among the copies, a false length, and its batch.
+/// What precedes the record, its source, ordinal, epoch and flags, a false length, and its batch.
 type Record<'a> = (&'a [u8], [u64; 4], Option<u64>, &'a [u8]);
 
 static GATE: LazyLock<Gate> = LazyLock::new(|| Gate::new(&Secret::from_bytes(b"unused")));
