@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::{Codec, Decompressed};
+use crate::direct::{Direct, Reader, Stage};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{Text, Window, sized_buffer};
@@ -32,6 +33,7 @@ const GLANCE_BYTES: u64 = 4 << 10;
 pub struct Input {
     name: String,
     file: File,
+    direct: Direct,
     size: u64,
     fingerprint: u64,
     codec: Codec,
@@ -41,6 +43,7 @@ pub struct Input {
 /// Memory that one thread reuses from batch to batch.
 #[derive(Default)]
 pub struct Scratch {
+    stage: Stage,
     buffer: Vec<u8>,
     builder: BatchBuilder,
 }
@@ -65,7 +68,7 @@ impl Input {
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
         let text = Decompressed::new(FromStart::new(&file))?;
         let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(GLANCE_BYTES))))?;
-        Ok(Self { name, file, size, fingerprint, codec, format })
+        Ok(Self { name, file, direct: Direct::default(), size, fingerprint, codec, format })
     }
 
     /// Its bytes on disk when it was opened.
@@ -113,14 +116,14 @@ impl Input {
 
     /// Packs the records that start in a range of the file.
     fn pack(&self, range: Range<u64>, scratch: &mut Scratch) -> Result<(), Cause> {
-        let text_until = |wanted_end| Section { input: self, wanted_end };
+        let mut direct = self.direct.reader(&self.file, range.start..range.end.min(self.size), &mut scratch.stage);
         let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));
         let mut parser = if range.start == 0 {
-            Parser::from_start(Window::new(text_until(range.end), 0, buffer))?
+            Parser::from_start(Window::new(self.section(range.end, direct.as_mut()), 0, buffer))?
         } else {
-            let mut window = Window::new(text_until(range.start), range.start - 1, buffer);
+            let mut window = Window::new(self.section(range.start, direct.as_mut()), range.start - 1, buffer);
             let Some(first) = self.format.find_record(&mut window, range.end)? else { return Ok(()) };
-            Parser::from_record(Window::new(text_until(range.end), first, buffer), self.format)
+            Parser::from_record(Window::new(self.section(range.end, direct.as_mut()), first, buffer), self.format)
         };
         parser.pack_until(range.end, &mut scratch.builder)?;
         // In FASTA the parser has stopped at a line with a `>`, which its batch cannot miss.
@@ -128,6 +131,10 @@ impl Input {
             parser.record(&mut ())?;
         }
         Ok(())
+    }
+
+    fn section<'a, 'b>(&'a self, wanted_end: u64, direct: Option<&'a mut Reader<'b>>) -> Section<'a, 'b> {
+        Section { input: self, wanted_end, direct }
     }
 
     pub(crate) fn file(&self) -> &File {
@@ -140,16 +147,22 @@ impl Input {
 }
 
 /// A plain file's text, of which little is expected to be needed beyond `wanted_end`.
-struct Section<'a> {
+struct Section<'a, 'b> {
     input: &'a Input,
     wanted_end: u64,
+    direct: Option<&'a mut Reader<'b>>,
 }
 
-impl Text for Section<'_> {
+impl Text for Section<'_, '_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
         // Reads shrink towards the wanted end, and grow again in case a long record runs past it.
         let useful = self.wanted_end.abs_diff(offset) + GLANCE_BYTES;
         let count = useful.min(self.input.size - offset).min(buffer.len() as u64) as usize;
+        if let Some(bytes) = self.direct.as_mut().filter(|_| count > 0).and_then(|direct| direct.read(offset)) {
+            let count = count.min(bytes.len());
+            buffer[..count].copy_from_slice(&bytes[..count]);
+            return Ok(count);
+        }
         match self.input.file.read_exact_at(&mut buffer[..count], offset) {
             Ok(()) => Ok(count),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(Cause::Shrank(offset + count as u64)),

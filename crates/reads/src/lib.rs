@@ -12,6 +12,7 @@
 mod batch;
 mod builder;
 mod compression;
+mod direct;
 mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;

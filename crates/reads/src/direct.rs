@@ -1,0 +1,154 @@
+//! Reads a plain file past the page cache, where that is faster.
+//!
+//! Each byte of the input is read once, and the input is larger than all else that a job keeps in memory. Through the
+//! cache, every page of it must be found, filled and copied, which on a fast disk takes several times as long as the
+//! reading. So a file is read directly, into one small buffer, unless the cache has it already. A disk that proves
+//! slow is left to the cache after all: it reads ahead, and spares the next run the wait.
+//!
+//! The choice never affects what is read. Whatever goes wrong here is left for an ordinary read to report.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Direct reads must be aligned to the disk's blocks, in the file and in memory. Few disks have larger ones.
+const BLOCK: usize = 4 << 10;
+/// The size of one read. Smaller batches are not worth the trouble.
+const STAGE_BYTES: usize = 1 << 20;
+/// The number of places at which the cache is asked for a file.
+const PROBES: u64 = 8;
+/// The disk is judged once it has had this long.
+const TRIAL_NANOS: u64 = 1_000_000_000;
+/// One thread must get a byte in this time, or the disk and not the cache is what it waits for.
+const NANOS_PER_BYTE_MAX: u64 = 8;
+
+/// The direct way into one file, and how fast it has been.
+#[derive(Debug, Default)]
+pub struct Direct {
+    /// `None` if the file is in the cache, or the system has no such way.
+    file: OnceLock<Option<File>>,
+    bytes: AtomicU64,
+    nanos: AtomicU64,
+}
+
+/// What one thread has read last.
+#[derive(Default)]
+pub struct Stage {
+    buffer: Vec<u8>,
+    /// The part of the file that it holds.
+    held: Range<u64>,
+}
+
+/// Reads one batch.
+pub struct Reader<'a> {
+    direct: &'a Direct,
+    file: &'a File,
+    stage: &'a mut Stage,
+    batch_end: u64,
+}
+
+impl Direct {
+    /// `None` if this part of the file is better read through the cache.
+    pub fn reader<'a>(&'a self, cached: &File, batch: Range<u64>, stage: &'a mut Stage) -> Option<Reader<'a>> {
+        let is_slow = self.nanos.load(Relaxed) > TRIAL_NANOS.max(self.bytes.load(Relaxed) * NANOS_PER_BYTE_MAX);
+        let is_small = batch.end < batch.start + STAGE_BYTES as u64;
+        if is_slow || is_small {
+            return None;
+        }
+        let file = self.file.get_or_init(|| is_cold(cached).then(|| system::reopen(cached)).flatten()).as_ref()?;
+        stage.held = 0..0;
+        Some(Reader { direct: self, file, stage, batch_end: batch.end })
+    }
+}
+
+/// It is asked once, and not for each batch: after one ordinary read, reading ahead would make all the rest look cached.
+fn is_cold(file: &File) -> bool {
+    let stride = file.metadata().map_or(0, |facts| facts.len()) / PROBES;
+    // Asking for a page fetches it, so each process asks for others.
+    let first = xxh3_64(&std::process::id().to_le_bytes()) % stride.max(1);
+    (0..PROBES).filter(|probe| system::lacks(file, first + probe * stride)).count() as u64 > PROBES / 2
+}
+
+impl Reader<'_> {
+    /// Gives some of the bytes from `offset` on, or `None` if it cannot.
+    pub fn read(&mut self, offset: u64) -> Option<&[u8]> {
+        let Stage { buffer, held } = self.stage;
+        buffer.resize(STAGE_BYTES + BLOCK, 0);
+        let skipped = buffer.as_ptr().align_offset(BLOCK);
+        let aligned = &mut buffer[skipped..][..STAGE_BYTES];
+        if !held.contains(&offset) {
+            let start = offset - offset % BLOCK as u64;
+            // The last record runs past the batch's end, though seldom far.
+            let wanted = (self.batch_end.abs_diff(start) as usize + BLOCK).next_multiple_of(BLOCK).min(STAGE_BYTES);
+            let began = Instant::now();
+            let count = self.file.read_at(&mut aligned[..wanted], start).unwrap_or(0);
+            self.direct.nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+            self.direct.bytes.fetch_add(count as u64, Relaxed);
+            *held = start..start + count as u64;
+        }
+        held.contains(&offset).then(|| &aligned[(offset - held.start) as usize..(held.end - held.start) as usize])
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod system {
+    use std::fs::File;
+    use std::io::IoSliceMut;
+    use std::os::fd::AsRawFd;
+
+    use rustix::fs::{Mode, OFlags};
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+    /// Whether the cache is known to lack this byte. File systems in memory or on a network seldom say.
+    pub fn lacks(file: &File, offset: u64) -> bool {
+        preadv2(file, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN)
+    }
+
+    /// Not by its name, which may be another file's by now.
+    pub fn reopen(file: &File) -> Option<File> {
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty()).ok().map(File::from)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use std::fs::File;
+
+    pub fn lacks(_: &File, _: u64) -> bool {
+        false
+    }
+
+    pub fn reopen(_: &File) -> Option<File> {
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn direct_reads_give_the_bytes_of_the_file_from_any_offset() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut content = vec![0; 3 * STAGE_BYTES + 777];
+        rng.fill(&mut content);
+        let cached = tempfile::tempfile().unwrap();
+        cached.write_all_at(&content, 0).unwrap();
+        let (direct, file) = (Direct::default(), system::reopen(&cached).unwrap_or(cached));
+        for _ in 0..20 {
+            let (start, batch_end) = (rng.usize(..content.len()), rng.u64(..content.len() as u64));
+            let mut reader = Reader { direct: &direct, file: &file, stage: &mut Stage::default(), batch_end };
+            let mut read = Vec::new();
+            while let Some(more) = reader.read((start + read.len()) as u64) {
+                read.extend_from_slice(&more[..rng.usize(1..=more.len())]);
+            }
+            assert!(read == content[start..], "from {start}, with the batch ending at {batch_end}");
+        }
+    }
+}
