@@ -79,13 +79,9 @@ impl<const W: usize> Counter<W> {
             *self = Self::empty(self.k, self.partitions.len());
         }
         self.clear_partitions();
-        let (heap, instructions) = (pile.take(shard)?, Instructions::best());
-        let drained = heap.drain(|padded| {
-            instructions.run(
-                #[inline(always)]
-                || tallier.add_inserts(self.add_records(padded, budget)),
-            )
-        });
+        let heap = pile.take(shard)?;
+        tallier.add_inserts(heap.inserts);
+        let drained = heap.drain(|padded| tallier.add_inserts(self.add_records(padded, budget)));
         self.sort_by_partition();
         self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
         drained?;
@@ -102,6 +98,19 @@ impl<const W: usize> Counter<W> {
         Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
+    /// Merges the equal records of each ripe shard, while parcels still arrive. After an error the pile must be dropped.
+    pub fn condense(&mut self, pile: &Pile) -> io::Result<()> {
+        loop {
+            self.clear_partitions();
+            let mut inserts = 0;
+            let Some(picked) = pile.pick(|padded| inserts += self.add_records(padded, pile.budget()))? else {
+                return Ok(());
+            };
+            self.sort_by_partition();
+            pile.put_back(picked, &self.partitions, inserts)?;
+        }
+    }
+
     /// Every partition is in turn the heavy one of some shard. The room for that is not kept.
     fn clear_partitions(&mut self) {
         let usual = self.partitions.iter().map(Vec::len).sum::<usize>() / self.partitions.len();
@@ -114,9 +123,15 @@ impl<const W: usize> Counter<W> {
     }
 
     /// Returns how many there were.
-    #[inline(always)]
     fn add_records(&mut self, padded: &[u8], budget: &Arc<Budget>) -> usize {
-        let stream = Stream { padded, k: self.k };
+        Instructions::best().run(
+            #[inline(always)]
+            || self.add_stream(Stream { padded, k: self.k }, budget),
+        )
+    }
+
+    #[inline(always)]
+    fn add_stream(&mut self, stream: Stream, budget: &Arc<Budget>) -> usize {
         let mut entries = stream.entries().map(
             #[inline(always)]
             |(_, entry)| (stream.record(entry), state_of(entry.weight)),

@@ -2,6 +2,10 @@
 //!
 //! A shard is a list of chunks of whole records. When the budget refuses a new chunk, the shard's open one is written
 //! out and filled again. A shard that was never granted one gets a small buffer beyond the budget.
+//!
+//! At the usual coverage most records are repeats. So a shard that has grown enough becomes *ripe*: a worker takes its
+//! chunks, merges equal records, and puts back what is left, and the emptied chunks take new records. That changes no
+//! count, and may be done at any time or never. A pile whose records prove mostly distinct stops ripening.
 
 use std::io;
 use std::sync::Arc;
@@ -17,6 +21,10 @@ use crate::record::SLACK;
 
 /// The most that a shard takes beyond the budget, so that it need not write each parcel by itself.
 const OVERDRAFT: usize = 32 << 10;
+/// A shard is ripe whenever it has grown by one part in so many of its expected size.
+const PERIODS: u64 = 3;
+/// Condensing goes on after so many periods' worth only if it has halved the records.
+const TRIAL_PERIODS: usize = 4;
 
 /// The records that one lane has received.
 pub struct Pile {
@@ -25,6 +33,24 @@ pub struct Pile {
     budget: Arc<Budget>,
     chunk_bytes: usize,
     bytes: AtomicU64,
+    period: usize,
+    harvest: Mutex<Harvest>,
+}
+
+/// How condensing stands.
+#[derive(Default)]
+struct Harvest {
+    ripe: Vec<u32>,
+    /// Empty, and of the usual size.
+    spare: Vec<Chunk>,
+    bytes_taken: usize,
+    bytes_left: usize,
+}
+
+/// A ripe shard, whose records are out of the pile until they are put back.
+pub(crate) struct Picked {
+    shard: u32,
+    bytes: usize,
 }
 
 /// The records of one shard.
@@ -33,12 +59,22 @@ pub(crate) struct Heap {
     /// The last is open.
     chunks: Vec<Chunk>,
     spilled: Vec<Extent>,
+    /// Zero from when it is ripe until it has been condensed.
+    bytes_until_ripe: usize,
+    /// The work that has gone into condensing it.
+    pub inserts: usize,
 }
 
 impl Pile {
     /// An empty pile for these shards.
     pub fn new(plan: &Plan, shards: &[u32], budget: &Arc<Budget>) -> Self {
-        let mut heaps: Vec<_> = shards.iter().map(|&shard| (shard, Mutex::new(Some(Heap::default())))).collect();
+        let period = (plan.shard_bytes / PERIODS) as usize + 1;
+        // Shards grow in step. If they also ripened together, the pile would be as large as all are at their largest.
+        let heap = |(turn, &shard): (usize, &u32)| {
+            let bytes_until_ripe = period.div_ceil(2) + period * turn / shards.len();
+            (shard, Mutex::new(Some(Heap { bytes_until_ripe, ..Heap::default() })))
+        };
+        let mut heaps: Vec<_> = shards.iter().enumerate().map(heap).collect();
         heaps.sort_by_key(|heap| heap.0);
         // Half of each shard's last chunk is wasted, and every shard should get a chunk before the budget runs out.
         let share = budget.storage_max() / shards.len().max(1) as u64;
@@ -46,7 +82,7 @@ impl Pile {
             HUGE_PAGE.. => HUGE_PAGE,
             bytes => (bytes / 4).next_power_of_two(),
         };
-        Self { heaps, budget: budget.clone(), chunk_bytes, bytes: AtomicU64::new(0) }
+        Self { heaps, budget: budget.clone(), chunk_bytes, bytes: AtomicU64::new(0), period, harvest: Mutex::default() }
     }
 
     /// Takes a parcel of this lane. After an error the pile may hold part of it, and must be dropped.
@@ -55,7 +91,12 @@ impl Pile {
         while !parcel.is_empty() {
             let (shard, records) = parcel::take(&mut parcel)?;
             let mut heap = self.heap(shard)?.lock();
-            self.append(heap.as_mut().ok_or_else(|| already_counted(shard))?, records)?;
+            let heap = heap.as_mut().ok_or_else(|| already_counted(shard))?;
+            self.append(heap, records)?;
+            if (1..=records.len()).contains(&heap.bytes_until_ripe) {
+                self.harvest.lock().ripe.push(shard);
+            }
+            heap.bytes_until_ripe = heap.bytes_until_ripe.saturating_sub(records.len());
         }
         Ok(())
     }
@@ -65,8 +106,46 @@ impl Pile {
         self.bytes.load(Relaxed)
     }
 
+    /// Removes what some ripe shard has in memory, and visits that in pieces followed by [`SLACK`] bytes.
+    pub(crate) fn pick(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<Picked>> {
+        let shard = {
+            let mut harvest = self.harvest.lock();
+            let pays =
+                harvest.bytes_taken < TRIAL_PERIODS * self.period || 2 * harvest.bytes_left <= harvest.bytes_taken;
+            harvest.ripe.pop().filter(|_| pays)
+        };
+        let Some(shard) = shard else { return Ok(None) };
+        let chunks = self.heap(shard)?.lock().as_mut().map(|heap| std::mem::take(&mut heap.chunks));
+        let mut bytes = 0;
+        for mut chunk in chunks.ok_or_else(|| already_counted(shard))?.into_iter().filter(|chunk| chunk.len > 0) {
+            visit(chunk.padded());
+            bytes += std::mem::take(&mut chunk.len);
+            if chunk.lease.is_some() && chunk.bytes.len() == self.chunk_bytes {
+                self.harvest.lock().spare.push(chunk);
+            }
+        }
+        Ok(Some(Picked { shard, bytes }))
+    }
+
+    /// Gives a shard records that stand for those picked. After an error the pile must be dropped.
+    pub(crate) fn put_back(&self, picked: Picked, streams: &[Vec<u8>], inserts: usize) -> io::Result<()> {
+        let left = streams.iter().map(Vec::len).sum();
+        {
+            let mut harvest = self.harvest.lock();
+            harvest.bytes_taken += picked.bytes;
+            harvest.bytes_left += left;
+        }
+        let mut heap = self.heap(picked.shard)?.lock();
+        let heap = heap.as_mut().ok_or_else(|| already_counted(picked.shard))?;
+        // However heavy the shard, condensing it costs no more than twice what it has received.
+        heap.bytes_until_ripe = self.period.max(left);
+        heap.inserts += inserts;
+        streams.iter().filter(|records| !records.is_empty()).try_for_each(|records| self.append(heap, records))
+    }
+
     /// Removes a shard's records.
     pub(crate) fn take(&self, shard: u32) -> io::Result<Heap> {
+        *self.harvest.lock() = Harvest::default();
         self.heap(shard)?.lock().take().ok_or_else(|| already_counted(shard))
     }
 
@@ -84,7 +163,10 @@ impl Pile {
             return Ok(());
         }
         let capacity = self.chunk_bytes.max(records.len() + SLACK);
-        if let Some(lease) = self.budget.lease(Purpose::Pile, capacity) {
+        let spare = self.harvest.lock().spare.pop_if(|_| capacity == self.chunk_bytes);
+        if let Some(chunk) = spare {
+            heap.chunks.push(chunk);
+        } else if let Some(lease) = self.budget.lease(Purpose::Pile, capacity) {
             heap.chunks.push(Chunk::new(capacity, Some(lease)));
         } else if let Some(open) = heap.chunks.last_mut().filter(|open| open.len > 0) {
             heap.spilled.push(self.budget.spill(open.padded())?);
@@ -119,12 +201,12 @@ impl Heap {
 struct Chunk {
     bytes: Pages<u8>,
     len: usize,
-    _lease: Option<Lease>,
+    lease: Option<Lease>,
 }
 
 impl Chunk {
     fn new(capacity: usize, lease: Option<Lease>) -> Self {
-        Self { bytes: Pages::touched(capacity), len: 0, _lease: lease }
+        Self { bytes: Pages::touched(capacity), len: 0, lease }
     }
 
     /// Appends all the records, or none if they do not fit.

@@ -101,11 +101,11 @@ fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, reme
 }
 
 /// Scatters in two passes over three lanes, as a job does that loses some shards, and gives each shard's pile.
-fn scatter(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Pile>> {
+fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Pile>> {
     let shards = 0..plan.shards() as u32;
     let pile = |lane| Pile::new(plan, &shards.clone().filter(|shard| shard % 3 == lane).collect::<Vec<_>>(), budget);
     let piles = [0, 1, 2].map(pile).map(Arc::new);
-    let mut cutter = Cutter::new(plan);
+    let (mut cutter, mut counter) = (Cutter::new(plan), Counter::<W>::new(plan));
     for lost in [false, true] {
         let lanes: Vec<_> = shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
         let routes = Routes::new(plan, &lanes, 3);
@@ -117,6 +117,8 @@ fn scatter(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Pile
                 Ok::<_, Infallible>(())
             });
             assert_eq!(emitted, [0, 1, 2]);
+            // The last pile is never condensed.
+            piles[..2].iter().for_each(|pile| counter.condense(pile).unwrap());
         }
     }
     shards.map(|shard| piles[shard as usize % 3].clone()).collect()
@@ -197,7 +199,7 @@ fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_
     let twin = twin_of::<W>(batches, plan.k());
     let (mut counter, mut tally) = (Counter::<W>::new(plan), Tally::default());
     let (mut partitions, mut shards) = (Vec::new(), Vec::new());
-    for (shard, pile) in (0..).zip(scatter(plan, batches, &budget)) {
+    for (shard, pile) in (0..).zip(scatter::<W>(plan, batches, &budget)) {
         let counted = counter.count(&pile, shard, min_count, true, |solids| partitions.push(sorted(solids))).unwrap();
         assert!(counter.count(&pile, shard, min_count, false, |_| ()).is_err(), "a shard is counted once");
         tally.merge(&counted.tally);
@@ -241,6 +243,26 @@ fn counts_are_exact_in_many_partitions_with_no_sample() {
 fn counts_are_exact_on_disk() {
     check_each_k(3, 0, 3, |batches, k| plan_from(batches, k, 100_000, 2, Remedies::default()));
     check_each_k(4, 20_000, 2, |batches, k| plan_from(batches, k, 100_000, 1, Remedies::default()));
+}
+
+#[test]
+fn a_condensed_pile_stops_growing_when_its_records_only_repeat() {
+    let batches = hostile_batches(31, &mut Rng::with_seed(8));
+    let plan = plan_from(&[], 31, 1_000_000, 1, Remedies::default());
+    let shards: Vec<_> = (0..plan.shards() as u32).collect();
+    let routes = Routes::new(&plan, &vec![Some(0); shards.len()], 1);
+    let [plain, condensed] = [false, true].map(|condenses| {
+        let budget = Arc::new(Budget::new(u64::MAX, ""));
+        let (pile, mut cutter) = (Pile::new(&plan, &shards, &budget), Cutter::new(&plan));
+        for _ in 0..200 {
+            cutter.cut(batches[0].stretches(), Origin::Reads, &routes, |_, parcel| pile.add(parcel)).unwrap();
+            if condenses {
+                Counter::<1>::new(&plan).condense(&pile).unwrap();
+            }
+        }
+        budget.held_bytes()
+    });
+    assert!(condensed < plain / 5, "{condensed} bytes against {plain}");
 }
 
 /// The sample holds one stretch of the genome over and over, so that neighbouring minimizers are split.

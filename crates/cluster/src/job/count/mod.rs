@@ -68,7 +68,7 @@ impl Table {
     pub fn count<const W: usize>(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<Counted> {
         let (terms, options) = (&crew.config().terms, &crew.config().terms.options);
         crew.enter(k, Phase::Scatter);
-        let (plan, owners, room) = self.fill(crew, reads, k)?;
+        let (plan, owners, room) = self.fill::<W>(crew, reads, k)?;
 
         crew.enter(k, Phase::Count);
         let is_served = terms.serve && reads.carried.is_none();
@@ -105,7 +105,12 @@ impl Table {
     }
 
     /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
-    fn fill<'a>(&mut self, crew: &'a Crew, reads: &Reads, k: usize) -> Result<(Arc<Plan>, Vec<usize>, Room<'a>)> {
+    fn fill<'a, const W: usize>(
+        &mut self,
+        crew: &'a Crew,
+        reads: &Reads,
+        k: usize,
+    ) -> Result<(Arc<Plan>, Vec<usize>, Room<'a>)> {
         let (plan, stocks) = self.take_stock(crew, reads, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         let placement = placement::place(&stocks, &weights);
@@ -116,7 +121,7 @@ impl Table {
         let piled = || self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum::<u64>();
         let (piled_before, sent_before) = (piled(), crew.team.gauges().sent());
         let intakes = self.intakes.iter().map(|(_, intake)| intake.clone()).collect();
-        let scattered = scatter::scatter(crew, reads, &plan, &stocks, &placement, intakes);
+        let scattered = scatter::scatter::<W>(crew, reads, &plan, &stocks, &placement, intakes);
         crew.station.logbook.lock().note_scatter(piled() - piled_before, sent_before, crew.team.gauges().sent());
         scattered?;
         Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), room))

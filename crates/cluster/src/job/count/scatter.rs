@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink, Team};
-use thresh_table::{Budget, Cutter, Origin, Pile, Plan, Routes};
+use thresh_table::{Budget, Counter, Cutter, Origin, Pile, Plan, Routes};
 
 use super::placement::{Means, Stock};
 use super::relief::Offers;
@@ -35,6 +35,10 @@ impl Intake {
     pub fn new(plan: &Plan, shards: &[u32], batches: usize, budget: &Arc<Budget>) -> Self {
         let had = Mutex::new(FixedBitSet::with_capacity(batches));
         Self { pile: Pile::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
+    }
+
+    fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {
+        counter.condense(&self.pile).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -121,7 +125,7 @@ impl Itinerary {
 }
 
 /// Completes every intake that `placement` uses. `stocks` are those that it was made from.
-pub(super) fn scatter(
+pub(super) fn scatter<const W: usize>(
     crew: &Crew,
     reads: &Reads,
     plan: &Plan,
@@ -141,16 +145,19 @@ pub(super) fn scatter(
     let mut offers = Offers::new(crew, id, reads.batches, held);
 
     crew.reporter.expect(batches.len());
-    team.exchange_into(Arc::new(Intakes(intakes)), |post| {
-        let cut = |(cutter, spans): &mut (Cutter, Vec<_>), (number, id): (usize, BatchId)| {
+    team.exchange_into(Arc::new(Intakes(intakes.clone())), |post| {
+        let cut = |(cutter, counter, spans): &mut (Cutter, Counter<W>, Vec<_>),
+                   (number, id): (usize, BatchId)|
+         -> Result<()> {
             let (batch, lanes) = (crew.station.store.get(id)?, itinerary.lanes_for(number));
             let origin = if reads.carried == Some(id.source) { Origin::Carried } else { Origin::Reads };
             cutter.cut(batch.stretches(spans), origin, &lanes.routes, |lane, parcel| {
                 let (owner, intake) = lanes.ends[lane as usize];
                 post.send(owner, (intake as u64) << BATCH_BITS | number as u64, parcel)
-            })
+            })?;
+            Ok(intakes.iter().try_for_each(|intake| intake.condense(counter))?)
         };
-        let tools = || (Cutter::new(plan), Vec::new());
+        let tools = || (Cutter::new(plan), Counter::new(plan), Vec::new());
         team.for_each(batches.len(), tools, |tools, index| {
             if backlog.grant(id, batches[index].0, team.rank()) {
                 cut(tools, batches[index])?;
