@@ -32,6 +32,7 @@ mod instructions;
 mod layout;
 mod pages;
 mod parcel;
+mod payoff;
 mod pile;
 mod plan;
 mod record;

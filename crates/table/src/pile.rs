@@ -5,17 +5,19 @@
 //!
 //! At the usual coverage most records are repeats. So a shard that has grown enough becomes *ripe*: a worker takes its
 //! chunks, merges equal records, and puts back what is left, and the emptied chunks take new records. That changes no
-//! count, and may be done at any time or never. A pile whose records prove mostly distinct stops ripening.
+//! count, and may be done at any time or never. [`Payoff`] says whether it is worth doing.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Extent, Lease, Purpose};
 use crate::pages::{HUGE_PAGE, Pages};
 use crate::parcel;
+use crate::payoff::Payoff;
 use crate::plan::Plan;
 use crate::record::SLACK;
 
@@ -23,8 +25,6 @@ use crate::record::SLACK;
 const OVERDRAFT: usize = 32 << 10;
 /// A shard is ripe whenever it has grown by one part in so many of its expected size.
 const PERIODS: u64 = 3;
-/// Condensing goes on after so many periods' worth only if it has halved the records.
-const TRIAL_PERIODS: usize = 4;
 
 /// The records that one lane has received.
 pub struct Pile {
@@ -34,17 +34,10 @@ pub struct Pile {
     chunk_bytes: usize,
     bytes: AtomicU64,
     period: usize,
-    harvest: Mutex<Harvest>,
-}
-
-/// How condensing stands.
-#[derive(Default)]
-struct Harvest {
-    ripe: Vec<u32>,
-    /// Empty, and of the usual size.
-    spare: Vec<Chunk>,
-    bytes_taken: usize,
-    bytes_left: usize,
+    ripe: Mutex<Vec<u32>>,
+    /// Chunks of the usual size that condensing has emptied.
+    spare: Mutex<Vec<Chunk>>,
+    payoff: Mutex<Payoff>,
 }
 
 /// A ripe shard, whose records are out of the pile until they are put back.
@@ -82,7 +75,16 @@ impl Pile {
             HUGE_PAGE.. => HUGE_PAGE,
             bytes => (bytes / 4).next_power_of_two(),
         };
-        Self { heaps, budget: budget.clone(), chunk_bytes, bytes: AtomicU64::new(0), period, harvest: Mutex::default() }
+        Self {
+            heaps,
+            budget: budget.clone(),
+            chunk_bytes,
+            bytes: AtomicU64::new(0),
+            period,
+            ripe: Mutex::default(),
+            spare: Mutex::default(),
+            payoff: Mutex::new(Payoff::new(plan.shard_bytes > share)),
+        }
     }
 
     /// Takes a parcel of this lane. After an error the pile may hold part of it, and must be dropped.
@@ -94,7 +96,7 @@ impl Pile {
             let heap = heap.as_mut().ok_or_else(|| already_counted(shard))?;
             self.append(heap, records)?;
             if (1..=records.len()).contains(&heap.bytes_until_ripe) {
-                self.harvest.lock().ripe.push(shard);
+                self.ripe.lock().push(shard);
             }
             heap.bytes_until_ripe = heap.bytes_until_ripe.saturating_sub(records.len());
         }
@@ -108,20 +110,15 @@ impl Pile {
 
     /// Removes what some ripe shard has in memory, and visits that in pieces followed by [`SLACK`] bytes.
     pub(crate) fn pick(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<Picked>> {
-        let shard = {
-            let mut harvest = self.harvest.lock();
-            let pays =
-                harvest.bytes_taken < TRIAL_PERIODS * self.period || 2 * harvest.bytes_left <= harvest.bytes_taken;
-            harvest.ripe.pop().filter(|_| pays)
-        };
-        let Some(shard) = shard else { return Ok(None) };
+        let is_worthwhile = self.payoff.lock().condenses();
+        let Some(shard) = self.ripe.lock().pop_if(|_| is_worthwhile) else { return Ok(None) };
         let chunks = self.heap(shard)?.lock().as_mut().map(|heap| std::mem::take(&mut heap.chunks));
         let mut bytes = 0;
         for mut chunk in chunks.ok_or_else(|| already_counted(shard))?.into_iter().filter(|chunk| chunk.len > 0) {
             visit(chunk.padded());
             bytes += std::mem::take(&mut chunk.len);
             if chunk.lease.is_some() && chunk.bytes.len() == self.chunk_bytes {
-                self.harvest.lock().spare.push(chunk);
+                self.spare.lock().push(chunk);
             }
         }
         Ok(Some(Picked { shard, bytes }))
@@ -130,11 +127,7 @@ impl Pile {
     /// Gives a shard records that stand for those picked. After an error the pile must be dropped.
     pub(crate) fn put_back(&self, picked: Picked, streams: &[Vec<u8>], inserts: usize) -> io::Result<()> {
         let left = streams.iter().map(Vec::len).sum();
-        {
-            let mut harvest = self.harvest.lock();
-            harvest.bytes_taken += picked.bytes;
-            harvest.bytes_left += left;
-        }
+        self.payoff.lock().note_condensed(picked.bytes, left);
         let mut heap = self.heap(picked.shard)?.lock();
         let heap = heap.as_mut().ok_or_else(|| already_counted(picked.shard))?;
         // However heavy the shard, condensing it costs no more than twice what it has received.
@@ -145,7 +138,8 @@ impl Pile {
 
     /// Removes a shard's records.
     pub(crate) fn take(&self, shard: u32) -> io::Result<Heap> {
-        *self.harvest.lock() = Harvest::default();
+        self.ripe.lock().clear();
+        self.spare.lock().clear();
         self.heap(shard)?.lock().take().ok_or_else(|| already_counted(shard))
     }
 
@@ -163,11 +157,13 @@ impl Pile {
             return Ok(());
         }
         let capacity = self.chunk_bytes.max(records.len() + SLACK);
-        let spare = self.harvest.lock().spare.pop_if(|_| capacity == self.chunk_bytes);
+        let spare = self.spare.lock().pop_if(|_| capacity == self.chunk_bytes);
         if let Some(chunk) = spare {
             heap.chunks.push(chunk);
         } else if let Some(lease) = self.budget.lease(Purpose::Pile, capacity) {
+            let began = Instant::now();
             heap.chunks.push(Chunk::new(capacity, Some(lease)));
+            self.payoff.lock().note_chunk(capacity, began.elapsed());
         } else if let Some(open) = heap.chunks.last_mut().filter(|open| open.len > 0) {
             heap.spilled.push(self.budget.spill(open.padded())?);
             open.len = 0;

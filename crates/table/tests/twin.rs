@@ -246,23 +246,28 @@ fn counts_are_exact_on_disk() {
 }
 
 #[test]
-fn a_condensed_pile_stops_growing_when_its_records_only_repeat() {
-    let batches = hostile_batches(31, &mut Rng::with_seed(8));
-    let plan = plan_from(&[], 31, 1_000_000, 1, Remedies::default());
+fn a_pile_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
+    let (batches, dir) = (hostile_batches(31, &mut Rng::with_seed(8)), tempfile::tempdir().unwrap());
+    let plan = plan_from(&[], 31, 3_000_000, 1, Remedies::default());
     let shards: Vec<_> = (0..plan.shards() as u32).collect();
     let routes = Routes::new(&plan, &vec![Some(0); shards.len()], 1);
     let [plain, condensed] = [false, true].map(|condenses| {
-        let budget = Arc::new(Budget::new(u64::MAX, ""));
+        let budget = Arc::new(Budget::new(3_000_000, dir.path()).with_tables_of(1 << 20));
         let (pile, mut cutter) = (Pile::new(&plan, &shards, &budget), Cutter::new(&plan));
-        for _ in 0..200 {
-            cutter.cut(batches[0].stretches(), Origin::Reads, &routes, |_, parcel| pile.add(parcel)).unwrap();
+        let (mut counter, mut solids) = (Counter::<1>::new(&plan), Vec::new());
+        for batch in batches.iter().cycle().take(1000) {
+            cutter.cut(batch.stretches(), batch.origin, &routes, |_, parcel| pile.add(parcel)).unwrap();
             if condenses {
-                Counter::<1>::new(&plan).condense(&pile).unwrap();
+                counter.condense(&pile).unwrap();
             }
         }
-        budget.held_bytes()
+        for &shard in &shards {
+            counter.count(&pile, shard, 1, false, |more| solids.push(sorted(more))).unwrap();
+        }
+        (budget.spilled_bytes() > 0, solids)
     });
-    assert!(condensed < plain / 5, "{condensed} bytes against {plain}");
+    assert_eq!((plain.0, condensed.0), (true, false), "whether each spilled");
+    assert!(plain.1 == condensed.1);
 }
 
 /// The sample holds one stretch of the genome over and over, so that neighbouring minimizers are split.
