@@ -39,5 +39,11 @@ has said that name back.
 **Evidence.** The test is unchanged, and passes 600 times of 600 under the same load. Two new scenarios of the council
 fail with charters ignored. 1,600 seeds of the council and 1,500 of the whole simulator pass.
 
+**A neighbour of this bug.** A timing loop on 8 hosts ran one job straight after another. Nodes outside the council
+leave at once, while voters linger for a second, so the next job's nodes met the last job's leader. With other options
+they were refused. With the same they were told that the job had succeeded, and exited with 0. Now a leader that has
+published ignores a new process whose predecessor was there at the end. One whose rank was absent is a latecomer, and
+is still told.
+
 **What remains.** Of two nodes, if one brings the disk of another job with the same secret, nothing says which is right.
 They find no leader, and fail.

@@ -102,3 +102,24 @@ fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_th
     next.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
     bench.assert_same("new0", "expected", "with a sleeper");
 }
+
+/// As in a shell loop on every host. Nodes outside the council leave first, and come back while it lingers.
+#[test]
+fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
+    let (bench, peers) = (bench(), peer_addresses(6).join(","));
+    let other_options = OPTIONS.replace("-k 21", "-k 23");
+    std::thread::scope(|scope| {
+        for rank in 0..6 {
+            let (bench, contact) = (&bench, format!("--peers {peers} --secret-file secret --rank {rank}"));
+            let jobs = [("first", OPTIONS), ("other", &other_options), ("third", OPTIONS), ("same", OPTIONS)];
+            scope.spawn(move || {
+                for (job, options) in jobs {
+                    bench.run(&format!("node {options} {contact} -o {job}{rank} 0.fq"));
+                }
+            });
+        }
+    });
+    for job in ["first0", "third0", "same0"] {
+        bench.assert_same(job, "expected", job);
+    }
+}

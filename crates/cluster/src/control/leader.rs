@@ -179,6 +179,7 @@ impl Leader {
         match taken {
             None => return self.not_leader(),
             Some(Err(Unheard::Stranger)) => return self.introduce(&mut bulletin).await,
+            Some(Err(Unheard::Early)) => return Response::NotLeader(None),
             Some(Err(Unheard::OtherJob)) => return self.turn_away(node).await,
             Some(Err(Unheard::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Coordinator, Effect, Follower, Unheard};
-use crate::protocol::ledger::Command;
+use crate::protocol::ledger::{Command, Outcome};
 use crate::protocol::messages::{Beat, Hello, Report};
 use crate::source::{Declared, Supply, hash_of};
 
@@ -40,6 +40,10 @@ impl Coordinator {
     }
 
     fn welcome(&mut self, now: Duration, node: usize, incarnation: u64, hello: Hello) -> Result<(), Unheard> {
+        let has_predecessor = self.ledger.view.members.contains_key(&node) || self.followers.contains_key(&node);
+        if hello.job.is_none() && has_predecessor && self.outcome() == Some(&Outcome::Published) {
+            return Err(Unheard::Early);
+        }
         if let Some((name, ours)) = self.terms.iter().find(|&(name, ours)| hello.terms.get(name) != Some(ours)) {
             let theirs = hello.terms.get(name).map_or("not set", String::as_str);
             let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", self.config.node);

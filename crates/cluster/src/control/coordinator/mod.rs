@@ -58,6 +58,8 @@ pub(crate) enum Unheard {
     Stranger,
     /// It has said hello to another.
     OtherJob,
+    /// Its predecessor saw this job succeed, so it has come for the next, and must not take this one's end for its own.
+    Early,
     Refused(String),
 }
 
