@@ -4,6 +4,7 @@
 //! command line of `srun`. Where either cannot be seen, nothing is said of it.
 
 use std::process::Command;
+use std::thread::JoinHandle;
 
 use super::Step;
 use crate::machine;
@@ -23,7 +24,7 @@ const SRUN_FLAGS: [Flag; 3] = [
 const SBATCH_FLAG: Flag = Flag { long: "--no-kill", short: "-k", variable: "SBATCH_NO_KILL" };
 
 /// Works in the background, since a busy controller can take long to answer.
-pub fn warn_if_missing(step: &Step) {
+pub fn warn_if_missing(step: &Step) -> JoinHandle<()> {
     let (job, step) = (step.job.to_string(), format!("{}.{}", step.job, step.number));
     std::thread::spawn(move || {
         let missing = srun_arguments(&step).map_or(Vec::new(), |arguments| missing_from_srun(&arguments));
@@ -33,7 +34,7 @@ pub fn warn_if_missing(step: &Step) {
         if scontrol(&["write", "batch_script", &job, "-"]).is_some_and(|script| is_missing_from_script(&script)) {
             tracing::warn!("unless sbatch was given --no-kill, one dead node ends this job; add `#SBATCH --no-kill`");
         }
-    });
+    })
 }
 
 fn srun_arguments(step: &str) -> Option<String> {

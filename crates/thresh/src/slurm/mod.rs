@@ -8,6 +8,7 @@ mod step;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::Outcome;
@@ -57,8 +58,8 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     StateDir::create(&own.0)?.note_inputs(&inputs)?;
     own.write_json(LINEAGE, &roster.lineage)?;
     let shows_progress = roster.first_present() == step.task;
+    let warning = shows_progress.then(|| flags::warn_if_missing(step));
     if shows_progress {
-        flags::warn_if_missing(step);
         shared.write(PEERS, &roster.peers.join("\n"))?;
         tracing::info!("tasks keep their state in {}", state.0.display());
     }
@@ -74,6 +75,8 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
         shared.remove_if_unused();
     }
+    // A short job, such as a first trial of a script, can end before a busy controller has answered.
+    drop(warning.map(JoinHandle::join));
     member::conclude(outcome)
 }
 
