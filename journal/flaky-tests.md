@@ -1,0 +1,47 @@
+# Looking for tests that fail now and then
+
+**Problem.** The tests had all passed, and then one failed on another machine, because of a real bug. With some 200 tests
+of real processes, a chance of 1 in 1,000 in each fails one run in five. So every test was run many times.
+
+**How.** Each test in a process of its own, 50 to 100 at once on 12 to 16 cores, or 6 to 24 on two; and whole test programs
+with 32 threads, or with two on two cores. That found two bugs and then no more. So a preloaded library added random delays
+to syncs, to writes on sockets and to the start of processes, which found three more in fewer runs.
+
+| Runs | Before: failed, of | After: failed, of |
+|---|---|---|
+| Single tests, many at once | 2 of 6,868 | 0 of 3,420 |
+| Single tests, on two cores | 0 of 1,398 | 0 of 574 |
+| `it_goes_on_when_a_missing_file_is_put_back` alone | 1 of 315 | 0 of 690 |
+| The two `killed_at_start_up` alone | | 0 of 344 |
+| With delays of up to 3 s in syncs | 1 of 2,460 | 0 of 3,184 (up to 1.5 s) |
+| With delays of up to 7 s in syncs, 5 s at the start | 30 of 784 | 6 of 980, with bug 3 mended but not 4 or 5 |
+| `whose_disk_hangs`, with those delays | 5 of 9 | 3 of 24 |
+| Whole test programs | | 0 of 61 |
+| `checker/run --schedules 4`, with partitions and without | 0 of 17 | 0 of 44 |
+| `tests/slurm.sh`, beside some 100 other tests | 9 of 44 | |
+| `tests/slurm.sh`, eight at once | | 0 of 46 |
+
+"Before" is before the last fix that bears on the row, not one commit. No test was changed.
+
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| 1 | The launcher could not restart a node: "address already in use" | The kernel had given the dead node's port to another job | The launcher keeps each port bound, without listening, so dials are still refused |
+| 2 | Two nodes were lost, yet no batch of one file was | Second copies took turns among the partners. Two threads that sent two files in step gave each file every other partner | Each source has turns of its own |
+| 3 | A node that had joined was not in the first team | The 5 s of gathering ran out while its inputs were being committed | Whoever has come is waited for |
+| 4 | A node's death was recorded as a broken link, and cost two epochs | A busy leader read its last beat after the first complaint, and took it to be alive | Its probe must have come back too |
+| 5 | With a disk that hung, a stream got 5 s of headway and then stood for 12 s | The node was taken back after each time on the bench | It says that its sync is stuck, and stays out unless the job is paused |
+| 6 | The warning about Slurm's flags was missing | The job had ended before `scontrol` answered | The task waits for that at its end |
+
+My guess for 2 was that the file had been read after it was removed. A log of each copy's partner showed otherwise.
+
+**Slurm.** Its failures came in groups: separate clusters stood still for a minute or more, and went on in the same
+instant. The one time that I looked, `squeue` was waiting for the kernel's lock on network devices. That was held for
+the removal of a checker's namespaces, which in turn waited behind hundreds of starting processes. `.ci/run` runs these one
+after another. For the second group of failures, this cause is only a guess.
+
+**What remains** are limits that do as they say. With syncs that take up to 7 s, a job with `--pause-limit 10` can find no
+leader in time, `thresh status` can give up after its 5 s, a node can start after the others have been refused and have left,
+and 77 batches, saved one by one around a disk that hangs, can take more than the test's 100 s.
+
+A test of processes now shows their logs when it fails, and is ended if it hangs; a fault test also shows the job's status
+and where each node is; and the checker prints the end of a failed schedule's history and logs.
