@@ -29,8 +29,9 @@ pub(crate) fn begin(body: usize) -> Vec<u8> {
     frame
 }
 
-pub(crate) fn seal(frame: &mut [u8], number: u32, step: u32, kind: Kind) {
-    let len = u32::try_from(frame.len() - PREFIX).expect("a frame is under 4 GiB");
+/// Fills in the prefix and the header at the start of a frame of `size` bytes.
+pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: Kind) {
+    let len = u32::try_from(size - PREFIX).expect("a frame is under 4 GiB");
     for (field, value) in frame.chunks_exact_mut(4).zip([len, number, step]) {
         field.copy_from_slice(&value.to_le_bytes());
     }
@@ -70,11 +71,16 @@ impl<'a> Envelope<'a> {
     }
 
     pub fn write(&self, frame: &mut Vec<u8>) {
+        self.write_head(frame);
+        frame.extend_from_slice(self.bytes);
+    }
+
+    /// Writes all but the bytes.
+    pub fn write_head(&self, frame: &mut Vec<u8>) {
         frame.extend_from_slice(&(self.from as u16).to_le_bytes());
         frame.extend_from_slice(&(self.to as u16).to_le_bytes());
         frame.extend_from_slice(&u32::try_from(self.bytes.len()).expect("a parcel is under 4 GiB").to_le_bytes());
         frame.extend_from_slice(&self.tag.to_le_bytes());
-        frame.extend_from_slice(self.bytes);
     }
 
     /// Takes the next parcel off a frame's body.

@@ -84,6 +84,25 @@ mod tests {
     }
 
     #[test]
+    fn parcels_that_overfill_a_pipe_arrive_whole_among_small_ones() {
+        let content =
+            |from: usize, tag: u64| vec![from as u8 + tag as u8; [PIPE_BYTES + 9, 10, 150_000][tag as usize % 3]];
+        for routing in [Routing::Direct, Routing::TwoHop] {
+            Team::run_on_grid(Grid::new(4, routing), 3, 4 << 20, |team| {
+                for step in 0..4 {
+                    let tags = 9 * step..9 * step + 9;
+                    let parcels = team.exchange(|post| {
+                        let send = |tag| (0..4).try_for_each(|to| post.send(to, tag, &content(team.rank(), tag)));
+                        team.map(tags.clone().collect(), send).map(drop)
+                    });
+                    let is_right = |it: &&crate::Parcel| tags.contains(&it.tag) && it.bytes == content(it.from, it.tag);
+                    assert_eq!(parcels.unwrap().iter().filter(is_right).count(), 4 * 9);
+                }
+            });
+        }
+    }
+
+    #[test]
     fn reductions_merge_in_the_order_of_ranks() {
         for grid in grids() {
             for ranks in Team::run_on_grid(grid, 1, 4096, |team| team.all_gather(team.rank()).unwrap()) {

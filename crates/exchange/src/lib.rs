@@ -26,6 +26,7 @@ mod scheduler;
 mod sequence;
 mod switch;
 mod team;
+mod writer;
 
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};

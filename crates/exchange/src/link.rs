@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
 use crate::ends::Event;
 use crate::frame::{self, Envelope, Frame, Kind};
 use crate::sequence::{Arrival, Sequence};
 use crate::switch::{Outgoing, Switch};
+use crate::writer::Writer;
 use crate::{Interrupted, Result};
 
 /// An idle link is pinged this many times within the patience of its reader.
@@ -28,25 +29,21 @@ pub(crate) struct Link {
 
 impl Link {
     /// Writes the port's frames, until the team is dropped or the connection breaks.
-    pub async fn write(self, mut stream: impl AsyncWrite + Unpin, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
-        let mut number = 0u32;
+    pub async fn write(self, writer: Arc<Mutex<Writer>>, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
+        let port = &self.switch.ports[self.port];
         loop {
-            let mut outgoing = match timeout(self.patience / PINGS_PER_PATIENCE, queue.recv()).await {
-                Ok(outgoing) => outgoing.expect("the switch outlives its links"),
-                Err(_) => Outgoing::new(0, Kind::Ping, 0),
+            let Ok(outgoing) = timeout(self.patience / PINGS_PER_PATIENCE, queue.recv()).await else {
+                port.ping();
+                continue;
             };
-            frame::seal(&mut outgoing.frame, number, outgoing.step, outgoing.kind);
-            number = number.wrapping_add(1);
+            let mut outgoing = outgoing.expect("the switch outlives its links");
             if outgoing.kind != Kind::Ping {
                 self.switch.gauges.count_frame(outgoing.frame.len());
             }
-            let written = async {
-                stream.write_all(&outgoing.frame).await?;
-                stream.flush().await
-            };
-            if let Err(error) = written.await {
+            if let Err(error) = writer.lock().await.write(&mut outgoing).await {
                 return self.switch.interrupt(self.broken(error));
             }
+            port.note_written();
         }
     }
 
@@ -131,6 +128,8 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::AsyncWriteExt;
+
     use super::*;
     use crate::{Grid, Routing, Setup, Team, Threads};
 
@@ -141,7 +140,7 @@ mod tests {
         let (near, mut far): (Vec<_>, Vec<_>) = (0..2).map(|_| tokio::io::duplex(1024)).unzip();
         for number in 0..2 {
             let mut end = frame::begin(0);
-            frame::seal(&mut end, number, 1, Kind::End);
+            frame::seal(&mut end, frame::OVERHEAD, number, 1, Kind::End);
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
         let (grid, patience, scheduler) = (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));

@@ -1,13 +1,15 @@
 //! One node's end of all its links: parcels are delivered here, or staged into frames for their next hop.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::ends::{Effect, Ends, Event};
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
+use crate::writer::Writer;
 use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
 /// Larger frames save nothing, and fall out of the cache on their way through TLS.
@@ -30,9 +32,22 @@ impl Outgoing {
     }
 }
 
-struct Claim {
-    permit: tokio::sync::OwnedSemaphorePermit,
+/// A part of the send budget.
+pub(crate) struct Claim {
+    permit: OwnedSemaphorePermit,
     gauges: Arc<Gauges>,
+}
+
+impl Claim {
+    pub fn new(permit: OwnedSemaphorePermit, gauges: &Arc<Gauges>) -> Self {
+        gauges.buffer(permit.num_permits());
+        Self { permit, gauges: gauges.clone() }
+    }
+
+    fn merge(&mut self, mut other: Self) {
+        let all = other.permit.num_permits();
+        self.permit.merge(other.permit.split(all).expect("it has that many"));
+    }
 }
 
 impl Drop for Claim {
@@ -47,12 +62,44 @@ pub(crate) struct Port {
     staged: Mutex<Option<Outgoing>>,
     /// Bounded by the claims of the frames in it.
     queue: mpsc::UnboundedSender<Outgoing>,
+    /// The frames that have entered the queue and are not yet written.
+    unwritten: AtomicUsize,
+    /// It goes with the link's task, so that dropping a team closes its connections.
+    writer: Weak<tokio::sync::Mutex<Writer>>,
+    /// Threads that write for themselves never wait for the peer, so they can afford to wait for each other.
+    turn: Mutex<()>,
 }
 
 impl Port {
     pub fn send(&self, outgoing: Outgoing) {
+        self.unwritten.fetch_add(1, SeqCst);
         // A writer that is gone has already interrupted the team.
         let _ = self.queue.send(outgoing);
+    }
+
+    pub fn ping(&self) {
+        self.send(Outgoing::new(0, Kind::Ping, 0));
+    }
+
+    pub fn note_written(&self) {
+        self.unwritten.fetch_sub(1, SeqCst);
+    }
+
+    /// Writes a parcel on this thread, unless a frame waits, which might be one of an earlier step. Then it gives the
+    /// claim back.
+    fn write(&self, step: u32, parcel: Envelope, claim: Claim) -> Option<Claim> {
+        let _turn = self.turn.lock();
+        let writer = self.writer.upgrade().and_then(|writer| writer.try_lock_owned().ok());
+        let Some(mut writer) = writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0) else {
+            return Some(claim);
+        };
+        claim.gauges.count_frame(frame::OVERHEAD + parcel.size());
+        writer.begin(step, parcel, claim);
+        if !writer.is_flushed() {
+            // Any frame makes the link's task finish the one before it.
+            self.ping();
+        }
+        None
     }
 }
 
@@ -78,12 +125,28 @@ pub(crate) struct Switch {
 
 impl Switch {
     /// Also gives the queue that each port's writer must drain.
-    pub fn new(setup: &Setup, peers: &[usize]) -> (Self, Vec<mpsc::UnboundedReceiver<Outgoing>>) {
-        let port = |&peer| {
+    pub fn new(
+        setup: &Setup,
+        peers: &[usize],
+        writers: &[Arc<tokio::sync::Mutex<Writer>>],
+    ) -> (Self, Vec<mpsc::UnboundedReceiver<Outgoing>>) {
+        let port = |(&peer, writer)| {
             let (queue, drain) = mpsc::unbounded_channel();
-            (Port { peer, hop: setup.grid.hop(setup.rank, peer), staged: Mutex::default(), queue }, drain)
+            let (hop, writer) = (setup.grid.hop(setup.rank, peer), Arc::downgrade(writer));
+            (
+                Port {
+                    peer,
+                    hop,
+                    staged: Mutex::default(),
+                    queue,
+                    unwritten: AtomicUsize::new(0),
+                    writer,
+                    turn: Mutex::default(),
+                },
+                drain,
+            )
         };
-        let (ports, drains): (Vec<_>, _) = peers.iter().map(port).unzip();
+        let (ports, drains): (Vec<_>, _) = peers.iter().zip(writers).map(port).unzip();
         let [first, second] = [Hop::First, Hop::Second].map(|hop| ports.iter().filter(|port| port.hop == hop).count());
         let hop_budget = setup.send_budget / if first > 0 && second > 0 { 2 } else { 1 };
         let switch = Self {
@@ -119,7 +182,7 @@ impl Switch {
         *self.sink.write() = None;
     }
 
-    /// Delivers a parcel, or stages it for its next hop as soon as the budget has room.
+    /// Delivers a parcel, or sends it on its next hop as soon as the budget has room.
     pub async fn route(&self, step: u32, parcel: Envelope<'_>) -> Result<()> {
         if parcel.to == self.rank {
             let sink = self.sink.read();
@@ -129,8 +192,15 @@ impl Switch {
         let bytes = parcel.size().min(self.largest_claim);
         let room = self.room[port.hop as usize].clone();
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
-        self.gauges.buffer(bytes);
+        let claim = Claim::new(permit, &self.gauges);
+        let fills_frame = 2 * parcel.size() > self.frame_size;
+        if let Some(claim) = if fills_frame { port.write(step, parcel, claim) } else { Some(claim) } {
+            self.stage(port, step, parcel, claim);
+        }
+        Ok(())
+    }
 
+    fn stage(&self, port: &Port, step: u32, parcel: Envelope, claim: Claim) {
         let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + parcel.size() > self.frame_size;
         let mut staged = port.staged.lock();
         if let Some(full) = staged.take_if(lacks_room) {
@@ -143,14 +213,13 @@ impl Switch {
         }
         parcel.write(&mut outgoing.frame);
         match &mut outgoing.claim {
-            Some(claim) => claim.permit.merge(permit),
-            none => *none = Some(Claim { permit, gauges: self.gauges.clone() }),
+            Some(held) => held.merge(claim),
+            none => *none = Some(claim),
         }
         // If another parcel of this size would not fit, the frame need not wait for it.
         if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
         }
-        Ok(())
     }
 
     pub fn advance(&self, step: u32, event: Event) {

@@ -17,6 +17,7 @@ use crate::ends::Event;
 use crate::frame::{Envelope, Kind};
 use crate::link::Link;
 use crate::switch::{Outgoing, Switch};
+use crate::writer::Writer;
 use crate::{Connection, Gauges, Grid, Interrupted, Result, Scheduler, Sink};
 
 /// What a node needs to take its place in a team.
@@ -77,7 +78,7 @@ pub struct Post<'a> {
 }
 
 impl Post<'_> {
-    /// Copies a parcel on its way, waiting first if the send budget is used up.
+    /// Puts a parcel on its way, waiting first if the send budget is used up.
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
         let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
@@ -103,11 +104,12 @@ impl Team {
     pub fn new(setup: Setup, connections: Vec<impl Connection>) -> Self {
         let peers = setup.grid.peers(setup.rank);
         assert_eq!(peers.len(), connections.len(), "one connection for each peer");
-        let (switch, queues) = Switch::new(&setup, &peers);
+        let (readers, writers): (Vec<_>, Vec<_>) = connections.into_iter().map(tokio::io::split).unzip();
+        let writers: Vec<_> = writers.into_iter().map(|half| Arc::new(Writer::new(half).into())).collect();
+        let (switch, queues) = Switch::new(&setup, &peers, &writers);
         let switch = Arc::new(switch);
         let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
-        for (port, (connection, queue)) in connections.into_iter().zip(queues).enumerate() {
-            let (reader, writer) = tokio::io::split(connection);
+        for (port, ((reader, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
             let (value_sender, value_receiver) = mpsc::channel(1);
             let link = Link { switch: switch.clone(), port, patience: setup.patience };
             tasks.spawn(link.clone().read(reader, value_sender));

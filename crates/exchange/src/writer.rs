@@ -1,0 +1,134 @@
+//! The writing half of a connection, which a link's task shares with the threads that have large parcels for it.
+//!
+//! Handing a parcel to the task takes a copy into a frame, and the task then has to fetch that frame from another core's
+//! cache. So a thread that finds the link idle writes for itself, but never waits: what the connection does not take at
+//! once is left to the task, which finishes it before any other frame.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::frame::{self, Envelope, Kind};
+use crate::switch::{Claim, Outgoing};
+
+pub(crate) struct Writer {
+    stream: Pin<Box<dyn AsyncWrite + Send>>,
+    /// Of the next frame.
+    number: u32,
+    progress: Progress,
+}
+
+/// How far the last frame has come.
+enum Progress {
+    Flushed,
+    /// These bytes of it are yet to be written, and all to be flushed.
+    Begun(Vec<u8>, Claim),
+    /// It broke off, so anything written now would be read as its rest.
+    Broken(io::Error),
+}
+
+impl Writer {
+    pub fn new(stream: impl AsyncWrite + Send + 'static) -> Self {
+        Self { stream: Box::pin(stream), number: 0, progress: Progress::Flushed }
+    }
+
+    /// Whether a frame may be begun.
+    pub fn is_flushed(&self) -> bool {
+        matches!(self.progress, Progress::Flushed)
+    }
+
+    /// Finishes the last frame, and writes this one.
+    pub async fn write(&mut self, outgoing: &mut Outgoing) -> io::Result<()> {
+        // If this fails or is cancelled, the writer stays broken.
+        match std::mem::replace(&mut self.progress, Progress::Broken(ErrorKind::Interrupted.into())) {
+            Progress::Flushed => {}
+            Progress::Begun(rest, _claim) => self.stream.write_all(&rest).await?,
+            Progress::Broken(error) => return Err(error),
+        }
+        let len = outgoing.frame.len();
+        frame::seal(&mut outgoing.frame, len, self.take_number(), outgoing.step, outgoing.kind);
+        self.stream.write_all(&outgoing.frame).await?;
+        self.stream.flush().await?;
+        self.progress = Progress::Flushed;
+        Ok(())
+    }
+
+    /// Writes a frame of one parcel, as far as that takes no waiting.
+    pub fn begin(&mut self, step: u32, parcel: Envelope, claim: Claim) {
+        assert!(self.is_flushed(), "frames are written one after another");
+        let mut head = frame::begin(frame::PARCEL_OVERHEAD);
+        parcel.write_head(&mut head);
+        frame::seal(&mut head, frame::OVERHEAD + parcel.size(), self.take_number(), step, Kind::Parcels);
+        let mut unwritten = &mut [IoSlice::new(&head), IoSlice::new(parcel.bytes)][..];
+        let written = pin!(self.write_parts(&mut unwritten)).poll(&mut Context::from_waker(Waker::noop()));
+        self.progress = match written {
+            Poll::Ready(Ok(())) => Progress::Flushed,
+            Poll::Ready(Err(error)) => Progress::Broken(error),
+            Poll::Pending => Progress::Begun(unwritten.iter().map(|part| &**part).collect::<Vec<_>>().concat(), claim),
+        };
+    }
+
+    /// If this is cancelled, `parts` is what remains.
+    async fn write_parts(&mut self, parts: &mut &mut [IoSlice<'_>]) -> io::Result<()> {
+        while !parts.is_empty() {
+            match self.stream.write_vectored(parts).await? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(parts, written),
+            }
+        }
+        self.stream.flush().await
+    }
+
+    fn take_number(&mut self) -> u32 {
+        let number = self.number;
+        self.number = number.wrapping_add(1);
+        number
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+    use crate::frame::Frame;
+
+    const PARCEL: Envelope = Envelope { from: 1, to: 2, tag: 3, bytes: &[7; 100] };
+    const SIZE: usize = frame::OVERHEAD + frame::PARCEL_OVERHEAD + PARCEL.bytes.len();
+
+    fn claim(room: &Arc<Semaphore>) -> Claim {
+        Claim::new(room.clone().try_acquire_owned().unwrap(), &Arc::default())
+    }
+
+    #[tokio::test]
+    async fn a_frame_that_stops_at_any_byte_is_finished_before_the_next_and_keeps_its_claim_until_then() {
+        for pipe_bytes in 1..=SIZE {
+            let ((near, mut far), room) = (tokio::io::duplex(pipe_bytes), Arc::new(Semaphore::new(1)));
+            let (mut writer, mut bytes) = (Writer::new(near), [0; SIZE + frame::OVERHEAD]);
+            // A fresh turn, in which the runtime will not make the writer wait.
+            tokio::task::yield_now().await;
+            writer.begin(5, PARCEL, claim(&room));
+            assert_eq!([writer.is_flushed(), room.available_permits() == 1], [pipe_bytes == SIZE; 2]);
+            let mut end = Outgoing::new(5, Kind::End, 0);
+            tokio::try_join!(writer.write(&mut end), far.read_exact(&mut bytes)).unwrap();
+            let [mut first, second] = [&bytes[..SIZE], &bytes[SIZE..]].map(|it| Frame::parse(&it[4..]).unwrap());
+            assert_eq!((first.number, first.step, second.number, second.kind), (0, 5, 1, Kind::End));
+            assert_eq!(Envelope::read(&mut first.body).unwrap().bytes, PARCEL.bytes);
+            assert!(writer.is_flushed() && room.available_permits() == 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn nothing_follows_a_frame_that_was_given_up() {
+        let (near, mut far) = tokio::io::duplex(5);
+        let (mut writer, mut ping) = (Writer::new(near), Outgoing::new(0, Kind::Ping, 0));
+        assert!(pin!(writer.write(&mut ping)).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        far.read_exact(&mut [0; 5]).await.unwrap();
+        assert!(!writer.is_flushed() && writer.write(&mut ping).await.is_err());
+    }
+}
