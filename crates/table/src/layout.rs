@@ -25,15 +25,16 @@ const SHARD_BITS_MAX: u32 = 16;
 const PARTITION_BITS_MAX: u32 = 7;
 
 pub const RANK_SALT: u32 = 0x5bd1_e995;
-/// Twice an odd number, which leaves the lowest bit of a rank free.
-pub const RANK_FACTOR: u32 = 0x2c1b_3c6d << 1;
+pub const RANK_FACTOR: u32 = 0x2c1b_3c6d;
+/// The highest bits of a rank are its *grade*, which looks at three bases on each side of the middle.
+pub const GRADE_BITS: u32 = 6;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
 /// Dimensions, which follow from k, the size of the input and the number of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub k: usize,
-    /// The length of a minimizer, at most 16.
+    /// The length of a minimizer: even, from 8 to 16.
     pub m: usize,
     pub shard_bits: u32,
     pub partition_bits: u32,
@@ -59,8 +60,8 @@ impl Layout {
         // Short minimizers make long super-k-mers, but of the 4^m / 2 only about one in k - m is often chosen, and
         // much fewer of those than partitions would make partitions outgrow the cache.
         let longest = (k - 3).min(16);
-        let m =
-            (7..longest).find(|&m| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1)).unwrap_or(longest);
+        let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1);
+        let m = (8..longest).step_by(2).find(suffices).unwrap_or(longest);
         Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS)) }
     }
 
@@ -123,8 +124,33 @@ impl Layout {
         let mut strands = (0..self.m - 1).map(&base_at).fold((0, 0), push);
         (0..mmers).map(move |at| {
             strands = push(strands, base_at(at + self.m - 1));
-            rank(strands.0, strands.1) | 1
+            self.rank(strands.0, strands.1) | 1
         })
+    }
+
+    /// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
+    ///
+    /// The grade counts the G and T among the bases that lead up to the middle on both strands, the nearer ones for more.
+    /// M-mers of a low grade can hardly overlap, so minimizers lie more evenly than under a random order, and runs are
+    /// fewer. A hash decides within a grade. The lowest bit says which strand is the lesser, and is the only one that
+    /// depends on the strand given.
+    #[inline(always)]
+    pub fn rank(&self, forward: u32, reverse: u32) -> u32 {
+        let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
+        let hash = (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) >> GRADE_BITS;
+        (grade | hash | 1) - u32::from(forward <= reverse)
+    }
+
+    /// The high bits of the last three bases in the first half of an m-mer.
+    #[inline(always)]
+    pub fn graded_bits(&self) -> u32 {
+        0b10_1010 << (self.m - 6)
+    }
+
+    /// Takes the sum of two sets of those to the top of a word.
+    #[inline(always)]
+    pub fn grade_shift(&self) -> u32 {
+        31 - self.m as u32
     }
 
     /// The least rank of a window is a small number, so it is hashed again.
@@ -141,17 +167,9 @@ pub fn shard_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
 
 /// Roughly the size of all records, if reads have 150 bases.
 pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
-    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);
+    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 6.0) / 2.0);
     let records_per_read = 1.0 + read_kmers / run_junctions;
     (total_kmers as f64 / read_kmers * (records_per_read * (k as f64 + 10.0) + read_kmers) / 4.0) as u64
-}
-
-/// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
-///
-/// The lowest bit says which strand is the lesser, and is the only one that depends on the strand given.
-#[inline(always)]
-pub fn rank(forward: u32, reverse: u32) -> u32 {
-    (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) + u32::from(reverse < forward)
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use std::array::from_fn;
 use std::hint::black_box;
 
 use crate::instructions::{Instructions, Set};
-use crate::layout::{Layout, rank};
+use crate::layout::Layout;
 
 /// Bases in a block at most.
 pub const BLOCK: usize = 2048;
@@ -106,7 +106,7 @@ fn rank_mmers(layout: Layout, input: Input, ranks: &mut [Lanes]) {
             let (shift, rest) = (shifts[lane] % 32, rests[lane] % 32);
             let forward = forward[0] >> shift | forward[1] << 1 << rest;
             let reverse = reverse[1] << shift | reverse[0] >> 1 >> rest;
-            *ranked = rank(forward & mask, reverse >> excess);
+            *ranked = layout.rank(forward & mask, reverse >> excess);
         }
     }
 }
