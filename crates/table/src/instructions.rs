@@ -5,7 +5,7 @@
 pub struct Instructions(Set);
 
 #[derive(Clone, Copy, Debug)]
-pub enum Set {
+enum Set {
     Portable,
     #[cfg(target_arch = "x86_64")]
     Avx2,
@@ -31,9 +31,9 @@ impl Instructions {
         Self::available().pop().expect("the portable set is always there")
     }
 
-    #[inline(always)]
-    pub fn set(self) -> Set {
-        self.0
+    #[cfg(target_arch = "x86_64")]
+    pub fn has_avx512(self) -> bool {
+        matches!(self.0, Set::Avx512)
     }
 
     /// Runs `work`, compiled for this set as far as it is inlined.

@@ -24,7 +24,6 @@ const SHARD_BITS_MAX: u32 = 16;
 /// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
 const PARTITION_BITS_MAX: u32 = 7;
 
-pub const RANK_SALT: u32 = 0x5bd1_e995;
 pub const RANK_FACTOR: u32 = 0x2c1b_3c6d;
 /// The highest bits of a rank are its *grade*, which looks at three bases on each side of the middle.
 pub const GRADE_BITS: u32 = 6;
@@ -137,7 +136,7 @@ impl Layout {
     #[inline(always)]
     pub fn rank(&self, forward: u32, reverse: u32) -> u32 {
         let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
-        let hash = (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) >> GRADE_BITS;
+        let hash = forward.min(reverse).wrapping_mul(RANK_FACTOR) >> GRADE_BITS;
         (grade | hash | 1) - u32::from(forward <= reverse)
     }
 

@@ -1,40 +1,57 @@
-//! Finds where the home changes along a block of bases, sixteen positions at a time.
+//! Finds where the home changes along a block of bases.
 //!
-//! There are three steps, all on arrays that stay in the first-level cache: rank every m-mer; take the least rank of
-//! every window, by passes that each quadruple its width; turn those into homes and keep the ones that differ from their
-//! predecessor. Only the minimizer's value matters and never its position, so ties need no care.
+//! The block is laid out as a grid, with sixteen consecutive positions in each column. A vector is part of a row, so the
+//! next position is in the same lane of the next vector, and no step moves anything between lanes. The steps rank every
+//! m-mer, take the least rank of every window, list the positions at which that changes, and turn only those into
+//! homes. They are plain loops, which the compiler vectorises for any processor. Only the minimizer's value matters and
+//! never its position, so ties need no care.
 //!
-//! The steps are plain loops over sixteen lanes, which the compiler vectorises for any processor. For AVX2 the keeping is
-//! written by hand, and for AVX-512 all of it. Every version must agree with [`Layout::home`] bit for bit, since the
-//! hosts of one job may differ.
+//! AVX-512 can move lanes cheaply, and has a kernel of its own. Both must agree with [`Layout::home`] bit for bit, since
+//! the hosts of one job may differ.
 
-use std::array::from_fn;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use std::hint::black_box;
 
-use crate::instructions::{Instructions, Set};
+use super::strands::Strands;
+use crate::instructions::Instructions;
 use crate::layout::Layout;
 
 /// Bases in a block at most.
 pub const BLOCK: usize = 2048;
-const LANES: usize = 16;
-/// Room after a block for the windows that start in it.
-const OVERHANG: usize = 128 + LANES;
+/// Columns that are taken at a time: a few vectors' worth, so that finding them costs little.
+const LANES: usize = 32;
+const ROWS: usize = 16;
+const COLUMNS: usize = BLOCK / ROWS;
+/// A row has room after the block for the windows that start in it.
+const ROW: usize = COLUMNS + 16;
+/// Stands for the rank where a read's junctions end. No grade is so high.
+const NO_RANK: u32 = u32::MAX;
 
 type Lanes = [u32; LANES];
 
-/// A block of bases.
-#[derive(Clone, Copy)]
-pub struct Input<'a> {
-    /// Starts with the block, and has at least four more bytes.
-    pub forward: &'a [u8],
-    /// The reverse complement of the block and of those four bytes.
-    pub reverse: &'a [u8],
-    /// One bit for each position of the block: whether a junction starts there. The last one is clear.
-    pub junctions: &'a [u16],
-}
-
+/// A number for each position of a block.
 #[repr(align(64))]
-struct Ranks([u32; BLOCK + OVERHANG]);
+struct Grid([u32; ROWS * ROW]);
+
+impl Grid {
+    #[inline(always)]
+    fn index(position: usize) -> usize {
+        position % ROWS * ROW + position / ROWS
+    }
+
+    /// The numbers of a position and of those beside it in the next columns.
+    #[inline(always)]
+    fn lanes(&self, column: usize, row: usize) -> &Lanes {
+        self.0[column + Self::index(row)..].first_chunk().expect("a row has room")
+    }
+
+    #[inline(always)]
+    fn lanes_mut(&mut self, column: usize, row: usize) -> &mut Lanes {
+        self.0[column + Self::index(row)..].first_chunk_mut().expect("a row has room")
+    }
+}
 
 /// The runs of a block, in order. The first and the last are `nowhere`.
 pub struct Runs {
@@ -46,95 +63,155 @@ pub struct Runs {
 
 /// One thread's arrays.
 pub struct Kernel {
-    ranks: Ranks,
+    ranks: Grid,
+    /// The least rank of the window that starts at each position.
+    least: Grid,
     pub runs: Runs,
 }
 
 impl Kernel {
     pub fn new() -> Self {
-        let runs = Runs { starts: [0; _], marks: [0; _], len: 0 };
-        Self { ranks: Ranks([0; _]), runs }
+        Self { ranks: Grid([0; _]), least: Grid([0; _]), runs: Runs { starts: [0; _], marks: [0; _], len: 0 } }
     }
 
+    /// `junctions` has a bit for each position of the block: whether a junction starts there. The last one is clear.
     #[inline(never)]
-    pub fn find_runs(&mut self, instructions: Instructions, layout: Layout, input: Input) {
+    pub fn find_runs(&mut self, instructions: Instructions, layout: Layout, strands: &Strands, junctions: &[u64]) {
         self.runs.marks[0] = layout.nowhere() << 1;
-        match instructions.set() {
-            Set::Portable => self.find_runs_with(layout, input, keep_changes),
+        #[cfg(target_arch = "x86_64")]
+        if instructions.has_avx512() && layout.window() >= avx512::LANES {
             // SAFETY: the set was detected.
-            #[cfg(target_arch = "x86_64")]
-            Set::Avx512 if layout.window() >= LANES => unsafe { x86::find_runs_avx512(self, layout, input) },
-            // SAFETY: either set includes AVX2, and was detected.
-            #[cfg(target_arch = "x86_64")]
-            Set::Avx2 | Set::Avx512 => unsafe { x86::find_runs_avx2(self, layout, input) },
+            return unsafe { avx512::find_runs(self, layout, strands, bytemuck::cast_slice(junctions)) };
         }
+        instructions.run(
+            #[inline(always)]
+            || {
+                let columns = (0..junctions.len() * 64 / ROWS).step_by(LANES);
+                for column in columns.clone() {
+                    rank_mmers(layout, strands, column, &mut self.ranks);
+                }
+                let mut changes = [0; BLOCK / 64];
+                for column in columns {
+                    match layout.window() {
+                        window @ ROWS.. => take_least::<ROWS>(&self.ranks, column, window, &mut self.least),
+                        window => take_least::<2>(&self.ranks, column, window, &mut self.least),
+                    }
+                    changes[column / 4..][..LANES / 4].copy_from_slice(&find_changes(&self.least, column));
+                }
+                self.list_changes(&changes, junctions);
+                self.mark_runs(layout);
+            },
+        );
     }
 
+    /// Starts a run wherever a read's junctions begin or end, and at each change between.
     #[inline(always)]
-    fn find_runs_with(&mut self, layout: Layout, input: Input, keep: impl FnOnce(&[Lanes], &[u16], u32, &mut Runs)) {
-        let (ranks, len) = (&mut self.ranks.0, input.junctions.len() * LANES);
-        rank_mmers(layout, input, ranks[..len].as_chunks_mut().0);
-        let (window, mut width) = (layout.window(), 1);
-        while 4 * width < window {
-            widen(ranks, len, [width, 2 * width, 3 * width], |least| least);
-            width *= 4;
+    fn list_changes(&mut self, changes: &[u64], junctions: &[u64]) {
+        let (mut len, mut carried) = (1, 0);
+        for ((first, &changes), &junctions) in (0..).step_by(64).zip(changes).zip(junctions) {
+            let preceded = junctions << 1 | carried;
+            let mut ends = preceded & !junctions;
+            while ends != 0 {
+                self.least.0[Grid::index((first + ends.trailing_zeros()) as usize)] = NO_RANK;
+                ends &= ends - 1;
+            }
+            let mut starts = changes & junctions | junctions ^ preceded;
+            let mut next = len;
+            (len, carried) = (len + starts.count_ones() as usize, junctions >> 63);
+            // Writing too many costs less than a loop whose length cannot be predicted.
+            while next < len {
+                for start in &mut self.runs.starts[next..][..8] {
+                    *start = first + starts.trailing_zeros();
+                    starts &= starts.wrapping_sub(1);
+                }
+                next += 8;
+            }
         }
-        let mark = |least: u32| layout.home_of_rank(least) << 1 | least & 1;
-        let last = window - width;
-        if last <= width {
-            widen(ranks, len, [last], mark);
-        } else {
-            widen(ranks, len, [width, last.min(2 * width), last], mark);
+        self.runs.len = len;
+    }
+
+    /// Gives each run its home, and joins neighbours that turn out to share one.
+    #[inline(always)]
+    fn mark_runs(&mut self, layout: Layout) {
+        let Runs { starts, marks, len } = &mut self.runs;
+        for (mark, &start) in marks[1..*len].iter_mut().zip(&starts[1..]) {
+            *mark = self.least.0[Grid::index(start as usize % BLOCK)];
         }
-        let nowhere = layout.nowhere() << 1;
-        keep(ranks[..len].as_chunks().0, input.junctions, nowhere, &mut self.runs);
+        for mark in &mut marks[1..1 + len.next_multiple_of(LANES)] {
+            *mark = if *mark == NO_RANK { layout.nowhere() << 1 } else { layout.home_of_rank(*mark) << 1 | *mark & 1 };
+        }
+        if marks[1..*len].iter().zip(&*marks).fold(false, |any, (mark, before)| any | (mark ^ before <= 1)) {
+            let mut kept = 1;
+            for at in 1..*len {
+                (starts[kept], marks[kept]) = (starts[at], marks[at]);
+                kept += usize::from(marks[kept] ^ marks[kept - 1] > 1);
+            }
+            *len = kept;
+        }
     }
 }
 
 #[inline(always)]
-fn rank_mmers(layout: Layout, input: Input, ranks: &mut [Lanes]) {
-    let [forward, reverse] = [input.forward, input.reverse].map(|bytes| &bytes.as_chunks::<4>().0[..=ranks.len()]);
-    let (mask, excess) = (layout.mmer_mask(), 32 - 2 * layout.m as u32);
-    // Given constant shifts, the compiler simplifies some lanes and then no longer sees that all are alike.
-    let [shifts, rests]: [Lanes; 2] =
-        black_box([from_fn(|lane| 2 * lane as u32), from_fn(|lane| 31 - 2 * lane as u32)]);
-    for (ranks, (forward, reverse)) in ranks.iter_mut().zip(forward.windows(2).zip(reverse.windows(2).rev())) {
-        let forward = [forward[0], forward[1]].map(u32::from_le_bytes);
-        let reverse = [reverse[0], reverse[1]].map(u32::from_le_bytes);
-        for (lane, ranked) in ranks.iter_mut().enumerate() {
-            // The sixteen bases from this lane's position on, on both strands.
-            let (shift, rest) = (shifts[lane] % 32, rests[lane] % 32);
-            let forward = forward[0] >> shift | forward[1] << 1 << rest;
-            let reverse = reverse[1] << shift | reverse[0] >> 1 >> rest;
-            *ranked = layout.rank(forward & mask, reverse >> excess);
+fn rank_mmers(layout: Layout, strands: &Strands, column: usize, ranks: &mut Grid) {
+    let words =
+        |place| -> &[[u8; 4]; LANES] { strands.from(place).as_chunks().0.first_chunk().expect("there is slack") };
+    for row in 0..ROWS {
+        // The m-mers of a row are four bytes apart, and on the reverse strand they run backwards.
+        let [first, last] = [column, column + LANES - 1].map(|column| column * ROWS + row);
+        let (forward, reverse) = (words(Strands::forward(first)), words(strands.reverse(last + layout.m)));
+        let (mut lanes, mask) = ([0; LANES], layout.mmer_mask());
+        for (lane, rank) in lanes.iter_mut().enumerate() {
+            let (forward, reverse) = (u32::from_le_bytes(forward[lane]), u32::from_le_bytes(reverse[LANES - 1 - lane]));
+            *rank = layout.rank(forward & mask, reverse & mask);
         }
+        *ranks.lanes_mut(column, row) = lanes;
     }
 }
 
-/// Replaces each of the first `len` values by `finish` of the least of it and those at the given distances after it.
+/// Takes the rows `N` at a time, for windows of at least `N`: each is then the last few of those and the first of the rest.
 #[inline(always)]
-fn widen<const N: usize>(values: &mut [u32], len: usize, distances: [usize; N], finish: impl Fn(u32) -> u32) {
-    for at in (0..len).step_by(LANES) {
-        let values: &mut [u32; OVERHANG] = values[at..].first_chunk_mut().expect("there is an overhang");
-        let mut least: Lanes = *values.first_chunk().expect("the overhang is wider than the lanes");
-        for distance in distances {
-            let later = &values[distance % 128..][..LANES];
-            (0..LANES).for_each(|lane| least[lane] = least[lane].min(later[lane]));
+fn take_least<const N: usize>(ranks: &Grid, column: usize, window: usize, least: &mut Grid) {
+    for first in (0..ROWS).step_by(N) {
+        let mut own = [NO_RANK; LANES];
+        for row in (first..first + N).rev() {
+            own = lesser(own, ranks.lanes(column, row));
+            *least.lanes_mut(column, row) = own;
         }
-        (0..LANES).for_each(|lane| values[lane] = finish(least[lane]));
+        let mut rest = [NO_RANK; LANES];
+        for row in first + N..first + window - 1 {
+            rest = lesser(rest, ranks.lanes(column, row));
+        }
+        for row in first..first + N {
+            rest = lesser(rest, ranks.lanes(column, row + window - 1));
+            *least.lanes_mut(column, row) = lesser(rest, least.lanes(column, row));
+        }
     }
 }
 
-fn keep_changes(marks: &[Lanes], junctions: &[u16], nowhere: u32, runs: &mut Runs) {
-    let (mut len, mut previous) = (1, nowhere);
-    for (at, &mark) in marks.as_flattened().iter().enumerate() {
-        let mark = if junctions[at / LANES] >> (at % LANES) & 1 == 1 { mark } else { nowhere };
-        (runs.starts[len], runs.marks[len]) = (at as u32, mark);
-        len += usize::from(mark ^ previous > 1);
-        previous = mark;
+#[inline(always)]
+fn lesser(mut lanes: Lanes, others: &Lanes) -> Lanes {
+    for (lane, &other) in lanes.iter_mut().zip(others) {
+        *lane = other.min(*lane);
     }
-    runs.len = len;
+    lanes
 }
 
-#[cfg(target_arch = "x86_64")]
-mod x86;
+/// A bit for each position of some columns: whether it differs from the one before. That of position 0 means nothing.
+#[inline(always)]
+fn find_changes(least: &Grid, column: usize) -> [u64; LANES / 4] {
+    let last_of_previous = least.0[column + (ROWS - 1) * ROW - 1..].first_chunk().expect("a row has room");
+    let (mut same, mut before): (Lanes, &Lanes) = ([0; LANES], last_of_previous);
+    for row in 0..ROWS {
+        // Given a constant, the compiler narrows the lanes for every row.
+        let (own, bit) = (least.lanes(column, row), black_box(1 << row));
+        for (lane, same) in same.iter_mut().enumerate() {
+            *same |= if own[lane] == before[lane] { bit } else { 0 };
+        }
+        before = own;
+    }
+    let mut changed = [0; LANES];
+    for (changed, same) in changed.iter_mut().zip(same) {
+        *changed = (!same as u16).to_le();
+    }
+    bytemuck::cast::<_, [u64; LANES / 4]>(changed).map(u64::from_le)
+}

@@ -7,30 +7,28 @@
 //! records. Where a tie leaves two spellings, that costs time and changes no count.
 
 mod kernel;
+mod strands;
 
 use std::ops::Range;
 
-use thresh_dna::{Stretches, reverse_complement_word};
+use thresh_dna::Stretches;
 
 pub use self::kernel::BLOCK;
-use self::kernel::{Input, Kernel};
+use self::kernel::Kernel;
+use self::strands::Strands;
 use crate::instructions::Instructions;
 use crate::layout::Layout;
-use crate::record::{HEADER_BASES, Header, Record, SLACK, word_at};
+use crate::record::{HEADER_BASES, Header, Record};
 
 /// A new block is cheaper than scanning this many bases that are in no span.
 const GAP_MAX: usize = 256;
-/// Where the two strands of a block start in a copy, in bytes.
-const FORWARD: usize = 8;
-const REVERSE: usize = FORWARD + BLOCK / 4 + 8;
-const COPY: usize = REVERSE + BLOCK / 4 + SLACK;
 
 /// The k-mers that touch a run.
 #[derive(Clone, Copy)]
 pub struct Run {
     pub home: u32,
     pub kmers: usize,
-    /// The position of the first k-mer in a copy.
+    /// The place of the first k-mer in the [`Strands`].
     first: usize,
     /// The header, but for the number of k-mers.
     tag: u16,
@@ -53,8 +51,7 @@ impl Run {
 pub struct Block {
     pub layout: Layout,
     pub instructions: Instructions,
-    /// Both strands, four times: copy `c` starts at base `c`, so every record starts on a byte in one of them.
-    copies: [[u8; COPY]; 4],
+    strands: Strands,
     kernel: Kernel,
     /// The fields of each [`Run`].
     kmers: [u32; BLOCK],
@@ -64,8 +61,8 @@ pub struct Block {
 
 impl Block {
     pub fn new(layout: Layout, instructions: Instructions) -> Box<Self> {
-        let (copies, kernel) = ([[0; _]; _], Kernel::new());
-        Box::new(Self { layout, instructions, copies, kernel, kmers: [0; _], firsts: [0; _], tags: [0; _] })
+        let (strands, kernel) = (Strands::new(), Kernel::new());
+        Box::new(Self { layout, instructions, strands, kernel, kmers: [0; _], firsts: [0; _], tags: [0; _] })
     }
 
     /// Visits blocks that between them hold every k-mer of the stretches once.
@@ -88,9 +85,9 @@ impl Block {
             self.instructions.run(
                 #[inline(always)]
                 || {
-                    self.load(&stretches.packed[origin / 4..][..16 * words]);
+                    self.strands.load(&stretches.packed[origin / 4..][..16 * words]);
                     self.find_runs(&flips[..words]);
-                    self.describe_runs(64 * words as u32);
+                    self.describe_runs();
                 },
             );
             visit(self);
@@ -98,47 +95,28 @@ impl Block {
     }
 
     #[inline(always)]
-    fn load(&mut self, packed: &[u8]) {
-        let [copy, shifted @ ..] = &mut self.copies;
-        copy[FORWARD..][..packed.len()].copy_from_slice(packed);
-        for (word, reverse) in packed.as_chunks().0.iter().rev().zip(copy[REVERSE..].as_chunks_mut().0) {
-            *reverse = reverse_complement_word(u64::from_le_bytes(*word)).to_le_bytes();
-        }
-        for (shifted, shift) in shifted.iter_mut().zip([2, 4, 6]) {
-            for (at, bytes) in shifted[..REVERSE + packed.len()].as_chunks_mut().0.iter_mut().enumerate() {
-                *bytes = (word_at(copy, 8 * at) >> shift | word_at(copy, 8 * at + 8) << (64 - shift)).to_le_bytes();
-            }
-        }
-    }
-
-    #[inline(always)]
     fn find_runs(&mut self, flips: &[u64]) {
-        let (mut junctions, mut inside) = ([[0; 4]; BLOCK / 64], 0);
+        let (mut junctions, mut inside) = ([0; BLOCK / 64], 0);
         for (junctions, &flips) in junctions.iter_mut().zip(flips) {
             // A running exclusive or turns the flips into the stretches between them.
-            let bits = [1, 2, 4, 8, 16, 32].iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ inside;
-            *junctions = [0, 16, 32, 48].map(|shift| (bits >> shift) as u16);
-            inside = (bits as i64 >> 63) as u64;
+            *junctions = [1, 2, 4, 8, 16, 32].iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ inside;
+            inside = (*junctions as i64 >> 63) as u64;
         }
-        // The four bytes beyond the block are not each other's reverse complement, but no junction reaches them.
-        let (forward, reverse) = (&self.copies[0][FORWARD..], &self.copies[0][REVERSE - 4..]);
-        let input = Input { forward, reverse, junctions: junctions[..flips.len()].as_flattened() };
-        self.kernel.find_runs(self.instructions, self.layout, input);
+        self.kernel.find_runs(self.instructions, self.layout, &self.strands, &junctions[..flips.len()]);
     }
 
     /// Describes all runs in one loop that vectorises. What it says of those that are `nowhere` is never read.
     #[inline(always)]
-    fn describe_runs(&mut self, len: u32) {
+    fn describe_runs(&mut self) {
         let (layout, runs) = (self.layout, &self.kernel.runs);
-        let mirror = 4 * REVERSE as u32 + len + 1;
+        let [forward, mirror] = [Strands::forward(0), self.strands.reverse(layout.k - 1)].map(|place| place as u32);
         for at in 0..runs.len.min(BLOCK).next_multiple_of(16) {
             let [before, after] = [at, at + 2].map(|other| runs.marks[other] >> 1 != layout.nowhere());
             let first = runs.starts[at + 1].wrapping_sub(before.into());
             let end = runs.starts[at + 2].wrapping_sub((!after).into());
             let flipped = runs.marks[at + 1] & 1 == 1;
             let foreign = [flipped & after | !flipped & before, flipped & before | !flipped & after];
-            let starts =
-                [first.wrapping_add(4 * FORWARD as u32), mirror.wrapping_sub(end).wrapping_sub(layout.k as u32)];
+            let starts = [first.wrapping_add(forward), mirror.wrapping_sub(end)];
             self.kmers[at] = end.wrapping_sub(first);
             self.firsts[at] = if flipped { starts[1] } else { starts[0] };
             self.tags[at] = Header::new(0, foreign, layout.partition_of(runs.marks[at + 1] >> 1)).0.into();
@@ -162,8 +140,7 @@ impl Block {
     /// The untrimmed record of a run that is short enough for one.
     #[inline(always)]
     pub fn record<const W: usize>(&self, run: Run) -> Record<W> {
-        let bytes = &self.copies[run.first % 4][(run.first - HEADER_BASES) / 4..];
-        Record::load(bytes).with_header(Header(run.tag | run.kmers as u16))
+        Record::load(self.strands.from(run.first - HEADER_BASES)).with_header(Header(run.tag | run.kmers as u16))
     }
 }
 

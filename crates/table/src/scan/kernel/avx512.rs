@@ -1,58 +1,26 @@
-//! The kernel's entry points for AVX2 and AVX-512, and what is written by hand for each.
+//! The kernel for AVX-512, in which a vector holds sixteen consecutive positions.
 
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Input, Kernel, LANES, Lanes, OVERHANG};
-use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, RANK_FACTOR, RANK_SALT};
+use super::{Kernel, Strands};
+use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, RANK_FACTOR};
 
-/// For each set of eight lanes, its members in ascending order.
-static MEMBERS: [[u8; 8]; 256] = {
-    let (mut table, mut set) = ([[0; 8]; 256], 0);
-    while set < 256 {
-        let (mut rest, mut found) = (set, 0);
-        while rest != 0 {
-            table[set][found] = rest.trailing_zeros() as u8;
-            (rest, found) = (rest & (rest - 1), found + 1);
-        }
-        set += 1;
-    }
-    table
-};
+pub const LANES: usize = 16;
+/// The positions from a vector's first on that its windows may reach.
+const OVERHANG: usize = 128 + LANES;
 
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub fn find_runs_avx2(kernel: &mut Kernel, layout: Layout, input: Input) {
-    kernel.find_runs_with(layout, input, |marks, junctions, nowhere, runs| {
-        let nowhere = _mm256_set1_epi32(nowhere as i32);
-        let (bits, rotation) = (cast([1, 2, 4, 8, 16, 32, 64, 128]), cast([7, 0, 1, 2, 3, 4, 5, 6]));
-        let (mut len, mut carried) = (1, nowhere);
-        let groups = marks.as_flattened().as_chunks::<8>().0.iter().zip(bytemuck::cast_slice::<_, u8>(junctions));
-        for (first, (&marks, &junctions)) in (0..).step_by(8).zip(groups) {
-            let real = _mm256_cmpeq_epi32(_mm256_and_si256(_mm256_set1_epi32(junctions.into()), bits), bits);
-            let marks = _mm256_blendv_epi8(nowhere, cast(marks), real);
-            let rotated = _mm256_permutevar8x32_epi32(marks, rotation);
-            let difference = _mm256_xor_si256(marks, _mm256_blend_epi32::<1>(rotated, carried));
-            let changed = _mm256_movemask_ps(cast(_mm256_cmpgt_epi32(difference, _mm256_set1_epi32(1)))) as u8;
-            let lanes = _mm256_cvtepu8_epi32(cast([MEMBERS[usize::from(changed)], [0; 8]]));
-            let starts: [u32; 8] = cast(_mm256_add_epi32(lanes, _mm256_set1_epi32(first)));
-            let kept: [u32; 8] = cast(_mm256_permutevar8x32_epi32(marks, lanes));
-            runs.starts[len..len + 8].copy_from_slice(&starts);
-            runs.marks[len..len + 8].copy_from_slice(&kept);
-            (len, carried) = (len + changed.count_ones() as usize, rotated);
-        }
-        runs.len = len;
-    });
-}
+type Lanes = [u32; LANES];
 
 /// For windows of at least [`LANES`] m-mers.
 #[target_feature(enable = "popcnt,avx512vbmi2")]
-pub fn find_runs_avx512(kernel: &mut Kernel, layout: Layout, input: Input) {
+pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctions: &[u16]) {
     let (ranks, runs) = (&mut kernel.ranks.0, &mut kernel.runs);
-    least_of_sixteen(layout, input, &mut ranks.as_chunks_mut().0[..input.junctions.len()]);
+    least_of_sixteen(layout, strands, &mut ranks.as_chunks_mut().0[..junctions.len()]);
     let (nowhere, one, last) = (splat(layout.nowhere() << 1), splat(1), (layout.window() - LANES) % 128);
     let (mut len, mut previous, mut positions) = (1, nowhere, multiples(1));
-    for (group, &junctions) in input.junctions.iter().enumerate() {
+    for (group, &junctions) in junctions.iter().enumerate() {
         let ranks: &[u32; OVERHANG] = ranks[group * LANES..].first_chunk().expect("there is an overhang");
         let load =
             |at: usize| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&ranks[at..at + LANES])) };
@@ -78,8 +46,10 @@ pub fn find_runs_avx512(kernel: &mut Kernel, layout: Layout, input: Input) {
 /// Gives each position the least rank of the sixteen m-mers from there on. It goes backwards, so that the lanes that
 /// follow are still in registers.
 #[target_feature(enable = "avx512vbmi2")]
-fn least_of_sixteen(layout: Layout, input: Input, least: &mut [Lanes]) {
-    let [forward, reverse] = [input.forward, input.reverse].map(|bytes| &bytes.as_chunks::<4>().0[..=least.len()]);
+fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
+    // The sixteen bases beyond the block are not each other's reverse complement, but no junction reaches them.
+    let places = [Strands::forward(0), strands.reverse((least.len() + 1) * LANES)];
+    let [forward, reverse] = places.map(|place| &strands.from(place).as_chunks::<4>().0[..=least.len()]);
     let broadcast = |bytes: &[u8; 4]| splat(u32::from_le_bytes(*bytes));
     let (mut forward_later, mut reverse_earlier) = (broadcast(&forward[least.len()]), broadcast(&reverse[0]));
     let mut later = [splat(0); 4];
@@ -89,8 +59,8 @@ fn least_of_sixteen(layout: Layout, input: Input, least: &mut [Lanes]) {
             _mm512_and_si512(_mm512_shrdv_epi32(forward, forward_later, multiples(2)), splat(layout.mmer_mask()));
         let others = _mm512_shldv_epi32(reverse, reverse_earlier, multiples(2));
         let others = _mm512_srlv_epi32(others, splat(32 - 2 * layout.m as u32));
-        let salted = _mm512_xor_si512(_mm512_min_epu32(mmers, others), splat(RANK_SALT));
-        let hashes = _mm512_srli_epi32::<GRADE_BITS>(_mm512_mullo_epi32(salted, splat(RANK_FACTOR)));
+        let lesser = _mm512_min_epu32(mmers, others);
+        let hashes = _mm512_srli_epi32::<GRADE_BITS>(_mm512_mullo_epi32(lesser, splat(RANK_FACTOR)));
         let graded = [mmers, others].map(|strand| _mm512_and_si512(strand, splat(layout.graded_bits())));
         let grades = _mm512_sllv_epi32(_mm512_add_epi32(graded[0], graded[1]), splat(layout.grade_shift()));
         let even = _mm512_or_si512(grades, _mm512_andnot_si512(splat(1), hashes));
