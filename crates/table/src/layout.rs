@@ -8,6 +8,8 @@ use thresh_dna::Kmer;
 
 /// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;
+/// Smaller ones are counted a little faster, but are not worth longer minimizers or more shards.
+const SMALL_PARTITION_KMERS: u64 = PARTITION_KMERS / 4;
 /// A small job on many nodes has smaller partitions, so that a hot minimizer stands out from the rest of its slot.
 const SLOTS_PER_NODE: u64 = 256;
 const LEAST_PARTITION_KMERS: u64 = 4000;
@@ -61,7 +63,10 @@ impl Layout {
         let longest = (k - 3).min(16);
         let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1);
         let m = (8..longest).step_by(2).find(suffices).unwrap_or(longest);
-        Self { k, m, shard_bits, partition_bits, slot_shift: home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS)) }
+        let slot_shift = home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS));
+        let finer =
+            bits_for(load / SMALL_PARTITION_KMERS).saturating_sub(home_bits).min(PARTITION_BITS_MAX - partition_bits);
+        Self { k, m, shard_bits, partition_bits: partition_bits + finer, slot_shift: slot_shift + finer }
     }
 
     pub fn shards(&self) -> usize {
@@ -166,7 +171,7 @@ pub fn shard_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
 
 /// Roughly the size of all records, if reads have 150 bases.
 pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
-    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 6.0) / 2.0);
+    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);
     let records_per_read = 1.0 + read_kmers / run_junctions;
     (total_kmers as f64 / read_kmers * (records_per_read * (k as f64 + 10.0) + read_kmers) / 4.0) as u64
 }
@@ -179,7 +184,7 @@ mod tests {
     #[test]
     fn the_layout_and_the_home_are_pinned() {
         let layout = Layout::new(31, 500_000_000_000, 400);
-        assert_eq!(layout, Layout { k: 31, m: 13, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
-        assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 559_619);
+        assert_eq!(layout, Layout { k: 31, m: 14, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
+        assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 587_507);
     }
 }
