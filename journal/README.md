@@ -6,7 +6,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | Where we started | [What we took from PGAS assemblers](pgas-assemblers.md), [the baseline](baseline.md), [the reference](reference.md), [the genome simulator](simulator.md) |
 | Reading | [Parsing FASTQ](parsing.md), [inflating gzip](gzip.md) |
-| The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
+| The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [fewer super-k-mers](sparser-minimizers.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
 | The graph | [Joining](joining.md), [the cleaning rules](cleaning.md), [cleaning on the cluster](distributed-cleaning.md), [the series of k](series-of-k.md), [going beyond unitigs](beyond-unitigs.md) |
 | Surviving faults | [Epochs](epochs.md), [restoring lost shards](recovery.md), [embedded Raft](embedded-raft.md), [who may vote](identities-and-amnesia.md), [two councils](two-councils.md), [witnesses](witnesses.md) |
 | Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md) |

@@ -91,13 +91,51 @@ Two or three runs each on seed 7, where the job took 2.27 to 2.57 s.
 The larger send budget and the smallest partitions may be worth 3%. The first costs memory and the second a longer
 minimizer, so more bytes on the wire; neither is taken on such evidence.
 
+## A second round
+
+A new profile gave 16% to copies in user space. Two of the seven copies on a parcel's way took over half of that: into a
+frame, and from the frame into TLS on another thread. Each cell is the median of six runs in turns, with the range.
+
+| Seed 22, each on top of the last | Wall, s | CPU s | Scatter, s | Memory, GB |
+|---|---|---|---|---|
+| Before | 2.25 (2.18 to 2.31) | 56.2 | 0.84 | 5.9 |
+| A worker writes a large parcel itself if the link is idle | 2.16 (2.08 to 2.22) | 53.9 | 0.75 | 5.8 |
+| [Fewer super-k-mers](sparser-minimizers.md) | 2.08 (2.05 to 2.17) | 51.2 | 0.70 | 5.4 |
+
+| Seed 23, on a slower and noisier host | Wall, s | CPU s | Scatter, s | Count, s |
+|---|---|---|---|---|
+| Before | 2.59 (2.44 to 2.96) | 63.2 | 0.99 | 0.62 |
+| Those two, with partitions of a quarter of the size but the same minimizers | 2.29 (2.13 to 2.42) | 54.5 | 0.81 | 0.55 |
+| And [runs found on a grid](table-kernels.md) | 2.25 (2.09 to 2.41) | 53.3 | 0.77 | 0.55 |
+| That, with the larger partitions again | 2.27 (2.20 to 2.49) | 53.9 | 0.77 | 0.59 |
+
+The last two steps are within the noise of the wall time, and are kept for what the profile and the phases show.
+
+| All of it, seed 24 | Before, s | After, s | CPU s | Largest node, MiB |
+|---|---|---|---|---|
+| k=31 | 2.22 (2.10 to 2.24) | 2.02 (1.97 to 2.06) | 56.1 to 49.1 | 700 to 643 |
+| k=63 | 2.44 (2.39 to 2.51) | 2.30 (2.24 to 2.45) | 62.1 to 56.8 | 681 to 664 |
+| k=127 | 2.47 (2.35 to 2.67) | 2.38 (2.32 to 2.50) | 62.2 to 59.2 | 848 to **967** |
+| The default assembly, three runs | 8.10 (8.08 to 8.40) | 8.05 (8.02 to 8.26) | 207 to 200 | 1,391 to 1,446 |
+| k=31 on 1,000 nodes, three runs | 9.01 (8.61 to 9.72) | 8.65 (7.90 to 8.70) | 261 to 248 | 53 to 56 |
+
+A worker never waits for its peer: what the connection does not take is left to the link's task
+(`exchange/src/writer.rs`). At first a sixth to a third of the parcels went the old way, many because two workers met at
+one link, so workers now take turns. Parcels under half a frame, as on 100 hosts, are still gathered and gain nothing.
+
+| Tried and not kept | Wall, s | Against |
+|---|---|---|
+| Shards of a half or a quarter of the size, still on huge pages | 2.13, 2.13 | 2.08 |
+| Shards of twice the size | 2.18 | 2.08 |
+| Smaller partitions with the longer minimizer that they ask for | 2.09 | 2.06 with the short one |
+| A k-mer table of half the size | 2.20 at k=31, 2.73 at k=63 | 2.25, 2.58 |
+| Merging equal records on the threads that receive them, at each quarter of a shard | 2.46, in 3.9 GB | 2.25, in 5.4 GB |
+
 ## What is left
 
 - **Memory that the host has not yet given to the virtual machine.** The very first run on a fresh one took 4.1 to 4.6 s,
   and 20 s at 500 Mb, with all of the excess in the kernel. The piles are two thirds of our memory, and 86% of their records
   are repeats. Combining those as they arrive would halve the memory, for more hashing.
-- **Handing frames from a worker to a connection's thread.** The copy into a frame and the copy out of it into TLS take 7%
-  of the CPU time, and each costs three times as much as a copy of those bytes within one thread. A worker could encrypt and write for itself.
 - **Publishing into one file.** Writers queue for the inode's lock: 0.8 s at 500 Mb, and 3% of the CPU time spent
   spinning. Mapping the file would avoid the lock, but a full disk would then be a signal and not an error. `--parts` has
   no such queue.

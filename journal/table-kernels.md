@@ -37,6 +37,10 @@ guest has used them lately and 1.5 s or more if the host must find them; small p
 - **The strand comes with the minimizer,** as the lowest bit of its rank. Comparing the two spellings of a record compiled
   to a branch that failed half the time. With that, and four shifted copies of the block so that a record is one load,
   writing records fell from 5.0 s to 2.5.
+- **Finding runs on a grid.** With consecutive positions in consecutive lanes, AVX2 spent its time moving lanes. Now a lane
+  is a column of sixteen positions, the least of a window costs three comparisons, and only the changes are hashed. On
+  an EPYC that kernel fell from 9.5% of the job's CPU time to 7.4%, and nothing is written by hand for AVX2 any more.
+  The tables above are older than this, and than [the new order of minimizers](sparser-minimizers.md).
 
 ## What did not
 
