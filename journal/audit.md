@@ -44,6 +44,14 @@ built. The guide promised that a dying pipe is never assembled in part, and that
 | The checker's second client no longer ends its pipe (846e177) | Yes: a prefix with an end is other content | Yes. `--no-close` now says so |
 | The checker gives a new OUT to a node that asks (c5c74eb) | Stricter than what was committed before, but **looser** than "the same command resumes" | Yes. It is now listed as not promised |
 | The checker reads only a process's own last words (a8645eb) | Stricter: it also reports panics | Yes |
+| The node that is stuck in join is held at `BEFORE_JOIN`, not `JOIN` | The same assertions, but **narrower**: no test has a node stuck in the middle of join | Yes, by reading: `JOIN` is inside a wait, and the leader blames nobody who waits. The first form was never committed |
+| The tests of changed files resume from `LATE_INGEST` | **Narrower**: the changed part has been saved by then. A change to a part not yet read is taken, and the guide now says so | Yes. The first form was never committed |
+| The test of a closed stream's forgeries moved to `forgeries.rs`; the judge excuses a forgery only if the council has forgotten (bd6be12) | Both stricter: a refusal is needed, where any error did | Yes |
+| The test that loses node after node waits for a batch of the lost registrar (bd6be12) | Yes: it waits for what its old condition meant | Yes, by reading |
+| The council's world forgives a stray ledger (e468b71) | Yes: only in the two new scenarios, and never on a leader | Yes |
+| The balance tests (45c2380) | Stricter with the remedies, 1.25 for 1.6. **Looser** in the control, which must exceed 2.0, not 2.5 | None is given for the control |
+| The tests of doubt (d578c2c); the plan's disk is that of the fullest node (e9a11ae) | Yes, for rules that changed on purpose | Yes |
+| Process tests show logs and have a watchdog (634b6d6, 5cc00ce); the checker is tidied (ca24e37, 6ccea30) | Yes: no assertion, limit or verdict changed | Yes |
 
 I changed one test of my own, and nobody has checked that: `vandal` once missed a small draft by looking every 50 ms, and
 now looks every millisecond. To miss it is still a failure.
@@ -79,3 +87,19 @@ does not show that the race was met again.
 
 **Not tried.** Real power cuts and slow disks, since all this ran on one machine in memory; more than 64 nodes; and
 compressed input at this size.
+
+## After charters, witnesses, direct reads and condensing
+
+A third reviewer, on `9240ede`, with real processes on a busy machine. The check stopped at the first finding below, so
+`checker/run`, `checker/audit` and the simulator were not part of it.
+
+| Tried | Seen |
+|---|---|
+| 54 loops of 6 jobs, each with other reads, at the same addresses and secret, on 2 to 8 nodes | All 324 were right |
+| 6 such loops in which a node that names no reads is killed, so that its loop runs ahead | **All 6 went wrong** |
+| 18 jobs on 20 Mb with so little memory that piles are condensed, with nodes killed, wiped or stopped in the scatter | Contigs and lookups were right. **Memory was up to 7% over `--memory`** |
+| 18 jobs on a cold file of 422 MB, read directly, and cut, grown, replaced or damaged meanwhile | 12 failed and named the file, 4 on a sound file were right, and 2 with bases changed ahead of the reader gave the new file's contigs |
+
+**One job's contigs in the next one's OUT.** A process with the same secret and options, and no reads of its own, is taken
+for the lost node come back. If its rank is 0, it publishes the running job in its own OUT, and all exit with 0. Nothing
+but the secret names a job, so the guide now asks for a new one each time. With that, the process was kept out.
