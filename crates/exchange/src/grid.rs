@@ -82,6 +82,18 @@ impl Grid {
     pub(crate) fn children(&self, rank: usize) -> impl Iterator<Item = usize> {
         (rank + 1..self.size).filter(move |&child| self.parent(child) == Some(rank))
     }
+
+    /// The child of `from` that has `to` beneath it, or else its parent.
+    pub(crate) fn next_in_tree(&self, from: usize, to: usize) -> usize {
+        let mut lineage = std::iter::successors(Some(to), |&node| self.parent(node));
+        let child = lineage.find(|&node| self.parent(node) == Some(from));
+        child.or(self.parent(from)).expect("every other node is beneath the root")
+    }
+
+    /// About how many frames a full exchange takes if it carries nothing.
+    pub(crate) fn end_marks(&self) -> usize {
+        self.size * (self.columns + self.size / self.columns)
+    }
 }
 
 #[cfg(test)]

@@ -103,6 +103,25 @@ mod tests {
     }
 
     #[test]
+    fn a_light_exchange_delivers_every_parcel_in_two_frames_a_node() {
+        let content = |from: usize, to: usize| vec![(from * 16 + to) as u8; (from + 2 * to) % 5];
+        for grid in grids() {
+            let ranks = || 0..grid.size();
+            let posted: usize = ranks().flat_map(|from| ranks().map(move |to| content(from, to).len())).sum();
+            let frames = Team::run_on_grid(grid, 1, 4096, |team| {
+                let parcels = ranks().map(|to| (to, content(team.rank(), to))).collect();
+                let (parcels, bytes) = team.exchange_light(parcels).unwrap();
+                let mut got: Vec<_> = parcels.into_iter().map(|parcel| (parcel.from, parcel.bytes)).collect();
+                got.sort();
+                assert_eq!(got, ranks().map(|from| (from, content(from, team.rank()))).collect::<Vec<_>>());
+                assert_eq!(bytes, posted as u64);
+                team.gauges().sent().0
+            });
+            assert!(frames.into_iter().sum::<u64>() < 2 * grid.size() as u64);
+        }
+    }
+
+    #[test]
     fn reductions_merge_in_the_order_of_ranks() {
         for grid in grids() {
             for ranks in Team::run_on_grid(grid, 1, 4096, |team| team.all_gather(team.rank()).unwrap()) {

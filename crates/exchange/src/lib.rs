@@ -2,7 +2,8 @@
 //!
 //! A [`Team`] is a fixed set of nodes that run the same blocking program, one *step* after another. In an
 //! [exchange](Team::exchange) step every node posts parcels to any others, and the step ends as a barrier does. In an
-//! [all-reduce](Team::all_reduce) step one value from each is merged along a tree.
+//! [all-reduce](Team::all_reduce) step one value from each is merged along a tree. A [light
+//! exchange](Team::exchange_light) sends its few parcels along that tree too.
 //!
 //! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and it is
 //! for the caller to form a new team from what the survivors hold.
@@ -11,6 +12,7 @@
 //!
 //! - A step that returns has delivered every parcel for this node exactly once, and delivers none afterwards.
 //! - Parcels that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
+//!   Those of a light exchange are bounded by its caller instead.
 //! - Nothing queues at a receiver: it holds one frame for each link, and stops reading a link whose sender has run
 //!   ahead to a later step. The stream's own flow control then holds the sender back.
 //! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
@@ -26,6 +28,7 @@ mod scheduler;
 mod sequence;
 mod switch;
 mod team;
+mod tree;
 mod writer;
 
 pub use gauges::Gauges;

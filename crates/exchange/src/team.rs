@@ -17,8 +17,12 @@ use crate::ends::Event;
 use crate::frame::{Envelope, Kind};
 use crate::link::Link;
 use crate::switch::{Outgoing, Switch};
+use crate::tree::Sorting;
 use crate::writer::Writer;
 use crate::{Connection, Gauges, Grid, Interrupted, Result, Scheduler, Sink};
+
+/// One node passes on about so many bytes in the time that each frame of an empty exchange costs the team.
+const LIGHT_BYTES_PER_END_MARK: u64 = 64;
 
 /// What a node needs to take its place in a team.
 #[derive(Clone)]
@@ -182,6 +186,33 @@ impl Team {
         });
         self.switch.close();
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
+    }
+
+    /// Whether so many bytes, from all nodes together, are better sent by [`Team::exchange_light`].
+    pub fn is_light(&self, bytes: u64) -> bool {
+        bytes <= LIGHT_BYTES_PER_END_MARK * self.switch.grid.end_marks() as u64
+    }
+
+    /// An all-to-all step that costs no more frames than a reduction, and is a barrier too. One node may have to hold
+    /// all of its parcels, which are given with their receivers.
+    ///
+    /// Gives the parcels sent to this node, and the number of bytes that the whole team has posted.
+    pub fn exchange_light(&self, parcels: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Parcel>, u64)> {
+        let step = self.begin_step()?;
+        let (grid, rank) = (self.switch.grid, self.rank());
+        let receive = |sorting: &mut Sorting, peer| {
+            let unpacked = sorting.unpack(peer, &self.receive_value(peer)?);
+            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed parcel".into() })
+        };
+        let mut sorting = Sorting::new(grid, rank);
+        parcels.into_iter().for_each(|(to, bytes)| sorting.post(to, &bytes));
+        grid.children(rank).try_for_each(|child| receive(&mut sorting, child))?;
+        if let Some(parent) = grid.parent(rank) {
+            self.send_value(parent, step, &sorting.pack(parent));
+            receive(&mut sorting, parent)?;
+        }
+        grid.children(rank).for_each(|child| self.send_value(child, step, &sorting.pack(child)));
+        Ok((sorting.arrived, sorting.posted_bytes))
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.

@@ -22,9 +22,6 @@ use crate::mail::{self, Inbox, Outbox, Routes};
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
 
-/// One node glues so many words for each member in about the time that the team takes for an empty round.
-const LAST_WORDS_PER_NODE: usize = 128;
-
 /// What the pieces share at their open ends.
 #[derive(Clone, Copy)]
 pub(crate) struct Seams {
@@ -95,7 +92,7 @@ impl Gluing {
                 break;
             }
             rounds += 1;
-            if moving + at_rest <= LAST_WORDS_PER_NODE * team.size() {
+            if routes.carrying(team, (moving + at_rest) as u64).is_light {
                 self.finish_on_one_node::<W>(team, &waiting)?;
                 break;
             }

@@ -3,6 +3,8 @@
 //! A sender fills one block with records for all destinations, sorts it by bucket, and cuts it into parcels. A parcel
 //! is a series of *runs*, each a header word (bucket and length) and then records. The receiver never copies them: a
 //! bucket is the list of its runs. The order of records in a bucket is arbitrary.
+//!
+//! Most shuffles move next to nothing. Those that are known to do so take a light exchange.
 
 use parking_lot::Mutex;
 use thresh_exchange::{Parcel, Result, Team};
@@ -21,27 +23,34 @@ const PARCEL_WORDS: usize = 24 << 10;
 /// A bucket's number among those of all nodes. Each node has a contiguous range.
 pub(crate) type Address = u32;
 
-/// How many buckets there are. Every node of a team must use the same.
+/// How many buckets there are, and how records get to them. Every node of a team must use the same.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Routes {
     nodes: usize,
     pub buckets_per_node: usize,
+    /// Whether they are so few that one node can handle all.
+    pub is_light: bool,
 }
 
 impl Routes {
-    /// Everything goes to the first node.
-    pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1 };
+    /// Everything goes to the first node, so it had better be little.
+    pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true };
 
     /// Buckets that suit `words` words, over the whole team.
     pub fn for_words(team: &Team, words: u64) -> Self {
         let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
-        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1) }
+        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false }
+            .carrying(team, words)
+    }
+
+    /// The same buckets, for a shuffle of about `words` words over the whole team.
+    pub fn carrying(self, team: &Team, words: u64) -> Self {
+        Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }
     }
 
     /// Buckets that suit the records of all nodes, given this node's. It takes one reduction.
     pub fn for_lists(team: &Team, lists: &[&[Word]]) -> Result<Self> {
-        let words: u64 = lists.iter().map(|list| list.len() as u64).sum();
-        Ok(Self::for_words(team, team.all_reduce(words, |left, right| left + right)?))
+        Ok(Self::for_words(team, total(team, lists.iter().map(|list| list.len()).sum())?))
     }
 
     /// The bucket for a uniform hash. A greater hash never has a lesser address.
@@ -61,10 +70,18 @@ impl Routes {
     }
 }
 
+/// The sum of one number from each node.
+pub(crate) fn total(team: &Team, own: usize) -> Result<u64> {
+    team.all_reduce(own as u64, |left, right| left + right)
+}
+
+/// Takes a parcel for the node of some rank.
+type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
+
 /// One thread's unsent records.
 pub(crate) struct Outbox<'a> {
     routes: Routes,
-    send: &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync),
+    send: Sender<'a>,
     words: Vec<Word>,
     /// The address and the length of each record.
     records: Vec<(Address, u32)>,
@@ -72,7 +89,7 @@ pub(crate) struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    fn new(routes: Routes, send: &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync)) -> Self {
+    fn new(routes: Routes, send: Sender<'a>) -> Self {
         Self { routes, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
     }
 
@@ -142,6 +159,8 @@ impl<'a> Outbox<'a> {
 pub(crate) struct Inbox {
     pub routes: Routes,
     parcels: Vec<Parcel>,
+    /// What all nodes received, if the exchange has told.
+    team_bytes: Option<u64>,
 }
 
 impl Inbox {
@@ -152,6 +171,11 @@ impl Inbox {
     /// Its size.
     pub fn words(&self) -> usize {
         self.parcels.iter().map(|parcel| parcel.bytes.len() / size_of::<Word>()).sum()
+    }
+
+    /// The size of all nodes' inboxes. It may take a reduction.
+    pub fn team_words(&self, team: &Team) -> Result<u64> {
+        self.team_bytes.map_or_else(|| total(team, self.words()), |bytes| Ok(bytes / size_of::<Word>() as u64))
     }
 
     /// The runs of each of this node's buckets.
@@ -179,7 +203,7 @@ pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -
     let mut outbox = Outbox::new(Routes::ONE_BUCKET, &send);
     let result = produce(&mut outbox)?;
     outbox.flush()?;
-    Ok((result, Inbox { routes: Routes::ONE_BUCKET, parcels: parcels.into_inner() }))
+    Ok((result, Inbox { routes: Routes::ONE_BUCKET, parcels: parcels.into_inner(), team_bytes: None }))
 }
 
 /// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
@@ -190,17 +214,30 @@ pub(crate) fn shuffle<I: Send, T: Send>(
     produce: impl Fn(I, &mut Outbox) -> Result<T> + Sync,
 ) -> Result<(Vec<T>, Inbox)> {
     let mut results = Vec::new();
-    let parcels = team.exchange(|post| {
-        let send = |rank, bytes: &[u8]| post.send(rank, 0, bytes);
+    let fill = |send: Sender| {
         let idle = Mutex::new(Vec::new());
         results = team.map(items, |item| {
-            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(routes, &send));
+            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(routes, send));
             let result = produce(item, &mut outbox);
             idle.lock().push(outbox);
             result
         })?;
-        team.map(idle.into_inner(), |mut outbox| outbox.flush())?;
+        team.map(idle.into_inner(), |mut outbox| outbox.flush()).map(drop)
+    };
+    let inbox = deliver(team, routes, fill)?;
+    Ok((results, inbox))
+}
+
+fn deliver(team: &Team, routes: Routes, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
+    if !routes.is_light {
+        let parcels = team.exchange(|post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
+        return Ok(Inbox { routes, parcels, team_bytes: None });
+    }
+    let posted = Mutex::new(Vec::new());
+    fill(&|rank, bytes| {
+        posted.lock().push((rank, bytes.to_vec()));
         Ok(())
     })?;
-    Ok((results, Inbox { routes, parcels }))
+    let (parcels, bytes) = team.exchange_light(posted.into_inner())?;
+    Ok(Inbox { routes, parcels, team_bytes: Some(bytes) })
 }

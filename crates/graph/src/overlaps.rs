@@ -19,14 +19,15 @@ pub(crate) fn links<const W: usize>(
     names: &[u64],
     total: u64,
 ) -> Result<Vec<Vec<Link>>> {
-    let routes = Routes::for_words(team, 2 * total * Visit::<W>::WORDS as u64);
+    let words = 2 * total * Visit::<W>::WORDS as u64;
+    let routes = Routes::for_words(team, words);
     let (_, visits) = mail::shuffle(team, routes, (0..names.len()).collect(), |chunk, outbox| {
         let home = contigs.routes.address(team.rank(), chunk);
         let mut named = (names[chunk]..).zip(contigs.chunks[chunk].contigs());
         named.try_for_each(|(name, contig)| Visit::<W>::send_both(&contig, contigs.k, home, name, false, outbox))
     })?;
 
-    let (_, answers) = mail::shuffle(team, contigs.routes, visits.buckets(), |runs, outbox| {
+    let (_, answers) = mail::shuffle(team, contigs.routes.carrying(team, words), visits.buckets(), |runs, outbox| {
         for meeting in Visit::<W>::sorted(&runs).chunk_by(Visit::meets) {
             for (from, to) in meeting.iter().flat_map(|from| meeting.iter().map(move |to| (from, to))) {
                 if from.touch.faces(&to.touch) && link_of([from.end, to.end]).is_written() {

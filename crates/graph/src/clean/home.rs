@@ -52,6 +52,11 @@ impl Home {
         Census::of::<W>(pieces, k)
     }
 
+    /// The number of unitigs that are to be announced.
+    pub fn news(&self) -> usize {
+        self.removed.len() + self.unitigs.len() - self.announced
+    }
+
     /// Tells the junctions of the unitigs that came or were removed since the last time.
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
         for number in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.unitigs.len()) {

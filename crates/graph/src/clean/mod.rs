@@ -138,12 +138,16 @@ impl<'a, const W: usize> Graph<'a, W> {
     /// Announces what changed, and takes in the answers. Gives the records of the unitigs that left to be glued.
     fn consult(&mut self, question: Question) -> Result<Vec<Vec<Word>>> {
         let (team, rules) = (self.team, self.rules);
+        let words = mail::total(team, 2 * Visit::<W>::WORDS * self.homes.iter().map(Home::news).sum::<usize>())?;
+        let out = self.crossroads_routes.carrying(team, words);
+        // An answer is so much shorter than a visit that the answers to news are seldom longer than the news.
+        let back =
+            if question == Question::Doubted { self.home_routes } else { self.home_routes.carrying(team, words) };
         let homes = self.homes.iter_mut().collect();
-        let (_, news) =
-            mail::shuffle(team, self.crossroads_routes, homes, |home, outbox| home.announce::<W>(rules.k, outbox))?;
+        let (_, news) = mail::shuffle(team, out, homes, |home, outbox| home.announce::<W>(rules.k, outbox))?;
         let is_asked = |runs: &[&[Word]]| question == Question::Doubted || !runs.is_empty();
         let work = self.crossroads.iter_mut().zip(news.buckets()).filter(|(_, runs)| is_asked(runs)).collect();
-        let (_, answers) = mail::shuffle(team, self.home_routes, work, |(crossroads, runs), outbox| {
+        let (_, answers) = mail::shuffle(team, back, work, |(crossroads, runs), outbox| {
             crossroads.update(&Visit::sorted(&runs), question, rules, outbox)
         })?;
         drop(news);

@@ -2,6 +2,7 @@
 //!
 //! A walk travels to the partition that owns its junction, takes all the steps that it can there, and travels on. All
 //! walks move at once, with one exchange for each hop, and a partition is opened once a hop for all that are in it.
+//! Among split junctions every step is a hop, so there are dozens, but few walks last long and their hops are light.
 //! Walks only read, so they cannot conflict. Those that find the same k-mer send it to the same bucket.
 
 use std::io;
@@ -35,7 +36,8 @@ pub(super) fn bridges<const W: usize>(
     routes: Routes,
 ) -> Result<Inbox> {
     let walker = Walker { rules, counts, routes };
-    let (_, mut arrived) = mail::shuffle(team, routes, starts, |starts, outbox| {
+    let words = mail::total(team, starts.iter().map(Vec::len).sum::<usize>() * Walk::<W>::LEAST_WORDS)?;
+    let (_, mut arrived) = mail::shuffle(team, routes.carrying(team, words), starts, |starts, outbox| {
         let mut record = Vec::new();
         starts.into_iter().try_for_each(|start| {
             record.clear();
@@ -44,13 +46,15 @@ pub(super) fn bridges<const W: usize>(
         })
     })?;
     let mut found = Vec::new();
-    while team.all_reduce(!arrived.is_empty(), |left, right| left | right)? {
+    while let words @ 1.. = arrived.team_words(team)? {
         let buckets = arrived.buckets().into_iter().filter(|runs| !runs.is_empty()).collect();
-        let (lists, next) = mail::shuffle(team, routes, buckets, |runs, outbox| walker.hop(&runs, outbox))?;
+        let (lists, next) =
+            mail::shuffle(team, routes.carrying(team, words), buckets, |runs, outbox| walker.hop(&runs, outbox))?;
         found.extend(lists);
         arrived = next;
     }
-    let (_, kmers) = mail::shuffle(team, routes, found, |list, outbox| {
+    let words = mail::total(team, found.iter().map(Vec::len).sum())?;
+    let (_, kmers) = mail::shuffle(team, routes.carrying(team, words), found, |list, outbox| {
         let hash = |piece: &Piece| piece.inward::<W>(0, rules.k).digest();
         Piece::read_all(&list).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
     })?;
@@ -69,6 +73,9 @@ struct Walk<'a, const W: usize> {
 }
 
 impl<'a, const W: usize> Walk<'a, W> {
+    /// The length of its record before the first step.
+    const LEAST_WORDS: usize = 2 + 2 * W;
+
     /// Appends its record, with some further steps.
     fn write(&self, further: &[Word], out: &mut Vec<Word>) {
         let header = [self.partition, (self.steps.len() + further.len()) as u64];
