@@ -51,7 +51,7 @@ use thresh_dna::Kmer;
 
 pub use crate::clean::{CLEANING_PASSES, Weight};
 pub use crate::rescue::{Around, RESCUE_STEPS, Step};
-pub use crate::thresholds::Rules;
+pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
 
 /// Everything that the result depends on, besides the reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

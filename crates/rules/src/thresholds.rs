@@ -12,7 +12,7 @@ use thresh_dna::Spectrum;
 use crate::Options;
 
 /// Singletons are nearly all errors at any coverage that can be assembled, and rescue finds the others.
-const LEAST_MIN_COUNT: u64 = 2;
+pub const LEAST_MIN_COUNT: u64 = 2;
 
 /// The thresholds of one round. Its methods are all the decisions that the round makes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -187,7 +187,8 @@ enum Content {
 impl Stash {
     /// Fails only if the disk does.
     pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        Ok(Self(match budget.lease(Purpose::Keeping, bytes.len()) {
+        let lease = if bytes.is_empty() { Some(budget.charge(0)) } else { budget.lease(Purpose::Keeping, bytes.len()) };
+        Ok(Self(match lease {
             Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
             None => Content::Disk(budget.spill(&bytes)?),
         }))

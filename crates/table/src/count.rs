@@ -16,7 +16,7 @@ use crate::layout::Layout;
 use crate::pile::Pile;
 use crate::plan::Plan;
 use crate::record::{CARRIED, Record, SLACK, Stream};
-use crate::shard::Shard;
+use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
 use crate::unroll::Unroller;
 
@@ -65,13 +65,13 @@ impl<const W: usize> Counter<W> {
     /// The records are taken out of the pile and freed, so a second count of the shard is an error. The order of the
     /// k-mers within a partition depends on the order in which parcels arrived.
     ///
-    /// If the threshold is not known yet, count with a `min_count` of 2 and `keep`, then call [`Shard::solids`].
+    /// If the threshold is not known yet, count with a `min_count` of 2 and keep the shard, then call [`Shard::solids`].
     pub fn count(
         &mut self,
         pile: &Pile,
         shard: u32,
         min_count: u64,
-        keep: bool,
+        keep: Keep,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<Counted> {
         let (mut tallier, budget) = (Tallier::new(), pile.budget());
@@ -85,7 +85,7 @@ impl<const W: usize> Counter<W> {
         self.sort_by_partition();
         self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
         drained?;
-        let mut kept = keep.then(|| Shard::new(self.k, shard, min_count, budget));
+        let mut kept = Shard::new(self.k, shard, min_count, keep, budget);
         for records in &self.partitions {
             let solids = self.unroller.solids(Stream { padded: records, k: self.k }, min_count, budget, &mut tallier);
             if let Some(kept) = &mut kept {

@@ -50,5 +50,5 @@ pub use layout::{shard_bytes, wire_bytes};
 pub use pile::Pile;
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
-pub use shard::Shard;
+pub use shard::{Keep, Shard};
 pub use tally::Tally;

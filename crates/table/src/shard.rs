@@ -1,7 +1,7 @@
 //! What stays of a counted shard to answer lookups.
 //!
-//! Each partition keeps its solid k-mers, never singletons, and its distinct super-k-mers, from which any other count
-//! is recomputed exactly. Both are plain bytes, in memory if the budget allows and on disk if not. They are indexed when
+//! Each partition keeps its distinct super-k-mers, from which any count is recomputed exactly. It may keep its solid
+//! k-mers too, never singletons, which answer faster and can take several times the room. Both are plain bytes, in memory if the budget allows and on disk if not. They are indexed when
 //! first asked, and the index stays if the budget allows that too.
 
 use std::borrow::Cow;
@@ -19,12 +19,23 @@ use crate::record::{Stream, word_at};
 use crate::tally::Tallier;
 use crate::unroll::{Unroller, solid_of, state_of_solid};
 
+/// What stays of a shard once it has been counted, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Keep {
+    /// No [`Shard`].
+    Nothing,
+    /// Its distinct super-k-mers.
+    Records,
+    /// Those, and its solid k-mers.
+    RecordsAndSolids,
+}
+
 /// The counts of one shard.
 pub struct Shard {
     k: usize,
     number: u32,
-    /// The solid tables hold the k-mers seen this often, and the carried ones.
-    kept_min: u64,
+    /// The solid tables hold the k-mers seen this often, and the carried ones. Without it, they are empty.
+    kept_min: Option<u64>,
     budget: Arc<Budget>,
     partitions: Vec<Partition>,
 }
@@ -36,14 +47,16 @@ struct Partition {
 }
 
 impl Shard {
-    pub(crate) fn new(k: usize, number: u32, min_count: u64, budget: &Arc<Budget>) -> Self {
-        Self { k, number, kept_min: min_count.max(2), budget: budget.clone(), partitions: Vec::new() }
+    pub(crate) fn new(k: usize, number: u32, min_count: u64, keep: Keep, budget: &Arc<Budget>) -> Option<Self> {
+        let kept_min = (keep == Keep::RecordsAndSolids).then_some(min_count.max(2));
+        (keep != Keep::Nothing).then(|| Self { k, number, kept_min, budget: budget.clone(), partitions: Vec::new() })
     }
 
     /// Keeps the next partition.
     pub(crate) fn push<const W: usize>(&mut self, padded_records: &[u8], solids: &[Solid<W>]) -> io::Result<()> {
+        let (solids, kept_min) = self.kept_min.map_or((&[][..], 0), |kept_min| (solids, kept_min));
         let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
-        for solid in solids.iter().filter(|solid| solid.count >= self.kept_min || solid.carried) {
+        for solid in solids.iter().filter(|solid| solid.count >= kept_min || solid.carried) {
             solid.kmer.0.iter().for_each(|word| rows.extend_from_slice(&word.to_le_bytes()));
             rows.extend_from_slice(&state_of_solid(solid).to_le_bytes());
         }
@@ -52,9 +65,18 @@ impl Shard {
         Ok(())
     }
 
+    /// Leaves what [`Keep::Records`] would have.
+    pub fn forget_solids(&mut self) -> io::Result<()> {
+        self.kept_min = None;
+        for partition in &mut self.partitions {
+            partition.solids = Stored::new(Cow::default(), &self.budget)?;
+        }
+        Ok(())
+    }
+
     /// Hands over each partition's solid k-mers again, and returns the number and checksum of the owned ones.
     ///
-    /// This only filters, unless `min_count` is 1 or below the one that the shard was counted with.
+    /// This only filters if they were kept, unless `min_count` is 1 or below the one that the shard was counted with.
     pub fn solids<const W: usize>(
         &self,
         min_count: u64,
@@ -62,7 +84,7 @@ impl Shard {
     ) -> io::Result<(u64, u64)> {
         let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::new(), Vec::new());
         for partition in &self.partitions {
-            let solids = if min_count < self.kept_min {
+            let solids = if self.kept_min.is_none_or(|kept_min| min_count < kept_min) {
                 unroller.solids(
                     Stream { padded: &partition.records.bytes()?, k: self.k },
                     min_count,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
-use thresh_table::{Budget, Counter, Cutter, Origin, Pile, Plan, Remedies, Routes, Sample, Shard, Tally};
+use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Shard, Tally};
 
 const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
 
@@ -200,11 +200,13 @@ fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_
     let (mut counter, mut tally) = (Counter::<W>::new(plan), Tally::default());
     let (mut partitions, mut shards) = (Vec::new(), Vec::new());
     for (shard, pile) in (0..).zip(scatter::<W>(plan, batches, &budget)) {
-        let counted = counter.count(&pile, shard, min_count, true, |solids| partitions.push(sorted(solids))).unwrap();
-        assert!(counter.count(&pile, shard, min_count, false, |_| ()).is_err(), "a shard is counted once");
+        let keep = if shard % 3 == 0 { Keep::Records } else { Keep::RecordsAndSolids };
+        let counted = counter.count(&pile, shard, min_count, keep, |solids| partitions.push(sorted(solids))).unwrap();
+        assert!(counter.count(&pile, shard, min_count, Keep::Nothing, |_| ()).is_err(), "a shard is counted once");
         tally.merge(&counted.tally);
         shards.push(counted.kept.unwrap());
     }
+    shards.iter_mut().skip(1).step_by(3).for_each(|shard| shard.forget_solids().unwrap());
     assert!(partitions == expected_partitions(plan, &twin, min_count), "k = {}", plan.k());
     check_tally(&tally, &twin, plan.k(), min_count);
     check_lookups(plan, &shards, &twin, rng);
@@ -262,7 +264,7 @@ fn a_pile_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
             }
         }
         for &shard in &shards {
-            counter.count(&pile, shard, 1, false, |more| solids.push(sorted(more))).unwrap();
+            counter.count(&pile, shard, 1, Keep::Nothing, |more| solids.push(sorted(more))).unwrap();
         }
         (budget.spilled_bytes() > 0, solids)
     });

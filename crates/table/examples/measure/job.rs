@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use thresh_dna::{Stretches, with_width};
 use thresh_reads::Batch;
 use thresh_simulate::{Recipe, Shard, Simulation};
-use thresh_table::{Budget, Counter, Cutter, Origin, Pile, Plan, Remedies, Routes, Sample, Tally};
+use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Tally};
 
 const BATCH_BASES: u64 = 4_000_000;
 
@@ -76,7 +76,7 @@ pub fn count(plan: &Plan, piles: &[Pile], placed: &[Vec<u32>]) -> io::Result<Vec
         let mut counter = Counter::<W>::new(plan);
         for ((pile, shards), tally) in piles.iter().zip(placed).zip(&mut tallies) {
             for &shard in shards {
-                tally.merge(&counter.count(pile, shard, 2, false, |_| ())?.tally);
+                tally.merge(&counter.count(pile, shard, 2, Keep::Nothing, |_| ())?.tally);
             }
         }
     });

@@ -8,29 +8,27 @@ mod relief;
 mod room;
 mod sample;
 mod scatter;
+mod seal;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_dna::Solid;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::Rules;
-use thresh_table::{Budget, Counter, Lease, Plan, Shard, Stash, Tally};
+use thresh_table::{Budget, Counter, Plan, Shard, Stash, Tally};
 
 use self::placement::{IntakeStock, Means, Stock};
 use self::room::Room;
 use self::scatter::Intake;
+use self::seal::{Sealed, Sealer};
 use crate::job::crew::{Crew, Shelf};
 use crate::job::ingest::Reads;
 use crate::protocol::directory::Directory;
 use crate::protocol::messages::Phase;
 use crate::source::hash_of;
-
-/// While the threshold is not known, all but singletons stay resident.
-const PROVISIONAL_MIN_COUNT: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -42,17 +40,6 @@ pub(super) struct Table {
     sealed: BTreeMap<u32, Sealed>,
     /// Encoded copies of shards that other members have sealed.
     spares: BTreeMap<u32, Stash>,
-}
-
-/// A counted shard.
-struct Sealed {
-    tally: Tally,
-    /// Made as soon as the threshold is known.
-    fragments: Option<(Fragments, Lease)>,
-    /// Kept only if there will be lookups, by clients or by later steps.
-    resident: Option<Arc<Shard>>,
-    /// The node that was sent a spare.
-    spare_on: Option<usize>,
 }
 
 /// What the whole table holds.
@@ -72,16 +59,16 @@ impl Table {
 
         crew.enter(k, Phase::Count);
         let is_served = terms.serve && reads.carried.is_none();
-        let keep = is_served || !options.unitigs || options.min_count.is_none();
-        self.seal::<W>(crew, &room, &plan, options.min_count, keep)?;
-        if terms.spare_shards && !keep {
+        let sealer = Sealer::new(options, k, &room, is_served);
+        self.seal::<W>(crew, &room, &plan, &sealer)?;
+        if terms.spare_shards && sealer.keeps_nothing() {
             self.send_spares(crew)?;
         }
         let mut tally = self.add_up(crew)?;
         crew.verify("the counts", tally.spectrum.occurrences(), reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
-            self.compact::<W>(crew, &room, &rules)?;
+            self.settle::<W>(crew, &room, &sealer, &rules)?;
             tally = self.add_up(crew)?;
         }
         let counted = Counted { rules, tally, owners };
@@ -182,7 +169,7 @@ impl Table {
             let spare = spare.bytes()?;
             let (tally, fragments) = postcard::take_from_bytes(&spare).expect("a member encoded it");
             let fragments = Some(room.hold(Fragments::from_bytes(fragments)));
-            self.sealed.insert(shard, Sealed { tally, fragments, resident: None, spare_on: None });
+            self.sealed.insert(shard, Sealed { tally, fragments, is_settled: true, resident: None, spare_on: None });
         }
         for (index, (shards, _)) in self.intakes.iter_mut().enumerate() {
             shards.retain(
@@ -198,16 +185,8 @@ impl Table {
         room.check()
     }
 
-    /// Counts the shards of all intakes, the heaviest first. Given the threshold, it compacts each partition while
-    /// that is still in the cache.
-    fn seal<const W: usize>(
-        &mut self,
-        crew: &Crew,
-        room: &Room,
-        plan: &Plan,
-        min_count: Option<u64>,
-        keep: bool,
-    ) -> Result<()> {
+    /// Counts the shards of all intakes, the heaviest first.
+    fn seal<const W: usize>(&mut self, crew: &Crew, room: &Room, plan: &Plan, sealer: &Sealer) -> Result<()> {
         let mut work: Vec<(u32, Arc<Intake>)> = Vec::new();
         for (shards, intake) in &self.intakes {
             assert!(shards.is_empty() || intake.is_complete(), "every batch has reached every intake");
@@ -218,17 +197,11 @@ impl Table {
 
         let table = Mutex::new(&mut *self);
         let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
-        crew.team.for_each(work.len(), tools, |(counter, compactor), index| {
+        crew.team.for_each(work.len(), tools, |tools, index| {
             let (shard, intake) = &work[index];
             // Counting takes the shard out of its pile, even if it fails.
             table.lock().intakes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
-            let mut fragments = min_count.map(|_| Fragments::default());
-            let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
-            let counted =
-                counter.count(&intake.pile, *shard, min_count.unwrap_or(PROVISIONAL_MIN_COUNT), keep, compact)?;
-            let fragments = fragments.map(|fragments| room.hold(fragments));
-            let sealed =
-                Sealed { tally: counted.tally, fragments, resident: counted.kept.map(Arc::new), spare_on: None };
+            let sealed = sealer.seal(tools, &intake.pile, *shard)?;
             table.lock().sealed.insert(*shard, sealed);
             crew.reporter.advance();
             room.check()
@@ -238,23 +211,16 @@ impl Table {
         Ok(())
     }
 
-    /// Compacts the shards that were sealed before the threshold was known.
-    fn compact<const W: usize>(&mut self, crew: &Crew, room: &Room, rules: &Rules) -> Result<()> {
-        let work: Vec<_> =
-            self.sealed.values_mut().filter(|sealed| sealed.fragments.is_none()).map(Mutex::new).collect();
-        let compacted = crew.team.for_each(
-            work.len(),
-            || Compactor::<W>::new(rules.k),
-            |compactor, index| {
-                let (mut sealed, mut fragments) = (work[index].lock(), Fragments::default());
-                let shard = sealed.resident.as_ref().expect("it was kept for this");
-                let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
-                (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-                sealed.fragments = Some(room.hold(fragments));
-                room.check()
-            },
-        );
-        compacted.map(drop)
+    /// Finishes the shards that were sealed before the threshold was known.
+    fn settle<const W: usize>(&mut self, crew: &Crew, room: &Room, sealer: &Sealer, rules: &Rules) -> Result<()> {
+        let mut work: Vec<_> = self.sealed.values_mut().filter(|sealed| !sealed.is_settled).collect();
+        work.iter_mut().for_each(|sealed| sealer.retract(sealed, rules));
+        let work: Vec<_> = work.into_iter().map(Mutex::new).collect();
+        let settle = |compactor: &mut _, index: usize| {
+            sealer.settle(compactor, &mut work[index].lock(), rules)?;
+            room.check()
+        };
+        crew.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
     }
 
     fn add_up(&self, crew: &Crew) -> Result<Tally> {

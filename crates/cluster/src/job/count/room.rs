@@ -40,25 +40,36 @@ impl<'a> Room<'a> {
 
     /// Takes note of a shard's fragments.
     pub fn note(&self, fragments: &Fragments) {
+        self.add(&mut self.made.lock(), fragments);
+    }
+
+    /// Undoes [`Room::note`].
+    pub fn forget(&self, fragments: &Fragments) {
         let mut made = self.made.lock();
-        *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
-        let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        let budget = &self.crew.station.budget;
-        budget.keep_for_later(to_come + slack(budget));
+        *made = (made.0 - 1, made.1 - fragments.heap_bytes() as u64);
     }
 
     /// Counts new fragments against the budget, for as long as the lease is held.
     pub fn hold(&self, mut fragments: Fragments) -> (Fragments, Lease) {
         fragments.shrink_to_fit();
         self.note(&fragments);
-        let lease = self.crew.station.budget.charge(fragments.heap_bytes());
-        (fragments, lease)
+        self.charge(fragments)
+    }
+
+    /// Like [`Room::hold`], but drops fragments with which [`Room::check`] would fail.
+    pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Lease)> {
+        fragments.shrink_to_fit();
+        let mut made = self.made.lock();
+        self.fits(made.1 + fragments.heap_bytes() as u64).then(|| {
+            self.add(&mut made, &fragments);
+            self.charge(fragments)
+        })
     }
 
     /// Ends the job if the fragments that there are already make too large a graph.
     pub fn check(&self) -> Result<()> {
         let (made, config) = (*self.made.lock(), self.crew.config());
-        if self.workload.minimum_for(made.1) <= config.memory.max(self.workload.floor()) {
+        if self.fits(made.1) {
             return Ok(());
         }
         let needed = self.workload.minimum_for(self.foreseen(made) * (100 + MARGIN_PERCENT) / 100);
@@ -69,6 +80,22 @@ impl<'a> Room<'a> {
             mebibytes(needed),
             mebibytes(config.memory),
         ))))
+    }
+
+    fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
+        *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
+        let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
+        let budget = &self.crew.station.budget;
+        budget.keep_for_later(to_come + slack(budget));
+    }
+
+    fn charge(&self, fragments: Fragments) -> (Fragments, Lease) {
+        let lease = self.crew.station.budget.charge(fragments.heap_bytes());
+        (fragments, lease)
+    }
+
+    fn fits(&self, fragment_bytes: u64) -> bool {
+        self.workload.minimum_for(fragment_bytes) <= self.crew.config().memory.max(self.workload.floor())
     }
 
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {

@@ -1,0 +1,117 @@
+//! Counts one shard, and compacts it while its partitions are in the cache if the threshold can be told by then.
+//!
+//! A threshold that is not given follows from the spectrum of all shards. Until then a shard's solid k-mers have to be
+//! kept, and at low coverage they outweigh everything else. But just there the threshold is the least, as the first few
+//! shards show, so the others are compacted on that guess. A wrong guess costs a second count, from the kept records.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_dna::{Solid, Spectrum};
+use thresh_exchange::Result;
+use thresh_graph::{Compactor, Fragments};
+use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
+use thresh_table::{Counter, Keep, Lease, Pile, Shard, Tally};
+
+use super::room::Room;
+
+/// A counted shard.
+pub(super) struct Sealed {
+    pub tally: Tally,
+    /// Made as soon as the threshold is known or guessed.
+    pub fragments: Option<(Fragments, Lease)>,
+    /// Whether the fragments and the tally of solid k-mers are final. If not, they are for the least threshold.
+    pub is_settled: bool,
+    /// Kept only if there will be lookups, by clients or by later steps.
+    pub resident: Option<Arc<Shard>>,
+    /// The node that was sent a spare.
+    pub spare_on: Option<usize>,
+}
+
+/// How one member seals its shards in one round.
+pub(super) struct Sealer<'a> {
+    options: &'a Options,
+    k: usize,
+    room: &'a Room<'a>,
+    /// What is needed of a shard after it has been compacted.
+    keep: Keep,
+    /// Of the shards sealed so far, if there are any.
+    seen: Mutex<Option<Spectrum>>,
+}
+
+impl<'a> Sealer<'a> {
+    pub fn new(options: &'a Options, k: usize, room: &'a Room, is_served: bool) -> Self {
+        let keep = match (is_served, options.unitigs) {
+            (true, _) => Keep::RecordsAndSolids,
+            (false, false) => Keep::Records,
+            (false, true) => Keep::Nothing,
+        };
+        Self { options, k, room, keep, seen: Mutex::default() }
+    }
+
+    /// Whether a sealed shard is no more than its tally and its fragments.
+    pub fn keeps_nothing(&self) -> bool {
+        self.keep == Keep::Nothing && self.options.min_count.is_some()
+    }
+
+    pub fn seal<const W: usize>(
+        &self,
+        (counter, compactor): &mut (Counter<W>, Compactor<W>),
+        pile: &Pile,
+        shard: u32,
+    ) -> Result<Sealed> {
+        let is_settled = self.options.min_count.is_some();
+        let (keep, mut fragments) = match is_settled {
+            true => (self.keep, Some(Fragments::default())),
+            false if self.expects_least_threshold() => (self.keep.max(Keep::Records), Some(Fragments::default())),
+            false => (Keep::RecordsAndSolids, None),
+        };
+        let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
+        let counted = counter.count(pile, shard, self.options.min_count.unwrap_or(LEAST_MIN_COUNT), keep, compact)?;
+        let fragments = if is_settled {
+            fragments.map(|fragments| self.room.hold(fragments))
+        } else {
+            self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
+            // A wrong guess can make far more fragments than there will be, which must not end the job.
+            fragments.and_then(|fragments| self.room.hold_if_fits(fragments))
+        };
+        Ok(Sealed { tally: counted.tally, fragments, is_settled, resident: counted.kept.map(Arc::new), spare_on: None })
+    }
+
+    /// Drops the fragments of a wrong guess. Their room is needed before any shard is settled.
+    pub fn retract(&self, sealed: &mut Sealed, rules: &Rules) {
+        if let Some((fragments, _)) = sealed.fragments.take_if(|_| rules.min_count != LEAST_MIN_COUNT) {
+            self.room.forget(&fragments);
+        }
+    }
+
+    /// Compacts a shard that has no fragments, and drops what was kept only for that.
+    pub fn settle<const W: usize>(
+        &self,
+        compactor: &mut Compactor<W>,
+        sealed: &mut Sealed,
+        rules: &Rules,
+    ) -> Result<()> {
+        let shard = sealed.resident.as_mut().expect("it was kept for this");
+        if sealed.fragments.is_none() {
+            let mut fragments = Fragments::default();
+            let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
+            (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
+            sealed.fragments = Some(self.room.hold(fragments));
+        }
+        sealed.is_settled = true;
+        match self.keep {
+            Keep::Nothing => sealed.resident = None,
+            Keep::Records => Arc::get_mut(shard).expect("only served shards are shared").forget_solids()?,
+            Keep::RecordsAndSolids => {}
+        }
+        Ok(())
+    }
+
+    fn expects_least_threshold(&self) -> bool {
+        self.seen
+            .lock()
+            .as_ref()
+            .is_some_and(|seen| Rules::new(self.options, self.k, seen).min_count == LEAST_MIN_COUNT)
+    }
+}
