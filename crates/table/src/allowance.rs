@@ -6,10 +6,7 @@
 use std::sync::Arc;
 
 use crate::budget::{Budget, Lease, Purpose};
-use crate::hash_table::{STAGE, State};
-
-/// A key costs two slots, and about as much again while the table grows and when it is drained.
-pub const SLOTS_PER_KEY: usize = 4;
+use crate::hash_table::{STAGE, bytes_per_key};
 
 /// The room that one table has.
 #[derive(Default)]
@@ -23,7 +20,7 @@ impl Allowance {
     /// Whether a table of `K` that holds so many keys may take another [`STAGE`] of them.
     #[inline(always)]
     pub fn admits<K>(&mut self, keys: usize, budget: &Arc<Budget>) -> bool {
-        keys + STAGE <= self.keys || self.raise(keys + STAGE, SLOTS_PER_KEY * size_of::<(K, State)>(), budget)
+        keys + STAGE <= self.keys || self.raise(keys + STAGE, bytes_per_key::<K>(), budget)
     }
 
     /// The most keys that are admitted without asking the budget again.

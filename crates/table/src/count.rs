@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use thresh_dna::{Solid, with_width};
 
-use crate::allowance::{Allowance, SLOTS_PER_KEY};
+use crate::allowance::Allowance;
 use crate::budget::Budget;
-use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
+use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
 use crate::instructions::Instructions;
 use crate::layout::Layout;
 use crate::pile::Pile;
@@ -35,7 +35,7 @@ pub fn table_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
     let reads = total_kmers / (151 - k as u64);
     let distinct_records = 2 * reads / Layout::new(k, total_kmers, nodes).shards() as u64;
     // A capacity is a power of two, which on average leaves room for half as many again.
-    distinct_records * 3 / 2 * with_width!(k, W => SLOTS_PER_KEY * size_of::<(Record<W>, State)>()) as u64
+    distinct_records * 3 / 2 * with_width!(k, W => bytes_per_key::<Record<W>>()) as u64
 }
 
 /// One thread's tables for counting shards.
