@@ -44,9 +44,9 @@ impl Observer for Thrift {
         give_back();
     }
 
-    /// What one phase has freed is seldom what the next can use.
-    fn enter(&self, _: u64, _: usize, _: Phase) {
-        if self.is_on.load(Relaxed) {
+    /// What one phase has freed is seldom what the next can use. A scatter can use none of it, and may follow a round.
+    fn enter(&self, _: u64, _: usize, phase: Phase) {
+        if self.is_on.load(Relaxed) || phase == Phase::Scatter {
             give_back();
         }
     }

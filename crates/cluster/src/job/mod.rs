@@ -87,6 +87,7 @@ fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -
         }
         let (milestone, input) = carry::save(crew, reads, &contigs, findings.clone())?;
         memory.milestone = Some(milestone);
+        memory.later_table = Table::default();
         if !terms.serve {
             memory.first_table = Table::default();
         }
