@@ -29,6 +29,21 @@ fn nodes_threads_batches_routing_and_file_order_change_nothing() {
     assert_eq!((run["per_node"].as_array().unwrap().len(), run["faults"].as_array().unwrap().len()), (11, 0));
 }
 
+/// The shards of so small a genome say little about its spectrum, so many take the threshold to be the least.
+#[test]
+fn guessing_the_threshold_changes_nothing_whether_right_or_wrong() {
+    for (coverage, is_least) in [(6, true), (60, false)] {
+        let bench = Bench::new();
+        let files = bench.simulate(&format!("--profile noisy --genome-size 20k --coverage {coverage}")).join(" ");
+        for options in ["-k 31", "-k 31 --unitigs --min-count auto"] {
+            bench.run(&format!("reference {options} --force -o expected {files}"));
+            bench.run(&format!("assemble {options} --nodes 5 --threads 1 --force -o found {files}"));
+            bench.assert_same("found", "expected", &format!("{coverage}x {options}"));
+            assert_eq!(bench.json("found/run.json")["rounds"][0]["min_count"] == 2, is_least);
+        }
+    }
+}
+
 #[test]
 fn formats_and_compression_are_told_by_content() {
     let bench = Bench::new();
