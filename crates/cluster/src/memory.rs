@@ -48,9 +48,12 @@ const GRAPH_PER_FRAGMENT_BYTE: [f64; 2] = [3.5, 9.0];
 /// Bytes of super-k-mers for each byte of fragments, in a repetitive genome at 40x.
 const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
 /// Kept shards take a byte for each base of the reads at this k. Fewer super-k-mers repeat as k grows, so their size
-/// is in proportion to k, until most of them are whole reads.
+/// is in proportion to k.
 const K_OF_A_KEPT_BYTE: u64 = 80;
-const K_OF_WHOLE_READS: usize = 105;
+/// From this k on, coverage is so low that the threshold is guessed, and few solid k-mers are kept.
+const K_OF_GUESSING: usize = 111;
+/// Kept shards are then as large as at this k.
+const K_OF_EQUAL_KEEPING: usize = 45;
 const READ_BASES: u64 = 150;
 const GREATEST_K: usize = 127;
 
@@ -177,11 +180,8 @@ impl Workload {
 
     fn kept_bytes(&self, k: usize) -> u64 {
         let keeps_shards = !self.options.unitigs || self.options.min_count.is_none();
-        if keeps_shards {
-            self.bases / self.nodes as u64 * k.min(K_OF_WHOLE_READS) as u64 / K_OF_A_KEPT_BYTE
-        } else {
-            0
-        }
+        let like_k = if k < K_OF_GUESSING { k } else { K_OF_EQUAL_KEEPING };
+        if keeps_shards { self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE } else { 0 }
     }
 
     /// One node's super-k-mers.
