@@ -49,7 +49,7 @@ guest has used them lately and 1.5 s or more if the host must find them; small p
 - **A sparse table of numbers in front of dense entries** (commit `e0d5e8b`), run side by side with the one kept. Quiet
   times were 8.0 and 8.0 s against 7.1 and 8.0 at k=31, 12.2 and 14.1 against 12.7 twice at k=63, and 10.3 against 11.5
   at k=127. The second dependent load costs what the smaller footprint saves, except for the longest k-mers. The main job
-  is k=31, so it went.
+  is k=31, so it went. It came back for long keys: see [default-assembly.md](default-assembly.md).
 - **A fresh table of hot records for each batch.** Unmapping it interrupts every other thread: cutting took 65 s.
 - **Larger or smaller partitions, and sparser tables:** within the noise.
 
