@@ -5,8 +5,7 @@
 //! copies of a repeat share their minimizers, and few share an anchor.
 //!
 //! In a satellite, though, thousands of records differ only by errors elsewhere and do share one. Such a *crowded*
-//! anchor is mapped once a [`Finder`] has been asked about it a few times. Its questions thus never cost much more than
-//! unrolling the partition, and the usual lone question costs no map.
+//! anchor is scanned once for all the questions of a [`Finder`], which thus never cost more than unrolling the partition.
 
 use std::io;
 
@@ -20,8 +19,6 @@ use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
 const STRIDE: usize = 8;
 /// An anchor whose bucket has this many entries is crowded.
 const CROWD: usize = 64;
-/// Mapping a crowd costs about as much as scanning it this often.
-const SCANS_MAX: u32 = 4;
 
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
@@ -111,21 +108,7 @@ pub struct Finder<'a, const W: usize> {
     records: Stream<'a>,
     index: &'a Buckets,
     /// What was found at crowded anchors, by the anchor's hash and its place in the junction.
-    crowds: HashMap<(u64, usize), Crowd<W>>,
-}
-
-#[derive(Default)]
-struct Crowd<const W: usize> {
-    questions: u32,
-    map: Option<HashMap<Kmer<W>, Around>>,
-}
-
-impl<const W: usize> Crowd<W> {
-    /// Counts a question, and gives the crowd if scanning it once more would not pay.
-    fn if_popular(&mut self) -> Option<&mut Self> {
-        self.questions = self.questions.saturating_add(1);
-        (self.questions > SCANS_MAX).then_some(self)
-    }
+    crowds: HashMap<(u64, usize), HashMap<Kmer<W>, Around>>,
 }
 
 impl<'a, const W: usize> Finder<'a, W> {
@@ -151,17 +134,16 @@ impl<'a, const W: usize> Finder<'a, W> {
         let mut around = Around::default();
         for (skipped, anchor) in hashes.into_iter().enumerate() {
             let sightings = index.candidates(anchor).filter_map(|filed| Sighting::at(records, filed, skipped));
-            let crowd = (index.bucket_len(anchor) >= CROWD).then(|| self.crowds.entry((anchor, skipped)).or_default());
-            let Some(crowd) = crowd.and_then(Crowd::if_popular) else {
+            if index.bucket_len(anchor) < CROWD {
                 sightings.filter(|seen| seen.junction == junction).for_each(|seen| seen.add_to(&mut around));
                 continue;
-            };
-            let map = crowd.map.get_or_insert_with(|| {
-                let mut map = HashMap::default();
-                sightings.for_each(|seen| seen.add_to(map.entry(seen.junction).or_default()));
-                map
+            }
+            let crowd = self.crowds.entry((anchor, skipped)).or_insert_with(|| {
+                let mut crowd = HashMap::default();
+                sightings.for_each(|seen| seen.add_to(crowd.entry(seen.junction).or_default()));
+                crowd
             });
-            if let Some(found) = map.get(&junction) {
+            if let Some(found) = crowd.get(&junction) {
                 around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
                 around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
             }

@@ -1,7 +1,7 @@
 //! Walks from dead ends over the k-mers below the threshold, which only the table knows.
 //!
 //! A walk travels to the partition that owns its junction, takes all the steps that it can there, and travels on. All
-//! walks move at once, with one exchange for each hop, and those in one partition open it together.
+//! walks move at once, with one exchange for each hop, and a partition is opened once a hop for all that are in it.
 //! Among split junctions every step is a hop, so there are dozens, but few walks last long and their hops are light.
 //! Walks only read, so they cannot conflict. Those that find the same k-mer send it to the same bucket.
 
@@ -14,9 +14,6 @@ use thresh_rules::{Around, Rules, Step};
 use crate::mail::{self, Inbox, Outbox, Routes};
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
-
-/// Fewer walks than this do not repay opening their partition on a further thread.
-const WALKS_OF_A_THREAD: usize = 2048;
 
 /// The table of a round, as rescue sees it.
 pub trait Counts<const W: usize>: Sync {
@@ -50,10 +47,10 @@ pub(super) fn bridges<const W: usize>(
     })?;
     let mut found = Vec::new();
     while let words @ 1.. = arrived.team_words(team)? {
-        let walks = team.map(arrived.buckets(), |runs| Ok(Walk::<W>::sorted(&runs)))?;
-        let (parties, routes) = (parties(&walks, team.threads()), routes.carrying(team, words));
-        let (lists, next) = mail::shuffle(team, routes, parties, |walks, outbox| walker.hop(walks, outbox))?;
-        found.extend(lists.into_iter().filter(|list| !list.is_empty()));
+        let buckets = arrived.buckets().into_iter().filter(|runs| !runs.is_empty()).collect();
+        let (lists, next) =
+            mail::shuffle(team, routes.carrying(team, words), buckets, |runs, outbox| walker.hop(&runs, outbox))?;
+        found.extend(lists);
         arrived = next;
     }
     let words = mail::total(team, found.iter().map(Vec::len).sum())?;
@@ -62,16 +59,6 @@ pub(super) fn bridges<const W: usize>(
         Piece::read_all(&list).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
     })?;
     Ok(kmers)
-}
-
-/// The walks of each partition, the most numerous first. Those of a repeat's partition are shared among the threads,
-/// or the whole team would wait for one.
-fn parties<'a, const W: usize>(buckets: &'a [Vec<Walk<W>>], threads: usize) -> Vec<&'a [Walk<'a, W>]> {
-    let partitions = buckets.iter().flat_map(|walks| walks.chunk_by(|left, right| left.partition == right.partition));
-    let mut parties: Vec<_> =
-        partitions.flat_map(|walks| walks.chunks(walks.len().div_ceil(threads).max(WALKS_OF_A_THREAD))).collect();
-    parties.sort_by_key(|walks| std::cmp::Reverse(walks.len()));
-    parties
 }
 
 /// A walk on its way to a partition.
@@ -94,14 +81,6 @@ impl<'a, const W: usize> Walk<'a, W> {
         let header = [self.partition, (self.steps.len() + further.len()) as u64];
         out.extend(header.into_iter().chain(self.start.0).chain(self.junction.0).map(u64::to_le_bytes));
         out.extend(self.steps.iter().chain(further));
-    }
-
-    /// The walks that came to a bucket, in the order of their partitions.
-    fn sorted(runs: &[&'a [Word]]) -> Vec<Self> {
-        let mut walks: Vec<_> =
-            runs.iter().flat_map(|&(mut run)| std::iter::from_fn(move || Self::take(&mut run))).collect();
-        walks.sort_unstable_by_key(|walk| walk.partition);
-        walks
     }
 
     /// Takes the next record off `words`.
@@ -146,13 +125,19 @@ impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
         Ok(())
     }
 
-    /// Advances walks that came to one partition. Gives the k-mers of those that became bridges.
-    fn hop(&self, walks: &[Walk<W>], outbox: &mut Outbox) -> Result<Vec<Word>> {
+    /// Advances the walks that came to one bucket. Gives the k-mers of those that became bridges.
+    fn hop(&self, runs: &[&[Word]], outbox: &mut Outbox) -> Result<Vec<Word>> {
+        let mut walks: Vec<_> =
+            runs.iter().flat_map(|&(mut run)| std::iter::from_fn(move || Walk::<W>::take(&mut run))).collect();
+        walks.sort_unstable_by_key(|walk| walk.partition);
         let mut trails = Trails::default();
-        self.counts.open(walks[0].partition, |around| {
-            walks.iter().for_each(|&walk| self.advance(walk, around, &mut trails))
-        })?;
-        self.send(&trails.onward, outbox)?;
+        for walks in walks.chunk_by(|left, right| left.partition == right.partition) {
+            self.counts.open(walks[0].partition, |around| {
+                walks.iter().for_each(|&walk| self.advance(walk, around, &mut trails))
+            })?;
+            self.send(&trails.onward, outbox)?;
+            trails.onward.clear();
+        }
         Ok(trails.found)
     }
 
