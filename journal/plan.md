@@ -13,7 +13,7 @@ sample cannot show is the coverage or the rate of errors, so the model assumes a
 The first version was within 12% for `--unitigs`, but for the default assembly of 20 Mb of `wheat` it planned 101 MB of
 disk where 320 MB were used. The model took the shards that are kept for cleaning to be two thirds of the first round's
 super-k-mers. In fact they grow with k, because fewer super-k-mers repeat: 0.4 bytes for each base of the reads at k=31,
-0.8 at 63, and 1.2 at 113 and 127.
+0.8 at 63, and 1.2 at 113 and 127. (The last has [fallen since](default-assembly.md), and the default rows below are older.)
 
 The second version added a fitted 128 MiB for spills that I could not explain, and was 34 to 39% high on 4 of 20 figures.
 Printing the budget's leases as shards were counted gave the causes. Most were faults of the nodes, not of the estimate.
