@@ -45,5 +45,9 @@ they were refused. With the same they were told that the job had succeeded, and 
 published ignores a new process whose predecessor was there at the end. One whose rank was absent is a latecomer, and
 is still told.
 
+The audit then found a wrong answer beside that. If rank 0 dies and its host's loop starts the next job, the new process
+passed for the old one come back, and the running job published its contigs in the next job's OUT. The ledger now has each
+member's OUT, and while any member of the team lives on, a successor with another is refused.
+
 **What remains.** Of two nodes, if one brings the disk of another job with the same secret, nothing says which is right.
 They find no leader, and fail.

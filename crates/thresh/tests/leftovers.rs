@@ -123,3 +123,22 @@ fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
         bench.assert_same(job, "expected", job);
     }
 }
+
+#[test]
+fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_one() {
+    let (bench, peers) = (bench(), peer_addresses(3).join(","));
+    let contact = format!("--peers {peers} --secret-file secret");
+    let node = |rank, out| format!("node {OPTIONS} {contact} --stream s --rank {rank} -o {out}{rank}");
+    let mut job = Vec::from([0, 1, 2].map(|rank| bench.start(&node(rank, "this"))));
+    bench.wait_for_members(&contact, 3);
+    drop(job.remove(0));
+    bench.wait_for_members(&contact, 2);
+    let complaint = bench.fail(&node(0, "next"));
+    assert!(complaint.contains("another OUT"), "{complaint}");
+
+    job.push(bench.start(&node(0, "this")));
+    bench.wait_for_members(&contact, 3);
+    bench.run(&format!("submit {contact} --stream s 0.fq"));
+    job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
+    bench.assert_same("this0", "expected", "after the intruder");
+}

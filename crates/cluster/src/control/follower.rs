@@ -22,6 +22,7 @@ use crate::protocol::ledger::{Ledger, Outcome};
 use crate::protocol::messages::{Beat, Bulletin, Hello, LEAST_PATIENCE, Report, State, beat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
+use crate::source::hash_of;
 use crate::store::Store;
 
 /// How late the leader's answer may be before other nodes are tried.
@@ -185,11 +186,16 @@ impl Follower {
     }
 
     async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
-        let Config { terms, location, inputs, node, incarnation, .. } = &*self.config;
+        let Config { terms, location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.bulletin.borrow().clone();
         let job = self.job.get().copied();
-        let hello =
-            hello.then(|| Hello { job, terms: terms.by_name(), location: location.clone(), inputs: inputs.clone() });
+        let hello = hello.then(|| Hello {
+            job,
+            terms: terms.by_name(),
+            location: location.clone(),
+            inputs: inputs.clone(),
+            out: hash_of(&out.as_os_str().as_encoded_bytes()),
+        });
         let sources_version = known.sources.map(|_| known.sources_version);
         let report = Report { is_disk_stuck: self.store.sync_age() > LEAST_PATIENCE, ..self.progress.report() };
         let beat = Beat {

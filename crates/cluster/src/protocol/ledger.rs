@@ -35,6 +35,8 @@ pub struct View {
     pub(crate) epoch: u64,
     /// Each member's node number and incarnation.
     pub(crate) members: BTreeMap<usize, u64>,
+    /// A digest of the OUT of each node that has been a member since the team was last wholly new.
+    pub(crate) outs: BTreeMap<usize, u64>,
     /// How long a link between members may be silent.
     pub(crate) patience: Duration,
     /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.

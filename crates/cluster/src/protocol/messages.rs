@@ -59,6 +59,8 @@ pub(crate) struct Hello {
     pub terms: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,
+    /// A digest of the path of its OUT.
+    pub out: u64,
 }
 
 /// How a node's part in its epoch stands. The leader hears of a change at once.

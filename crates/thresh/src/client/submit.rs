@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     stream: String,
 
-    /// Leave the stream open. It cannot be added to: READS must still be all of it. These must still be all of its reads: a later submit can only repeat them
+    /// Leave the stream open. READS must still be all of it: a later submit can only repeat them
     #[arg(long)]
     no_close: bool,
 

@@ -23,6 +23,11 @@ impl Coordinator {
             self.followers.get_mut(&node).expect("it is known").inputs = None;
             verdict.inspect_err(|_| self.lose(node, "its inputs differ"))?;
         }
+        if self.has_other_out(node) && !self.are_all_newcomers() {
+            self.lose(node, "its OUT differs");
+            let remedy = "give it the same, or if it is meant for another job, wait for this one to end";
+            return Err(Unheard::Refused(format!("node {node} had another OUT in the job that is running; {remedy}")));
+        }
         let follower = self.followers.get_mut(&node).expect("it is known");
         if beat.number <= follower.beat_number {
             return Ok(Vec::new());
@@ -62,10 +67,15 @@ impl Coordinator {
         }
         self.liveness.expect(node, now);
         self.last_arrival = now;
-        let (location, inputs, report) = (hello.location, Some(hello.inputs), Report::default());
+        let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
         self.followers
-            .insert(node, Follower { incarnation, location, inputs, beat_number: 0, report, advancing: true });
+            .insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report, advancing: true });
         Ok(())
+    }
+
+    /// If so, it may be of the next job in its host's loop, and must not get this one's contigs.
+    pub(super) fn has_other_out(&self, node: usize) -> bool {
+        self.ledger.view.outs.get(&node).is_some_and(|&out| out != self.followers[&node].out)
     }
 
     fn check_inputs(&self, node: usize, inputs: &[Declared]) -> Result<(), Unheard> {

@@ -67,6 +67,7 @@ pub(crate) enum Unheard {
 struct Follower {
     incarnation: u64,
     location: Location,
+    out: u64,
     /// Until the ledger holds them.
     inputs: Option<Vec<Declared>>,
     beat_number: u64,

@@ -22,7 +22,7 @@ impl Coordinator {
 
     /// What every node is told, sources included.
     pub fn bulletin(&self, voters: Vec<usize>) -> Bulletin {
-        let View { epoch, ref members, patience, spans_hosts } = self.ledger.view;
+        let View { epoch, ref members, patience, spans_hosts, .. } = self.ledger.view;
         let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
         let (sources_version, outcome) = (self.ledger.sources_version(), self.outcome().cloned());
         let trusted = self.ledger.trusted;

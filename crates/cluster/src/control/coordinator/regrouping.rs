@@ -82,8 +82,9 @@ impl Coordinator {
         let mut members = old.members.clone();
         members.retain(|node, _| !self.lost.contains_key(node));
         let kept = members.len();
-        let available = self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && !self.is_benched(now, node));
-        members.extend(available.map(|(&node, follower)| (node, follower.incarnation)));
+        let may_join = |node| !self.is_benched(now, node) && (kept == 0 || !self.has_other_out(node));
+        let available = self.followers.iter().filter(|&(&node, it)| it.inputs.is_none() && may_join(node));
+        members.extend(available.clone().map(|(&node, follower)| (node, follower.incarnation)));
 
         let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
         let newcomers = members.len() - kept;
@@ -98,7 +99,9 @@ impl Coordinator {
         let may_have_timed_out = breakage.is_some() && now >= self.epoch_began + old.patience;
         let patience = next_patience(old.patience, members.len(), may_have_timed_out);
         let spans_hosts = self.spans_hosts();
-        Some((View { epoch: latest + 1, members, patience, spans_hosts }, self.faults(now, kept, breakage)))
+        let mut outs = if kept == 0 { BTreeMap::new() } else { old.outs.clone() };
+        outs.extend(available.map(|(&node, follower)| (node, follower.out)));
+        Some((View { epoch: latest + 1, members, outs, patience, spans_hosts }, self.faults(now, kept, breakage)))
     }
 
     /// Only all of a job's nodes together can show that it has moved to one host. Of those that have never been seen,
@@ -154,7 +157,7 @@ impl Coordinator {
         is_afresh && (may_more_come || self.followers.values().any(|follower| follower.inputs.is_some()))
     }
 
-    fn are_all_newcomers(&self) -> bool {
+    pub(super) fn are_all_newcomers(&self) -> bool {
         self.followers.iter().all(|(node, follower)| self.ledger.view.members.get(node) != Some(&follower.incarnation))
     }
 }
