@@ -62,9 +62,9 @@ expressions that were too clever are spelt out. No demand, limit, workload or se
 targets (`fuzz/check`), which nothing had compiled; `segments` spells the format of a record by itself, and that is not
 checked. `bench/speed` and `bench/scale` still each have their own inputs, timer and digest.
 
-The scenarios `spilling` and `rotting` have lost most of their bite, since nodes with 128M now [spill far less](plan.md):
-at full size they damaged 0 and 20 files, where they had damaged 6 and 640. Their limits were left alone. A copy with 96M
-damaged 6 and 639, and kept every promise.
+The scenarios `spilling` and `rotting` had lost most of their bite, since nodes with 128M now [spill far less](plan.md):
+at full size they damaged 0 and 20 files, where they had damaged 6 and 640. They now give nodes 96M, with which
+they damaged 6 and 639.
 
 Framing and write-then-rename were looked at again, and left. The two framings share a four-byte length and no more, and
 `exchange` would have to depend on TLS to get it. Of the five renames, one spans hosts, one goes through the simulated

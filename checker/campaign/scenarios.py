@@ -89,7 +89,7 @@ def sniper(stage):
 
 def spilling(stage):
     """Memory is short, what is spilled rots, and nodes die."""
-    stage.start(serve=True, memory="128M")
+    stage.start(serve=True, memory="96M")
     for phase in ["scatter", "count"]:
         stage.reach(phase)
         stage.linger(2)
@@ -101,7 +101,7 @@ def spilling(stage):
 
 def rotting(stage):
     """What a served table has spilled rots after publishing, so only lookups can find out."""
-    stage.start(serve=True, memory="128M")
+    stage.start(serve=True, memory="96M")
     stage.wait("the contigs", stage.nodes.have_published)
     for rank in stage.pick(stage.size // 2):
         for _ in range(20):
