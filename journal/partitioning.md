@@ -31,7 +31,7 @@ common minimizer for two partitions. On the yardstick's `wheat` at 100 Mb, with 
 | 63 | 8 owners | 11 | 512 | 1.15 |
 | 127 | 8 owners | 11 | 256 | 2.23 |
 
-Those figures are for a random order of minimizers; see [sparser-minimizers.md](sparser-minimizers.md).
+Another order of minimizers saved 9%, but [unbalanced 1,000 nodes](sparser-minimizers.md).
 The bar is 1.4 at k=31. With 1,000 owners the merged sample is 83 kB on the wire and the plan 49 kB.
 
 Shard size has an optimum: counting took 8.6, 7.9, 7.2 and 8.2 s with 2,048, 1,024, 512 and 256 shards (quiet times, as

@@ -1,4 +1,4 @@
-# Fewer super-k-mers
+# Fewer super-k-mers: tried, and taken back
 
 ## The problem
 
@@ -23,9 +23,9 @@ and breaks ties by a hash. Densities are on random sequence, at k=31.
 
 I expected the sine wave to win. But a smooth score makes neighbours alike, so the window's least slides down a slope
 one position at a time. What wins is an edge: three of A or C, then three of G or T. Its weights are those that the
-bases have anyway in a packed word, so it takes two masks, an addition and a shift (`Layout::rank`).
+bases have anyway in a packed word, so it takes two masks, an addition and a shift (commit `fe73f46`).
 
-## What it gives and costs
+## What it gave
 
 On the simulator's `wheat` at 100 Mb, seed 5, with `crates/table/examples/measure`:
 
@@ -36,9 +36,21 @@ On the simulator's `wheat` at 100 Mb, seed 5, with `crates/table/examples/measur
 
 The job's times are in [speed.md](speed.md).
 
-- **m must be even,** for there to be a middle. Where it was odd it is now one longer, and the gain is less: from 0.105 to
-  0.096 for the largest jobs, and from 0.038 to 0.036 at k=63. At k=127 it is 5%.
-- Windows of five m-mers or fewer, which only large jobs at k=15 or 17 have, gain little or lose up to a tenth.
-- The simulator's `motif` is hostile only if it wins under the order in use, so it has a new sequence. Figures for it in
-  [hot-kmers.md](hot-kmers.md) are for the old one. With 1,000 owners the new one gives 1.19 / 1.32, at 1.30 bytes.
-- The estimate of memory still assumes a random order, and so has a margin of about a tenth.
+m must be even, for there to be a middle. Where it was odd the gain is less: from 0.105 to 0.096 for the largest jobs,
+and from 0.038 to 0.036 at k=63.
+
+## Why it went
+
+All of the above looked well, and so did 1,000 nodes at 100 Mb. At 500 Mb (the yardstick's `wheat`, seed 25) they did not.
+
+| 1,000 nodes | Largest node, MiB (bar 96) | Its inserts, million (usually 4) |
+|---|---|---|
+| Random order, five runs | 73 to 80 | 3.9 to 4.3, in two runs |
+| This order, four runs | 100 to 104 | 13.6, in one |
+| With the larger partitions, one run | 101 | 13.7 |
+| With slots split at half the load, one run | 94 | 13.2 |
+
+Two nodes received the usual bytes and made over three times the usual inserts, so each seems to have had a partition of
+distinct k-mers that the sample did not single out. I suspect the two adapters, and did not confirm it. At k=127 the largest of
+8 nodes also grew, from 848 to 967 MiB. A tenth of the bytes is not worth that. Nothing shows that the random order is safe
+by more than luck, though: a better test for such slots would make both safe, and this order worth having.

@@ -100,7 +100,7 @@ frame, and from the frame into TLS on another thread. Each cell is the median of
 |---|---|---|---|---|
 | Before | 2.25 (2.18 to 2.31) | 56.2 | 0.84 | 5.9 |
 | A worker writes a large parcel itself if the link is idle | 2.16 (2.08 to 2.22) | 53.9 | 0.75 | 5.8 |
-| [Fewer super-k-mers](sparser-minimizers.md) | 2.08 (2.05 to 2.17) | 51.2 | 0.70 | 5.4 |
+| [Fewer super-k-mers](sparser-minimizers.md), since taken back | 2.08 (2.05 to 2.17) | 51.2 | 0.70 | 5.4 |
 
 | Seed 23, on a slower and noisier host | Wall, s | CPU s | Scatter, s | Count, s |
 |---|---|---|---|---|
@@ -111,13 +111,15 @@ frame, and from the frame into TLS on another thread. Each cell is the median of
 
 The last two steps are within the noise of the wall time, and are kept for what the profile and the phases show.
 
-| All of it, seed 24 | Before, s | After, s | CPU s | Largest node, MiB |
+| All of it, before the order was taken back; seed 24 | Before, s | After, s | CPU s | Largest node, MiB |
 |---|---|---|---|---|
 | k=31 | 2.22 (2.10 to 2.24) | 2.02 (1.97 to 2.06) | 56.1 to 49.1 | 700 to 643 |
 | k=63 | 2.44 (2.39 to 2.51) | 2.30 (2.24 to 2.45) | 62.1 to 56.8 | 681 to 664 |
 | k=127 | 2.47 (2.35 to 2.67) | 2.38 (2.32 to 2.50) | 62.2 to 59.2 | 848 to **967** |
 | The default assembly, three runs | 8.10 (8.08 to 8.40) | 8.05 (8.02 to 8.26) | 207 to 200 | 1,391 to 1,446 |
 | k=31 on 1,000 nodes, three runs | 9.01 (8.61 to 9.72) | 8.65 (7.90 to 8.70) | 261 to 248 | 53 to 56 |
+
+The order accounted for 0.08 s and 2.7 CPU-seconds in the first table. What is left without it was not timed on 8 nodes.
 
 A worker never waits for its peer: what the connection does not take is left to the link's task
 (`exchange/src/writer.rs`). At first a sixth to a third of the parcels went the old way, many because two workers met at

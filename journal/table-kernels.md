@@ -40,7 +40,7 @@ guest has used them lately and 1.5 s or more if the host must find them; small p
 - **Finding runs on a grid.** With consecutive positions in consecutive lanes, AVX2 spent its time moving lanes. Now a lane
   is a column of sixteen positions, the least of a window costs three comparisons, and only the changes are hashed. On
   an EPYC that kernel fell from 9.5% of the job's CPU time to 7.4%, and nothing is written by hand for AVX2 any more.
-  The tables above are older than this, and than [the new order of minimizers](sparser-minimizers.md).
+  The tables above are older than this.
 
 ## What did not
 
