@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use thresh_dna::{Stretches, with_width};
 use thresh_reads::Batch;
 use thresh_simulate::{Recipe, Shard, Simulation};
-use thresh_table::{Budget, Counter, Keep, Cutter, Origin, Pile, Plan, Remedies, Routes, Sample, Tally};
+use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Tally};
 
 const BATCH_BASES: u64 = 4_000_000;
 
