@@ -10,8 +10,9 @@ mod plots;
 mod run;
 mod text;
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
-use std::{fs, io};
 
 use thresh_dna::Spectrum;
 
@@ -19,6 +20,8 @@ pub use estimate::Estimate;
 pub use run::*;
 
 /// Writes `run.json`, `report.html` and `thresh_mqc.json` into an existing folder. The spectrum is the first round's.
+///
+/// Each file is synced, since a finished job never writes it again. The caller syncs the folder.
 pub fn write(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> io::Result<()> {
     let estimate = run.rounds.first().and_then(|round| Estimate::of(spectrum, round.k));
     let name = sample_name(out_dir);
@@ -31,8 +34,14 @@ pub fn write(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> io::Result<()> {
         let path = out_dir.join(file);
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()));
-        fs::write(&path, text + "\n").map_err(named)
+        write_synced(&path, &(text + "\n")).map_err(named)
     })
+}
+
+fn write_synced(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_data()
 }
 
 /// People tell their runs apart by the name of the output folder.
