@@ -7,12 +7,13 @@
 //! | Super-k-mers, kept shards and spares | They spill to disk. |
 //! | Fragments, and the graph phases with their inboxes | Nothing helps: they set the minimum. |
 //!
-//! What the first two rows are sure to take is the *overhead*. The rest of a node's memory is the table's [`Budget`],
-//! in which the other rows take turns. The size of the graph is guessed until counting has measured it.
+//! What the first two rows are sure to take is the *overhead*. The rest of a node's memory, less some slack for the
+//! allocator, is the table's [`Budget`], in which the other rows take turns. The size of the graph is guessed until
+//! counting has measured it.
 
 use thresh_exchange::Grid;
 use thresh_rules::Options;
-use thresh_table::{Budget, shard_bytes, table_bytes, wire_bytes};
+use thresh_table::{Budget, shard_bytes, stashed_bytes, table_bytes, wire_bytes};
 
 use crate::config::Config;
 
@@ -34,8 +35,12 @@ const BYTES_PER_INFLATER: u64 = 16 * MIB;
 const TABLE_BYTES: u64 = 2 * MIB;
 /// However short memory is, this many times the size of a shard is kept free for a thread's tables.
 const WORK_PER_SHARD_BYTE: u64 = 2;
-/// What an allocator wastes grows with what it is asked for, so part of the budget is never filled.
-pub(crate) const BUDGET_PER_SLACK_BYTE: u64 = 16;
+/// What an allocator wastes grows with what it is asked for, so there is a byte of slack for so many of the budget.
+const BUDGET_PER_SLACK_BYTE: u64 = 15;
+/// A fault frees all that was under way, and the allocator gives back only some of it. The slack for that is at most
+/// this much for each thread, and at most a byte for so many of the budget.
+const FAULT_SLACK_PER_THREAD: u64 = 8 * MIB;
+const BUDGET_PER_FAULT_SLACK_BYTE: u64 = 6;
 /// No node is started with a smaller budget, so a graph of this size always fits.
 const LEAST_BUDGET: u64 = 4 * MIB;
 
@@ -112,7 +117,7 @@ impl Workload {
     /// last the largest tables and kept shards.
     pub fn liked(&self) -> u64 {
         let peak = self.round_bytes(self.k()).max(self.round_bytes(self.greatest_k()));
-        self.overhead() + peak.max(LEAST_BUDGET)
+        self.overhead() + self.with_slack(peak).max(LEAST_BUDGET)
     }
 
     /// What it writes to disk besides the batches, if it has this much memory.
@@ -127,7 +132,8 @@ impl Workload {
 
     /// What is left of `memory` for the table and the graph.
     pub(crate) fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
-        Budget::new(memory.saturating_sub(self.overhead()), spill_dir).with_tables_of(TABLE_BYTES as usize)
+        let bytes = self.without_slack(memory.saturating_sub(self.overhead()));
+        Budget::new(bytes, spill_dir).with_tables_of(TABLE_BYTES as usize)
     }
 
     /// The threads that may inflate compressed files in parallel, which they do before the table needs any memory.
@@ -164,14 +170,24 @@ impl Workload {
         PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * per_thread
     }
 
+    fn with_slack(&self, budget: u64) -> u64 {
+        let bytes = budget + (budget / BUDGET_PER_FAULT_SLACK_BYTE).min(self.threads as u64 * FAULT_SLACK_PER_THREAD);
+        bytes + bytes / BUDGET_PER_SLACK_BYTE
+    }
+
+    /// The inverse of [`Self::with_slack`].
+    fn without_slack(&self, memory: u64) -> u64 {
+        let bytes = memory - memory / (BUDGET_PER_SLACK_BYTE + 1);
+        bytes - (bytes / (BUDGET_PER_FAULT_SLACK_BYTE + 1)).min(self.threads as u64 * FAULT_SLACK_PER_THREAD)
+    }
+
     /// The most that a round asks of the budget. Kept shards take the place of the super-k-mers as those are counted.
     fn round_bytes(&self, k: usize) -> u64 {
-        let with_slack = |bytes| bytes * BUDGET_PER_SLACK_BYTE / (BUDGET_PER_SLACK_BYTE - 1);
         let pile = (self.pile_bytes(k) as f64 * (1.0 - self.share_spared)) as u64;
         let scattering = pile + self.work_bytes(shard_bytes(k, self.kmers_at(k), self.nodes));
         let counting = self.kept_bytes(k) + self.tables_bytes(k);
         let walking = self.graph_bytes(self.fragment_bytes()) + self.kept_bytes(k).max(self.fragment_bytes());
-        with_slack(scattering.max(walking)).max(counting)
+        scattering.max(counting).max(walking)
     }
 
     fn tables_bytes(&self, k: usize) -> u64 {
@@ -181,7 +197,7 @@ impl Workload {
     fn kept_bytes(&self, k: usize) -> u64 {
         let keeps_shards = !self.options.unitigs || self.options.min_count.is_none();
         let like_k = if k < K_OF_GUESSING { k } else { K_OF_EQUAL_KEEPING };
-        if keeps_shards { self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE } else { 0 }
+        if keeps_shards { stashed_bytes(self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE) } else { 0 }
     }
 
     /// One node's super-k-mers.

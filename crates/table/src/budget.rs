@@ -176,6 +176,12 @@ impl Drop for Lease {
     }
 }
 
+/// What a [`Stash`] of so many bytes asks of the budget. Stashes are many, and last long among buffers that do not, so
+/// the allocator is left with pages that are only partly in use.
+pub fn stashed_bytes(bytes: u64) -> u64 {
+    bytes + bytes / 4
+}
+
 /// Bytes in memory if the budget allows, and on disk if not.
 pub struct Stash(Content);
 
@@ -187,7 +193,11 @@ enum Content {
 impl Stash {
     /// Fails only if the disk does.
     pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        let lease = if bytes.is_empty() { Some(budget.charge(0)) } else { budget.lease(Purpose::Keeping, bytes.len()) };
+        let lease = if bytes.is_empty() {
+            Some(budget.charge(0))
+        } else {
+            budget.lease(Purpose::Keeping, stashed_bytes(bytes.len() as u64) as usize)
+        };
         Ok(Self(match lease {
             Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
             None => Content::Disk(budget.spill(&bytes)?),

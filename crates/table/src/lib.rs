@@ -43,7 +43,7 @@ mod split;
 mod tally;
 mod unroll;
 
-pub use budget::{Budget, Lease, Stash};
+pub use budget::{Budget, Lease, Stash, stashed_bytes};
 pub use count::{Counted, Counter, table_bytes};
 pub use cut::{Cutter, Origin, Routes};
 pub use layout::{shard_bytes, wire_bytes};

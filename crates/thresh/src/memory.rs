@@ -15,7 +15,7 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// Long enough for a buffer to be used again for the next frame or batch.
 const THRIFTY_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 /// Reading leaves the allocator with about a node's floor, which it does not give back if it turns thrifty only then.
-/// With this many times the floor, that fits in the part of the budget that is never filled.
+/// With this many times the floor, that fits in the slack that is left out of the budget.
 const READING_SLACK: u64 = 16;
 
 /// Makes the allocator thrifty when the node asks for it.

@@ -6,10 +6,10 @@
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_table::{Budget, Lease, Plan};
+use thresh_table::{Lease, Plan};
 
 use crate::job::crew::Crew;
-use crate::memory::{BUDGET_PER_SLACK_BYTE, Workload, mebibytes};
+use crate::memory::{Workload, mebibytes};
 use crate::protocol::ledger::Outcome;
 
 /// A node that is short of memory asks for this much more than it has worked out, since others may have more to hold.
@@ -32,8 +32,8 @@ impl<'a> Room<'a> {
             crew.station.observer.run_short();
         }
         let budget = &crew.station.budget;
-        budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4) + slack(budget));
-        budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()) + slack(budget));
+        budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4));
+        budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()));
         budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
         Self { crew, workload, own_shards: own_shards as u64, made: Mutex::default() }
     }
@@ -85,8 +85,7 @@ impl<'a> Room<'a> {
     fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
         let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        let budget = &self.crew.station.budget;
-        budget.keep_for_later(to_come + slack(budget));
+        self.crew.station.budget.keep_for_later(to_come);
     }
 
     fn charge(&self, fragments: Fragments) -> (Fragments, Lease) {
@@ -101,8 +100,4 @@ impl<'a> Room<'a> {
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {
         bytes * self.own_shards.max(shards) / shards.max(1)
     }
-}
-
-fn slack(budget: &Budget) -> u64 {
-    budget.bytes_max() / BUDGET_PER_SLACK_BYTE
 }
