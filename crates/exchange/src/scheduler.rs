@@ -9,6 +9,9 @@ pub trait Scheduler: Send + Sync {
 
     /// Holds the calling program until the future is done.
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>);
+
+    /// The calling program has stopped waiting for other nodes, and goes back to work.
+    fn carry_on(&self) {}
 }
 
 impl dyn Scheduler {

@@ -287,7 +287,9 @@ impl Team {
 
     /// Holds the program until something that other nodes must do is done, or the team is interrupted.
     pub fn wait<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        self.switch.gauges.while_waiting(|| self.wait_for_self(future))
+        let result = self.switch.gauges.while_waiting(|| self.wait_for_self(future));
+        self.scheduler.carry_on();
+        result
     }
 
     /// Like [`Team::wait`], but for something that is this node's own doing, such as its disk.

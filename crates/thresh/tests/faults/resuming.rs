@@ -58,6 +58,28 @@ fn a_file_that_has_grown_is_refused() {
     job.fails_saying(&[FILE, "has changed"]);
 }
 
+#[test]
+fn a_file_that_has_grown_before_most_of_it_was_read_is_refused() {
+    let mut job = interrupted(Spot::INGEST);
+    fs::write(job.path(FILE), [SAMPLE.text(FILE), SAMPLE.text(STREAM)].concat()).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed"]);
+}
+
+#[test]
+fn a_file_that_has_changed_only_where_it_was_not_yet_read_gives_the_new_contigs() {
+    let mut job = Setup::nodes(3).without_stream().prepare();
+    change_the_middle(&job);
+    job.start_all();
+    job.await_first_team();
+    job.run_until(job.all(), Spot::INGEST);
+    job.kill(job.all());
+
+    fs::write(job.path(FILE), SAMPLE.text(FILE)).unwrap();
+    job.start_all();
+    job.succeeds();
+}
+
 in_every_phase!(a_file_that_has_changed_in_the_middle_is_refused: in_ingest LATE_INGEST, in_count COUNT);
 fn a_file_that_has_changed_in_the_middle_is_refused(spot: Spot) {
     let mut job = interrupted(spot);

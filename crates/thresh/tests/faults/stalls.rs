@@ -67,6 +67,11 @@ fn the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere(spot: Spot) {
 }
 
 #[test]
+fn the_work_of_a_node_that_is_stuck_in_the_middle_of_join_moves_elsewhere() {
+    the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere(Spot::AMID_JOIN);
+}
+
+#[test]
 fn the_work_of_a_very_slow_node_moves_elsewhere() {
     let mut job = Setup::nodes(4).start();
     job.run_until([2], Spot::SCATTER);

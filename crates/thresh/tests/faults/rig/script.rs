@@ -18,6 +18,8 @@ pub struct Spot {
     pub round: usize,
     /// In this epoch or a later one.
     pub epoch: u64,
+    /// Just after a wait for other nodes, when the node no longer says that it is waiting.
+    pub is_after_wait: bool,
 }
 
 impl Spot {
@@ -35,11 +37,13 @@ impl Spot {
     pub const PUBLISH: Self = Self::new(Phase::Publish, 1);
     /// Unlike [`Spot::JOIN`], it is not within a wait, so a node that is held there does not seem to be waiting.
     pub const BEFORE_JOIN: Self = Self::new(Phase::Join, 0);
+    /// Between two of join's exchanges.
+    pub const AMID_JOIN: Self = Self { is_after_wait: true, ..Self::JOIN };
     /// With three nodes, most of the first file has been saved, and none of the second.
     pub const LATE_INGEST: Self = Self::new(Phase::Ingest, 20);
 
     pub const fn new(phase: Phase, steps: u64) -> Self {
-        Self { phase, steps, round: 0, epoch: 0 }
+        Self { phase, steps, round: 0, epoch: 0, is_after_wait: false }
     }
 
     pub fn after_epoch(self, epoch: u64) -> Self {
@@ -47,7 +51,10 @@ impl Spot {
     }
 
     pub fn covers(&self, at: &Spot) -> bool {
-        self.phase == at.phase && self.steps <= at.steps && self.round <= at.round && self.epoch <= at.epoch
+        (self.phase, self.is_after_wait) == (at.phase, at.is_after_wait)
+            && self.steps <= at.steps
+            && self.round <= at.round
+            && self.epoch <= at.epoch
     }
 }
 

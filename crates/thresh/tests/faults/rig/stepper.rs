@@ -36,7 +36,7 @@ impl Observer for Stepper {
     fn enter(&self, epoch: u64, k: usize, phase: Phase) {
         let mut ks = self.ks.lock();
         ks.extend((k > 0).then_some(k));
-        let at = Spot { phase, steps: 0, round: ks.range(..k).count(), epoch };
+        let at = Spot { round: ks.range(..k).count(), epoch, ..Spot::new(phase, 0) };
         *AT.lock() = at;
         RIG.record(Event::Entered(at));
         obey(at);
@@ -60,6 +60,14 @@ impl Scheduler for Stepper {
             step();
         }
     }
+
+    fn carry_on(&self) {
+        let at = Spot { is_after_wait: true, ..*AT.lock() };
+        // The script is not read after every wait of the phases that have units of work.
+        if is_all_waits(at.phase) {
+            hold(at);
+        }
+    }
 }
 
 /// The graph's phases are series of exchanges, with no units of work.
@@ -74,14 +82,18 @@ fn step() {
 }
 
 fn obey(at: Spot) {
+    hold(at);
+    if RIG.script().slow.contains(&RIG.node) {
+        sleep(SLOW_STEP);
+    }
+}
+
+fn hold(at: Spot) {
     let is_held = || RIG.script().holds.get(&RIG.node).is_some_and(|spot| spot.covers(&at));
     if is_held() {
         RIG.record(Event::Held(at));
         while is_held() {
             sleep(POLL);
         }
-    }
-    if RIG.script().slow.contains(&RIG.node) {
-        sleep(SLOW_STEP);
     }
 }
