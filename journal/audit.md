@@ -44,8 +44,8 @@ built. The guide promised that a dying pipe is never assembled in part, and that
 | The checker's second client no longer ends its pipe (846e177) | Yes: a prefix with an end is other content | Yes. `--no-close` now says so |
 | The checker gives a new OUT to a node that asks (c5c74eb) | Stricter than what was committed before, but **looser** than "the same command resumes" | Yes. It is now listed as not promised |
 | The checker reads only a process's own last words (a8645eb) | Stricter: it also reports panics | Yes |
-| The node that is stuck in join is held at `BEFORE_JOIN`, not `JOIN` | The same assertions, but **narrower**: no test has a node stuck in the middle of join | Yes, by reading: `JOIN` is inside a wait, and the leader blames nobody who waits. The first form was never committed |
-| The tests of changed files resume from `LATE_INGEST` | **Narrower**: the changed part has been saved by then. A change to a part not yet read is taken, and the guide now says so | Yes. The first form was never committed |
+| The node that is stuck in join is held at `BEFORE_JOIN`, not `JOIN` | The same assertions, but **narrower**: no test had a node stuck in the middle of join, until `AMID_JOIN` | Yes, by reading: `JOIN` is inside a wait, and the leader blames nobody who waits. The first form was never committed |
+| The tests of changed files resume from `LATE_INGEST` | **Narrower**: the changed part has been saved by then. A change to a part not yet read is taken, as the guide now says and a new test checks | Yes. The first form was never committed |
 | The test of a closed stream's forgeries moved to `forgeries.rs`; the judge excuses a forgery only if the council has forgotten (bd6be12) | Both stricter: a refusal is needed, where any error did | Yes |
 | The test that loses node after node waits for a batch of the lost registrar (bd6be12) | Yes: it waits for what its old condition meant | Yes, by reading |
 | The council's world forgives a stray ledger (e468b71) | Yes: only in the two new scenarios, and never on a leader | Yes |
@@ -97,7 +97,7 @@ A third reviewer, on `9240ede`, with real processes on a busy machine. The check
 |---|---|
 | 54 loops of 6 jobs, each with other reads, at the same addresses and secret, on 2 to 8 nodes | All 324 were right |
 | 6 such loops in which a node that names no reads is killed, so that its loop runs ahead | **All 6 went wrong** |
-| 18 jobs on 20 Mb with so little memory that piles are condensed, with nodes killed, wiped or stopped in the scatter | Contigs and lookups were right. **Memory was up to 7% over `--memory`** |
+| 18 jobs on 20 Mb with so little memory that piles are condensed, with nodes killed, wiped or stopped in the scatter | Contigs and lookups were right. **Memory was up to 7% over `--memory`**: see [the cause](memory.md#after-faults) |
 | 18 jobs on a cold file of 422 MB, read directly, and cut, grown, replaced or damaged meanwhile | 12 failed and named the file, 4 on a sound file were right, and 2 with bases changed ahead of the reader gave the new file's contigs |
 
 **One job's contigs in the next one's OUT.** A process with the same secret and options, and no reads of its own, is taken

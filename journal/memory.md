@@ -35,8 +35,37 @@ Errors cost little: `noisy` peaks at 762 MiB a node against 710 for `wheat`, sin
 ## What I got wrong
 
 - **Turning thrifty after reading is too late.** The allocator kept what it had, and a node with 318M took 330. Now a node
-  decides at its start unless it has sixteen times its floor, and a sixteenth of the budget is never filled.
+  decides at its start unless it has sixteen times its floor, and a sixteenth of what is left is kept out of the budget.
 - **Purging at once** took 2.7 million page faults on 8 nodes, and a delay of 10 ms 1.6 million, for 18 MiB more. It is 3 ms.
+
+## After faults
+
+[An audit](audit.md) saw up to 7% too much in serving jobs whose nodes were killed or stopped in the scatter. I suspected
+the streams that condensing does not lease, but counting live bytes beside the resident size showed only 1 to 5 MiB more
+on the heap. A node at 197 MiB of 190 had 142 live. The rest was the process's 20, and what the allocator held.
+
+- **The slack was open to hash tables.** Since piles are condensed, those fill it in the scatter too. It is now left out
+  of the budget.
+- **A fault costs about 10 MiB** with two threads: a node with an empty heap stood at 27 MiB above its piles and the process.
+  There is now slack for that, up to 8 MiB a thread. Three other settings of the allocator did not cure it.
+- **Kept shards cost more than their size,** presumably because they pin pages. They now lease a quarter more.
+
+I first added 12 MiB to the overhead instead. That refused jobs which fit, and was too little for large ones. The table has
+the greatest peak of any node in MiB, on 5 to 7 nodes of two threads with one to three faults, on a very busy machine. The
+order of minimizers also changed before the last column.
+
+| `wheat`, `--memory` | Before | 12 MiB of overhead | Now |
+|---|---|---|---|
+| 20 Mb, unitigs, 120M | 124 in 6 jobs | 107 in 12 | 111 in 12 |
+| 20 Mb, two rounds, 190M | 194 in 2 | 189 in 6 | 168 in 6 |
+| 100 Mb, two rounds, 800M | | 813 in 1 | 731 in 1 |
+| 20 Mb, two rounds, 125M | | 116 in 2; 1 refused | 114 in 2; 1 refused |
+| 20 Mb, unitigs, 80M | | 65 in 1; 3 refused | **91** in 3; 1 refused |
+
+The last row is a miss. One node of each such job takes 8 to 17 MiB more than the others while it counts, with or without a
+fault, and so near the minimum the slack is less than that. It looks like the giant partition below, but I did not confirm it.
+
+There is no test of this. One on 4 Mb passed without the fix as well, with 82 MiB of 92, so it was not kept.
 
 ## What is still only a model
 
