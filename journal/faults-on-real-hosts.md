@@ -108,3 +108,44 @@ their cores, and their processors differ in speed by up to a factor of 2.
 - From afar the checker cannot tell which hosts ran when a batch was acknowledged. Promise 1 is tested here by its
   consequence: closed streams are never offered again, and the contigs must still be right.
 - No full disk struck the host that was writing the contigs. That ends the job, loudly, by design.
+
+## Again on bc2e77d, after charters and witnesses
+
+Someone who wrote none of the code repeated the check on 12 two-core hosts with a 16 ms round trip. Several jobs of 5 to
+12 nodes ran at once, so one fault met them in different phases. Each streamed 40,000 reads in 252 batches, while
+another client offered other reads under acknowledged names. Jobs that had to finish also drew one or two kills or
+pauses of their own. *Fixed* is e1dd7b2 with the change that landed as 1f0b09e.
+
+**One defect: after a power cut, a finished OUT had an empty `run.json`.** The reports were written but never synced,
+and a finished job does not write them again. That struck 39 of the first 66 jobs, whose contigs and spectrum were
+right, but whose totals could not be checked. They are synced now, and the same seeds and faults left none empty. No
+local test would catch its return, since only state folders lose unsynced writes there.
+
+| Seeds | Build | Faults of hosts | Outcome |
+|---|---|---|---|
+| 101-166 | bc2e77d | 26 drawn at random | 66 right, 39 with that defect |
+| 201-214 | bc2e77d | one destroyed, and replaced by an empty one | 14 right |
+| 101-166 | fixed | the same 26 | 66 right |
+| 401-456 | fixed | 12 chosen by hand, some overlapping; five cut all power | 56 right, of which 2 met no fault |
+| 301-310 | fixed | two destroyed at once, and replaced | 4 failed loudly, 6 void |
+| 501-510 | fixed | two destroyed at once | 10 failed loudly |
+
+In those last ten, all 100 surviving nodes exited 1 and named the lost batches, and every OUT was empty. The 202 jobs
+that had to finish met these faults; in brackets, how many were hit on their leader's host.
+
+| Power, one | Power, all | Replaced | Paused | Cut off | Halved | Mute | Deaf | Slow disk |
+|---|---|---|---|---|---|---|---|---|
+| 52 (16) | 59 | 18 (6) | 34 (9) | 25 (3) | 36 | 28 (10) | 39 (10) | 31 (3) |
+
+None of the five promises was broken, in 105,117 acknowledgements, 3.7 million looked-up k-mers and 2,027 refused
+forgeries. Nine nodes of finished jobs exited 1: one missed the end, and eight came back to a finished OUT. Five jobs
+published on two hosts, the same bytes on each.
+
+**The void runs.** The forger sent the true start of an open stream before its forgery, and a batch that is sent again
+is copied again, to the next partner. So in five of seeds 301 to 310 the two hosts took no batch's last copy: the
+contigs were right, and the checker, told to expect a failure, said FAILED. The sixth was paused and had named its lost
+batch, but the pause began afresh when the second empty host joined, and the client stopped the job first. Such extra
+copies also make seeds below 400 a weaker test of promise 1. From 401 on, only closed streams were forged, and no true
+reads were sent with them.
+
+Full disks and skewed clocks were not repeated. Jobs shared disks, where one's sync also saves another's renames.
