@@ -47,7 +47,9 @@ is still told.
 
 The audit then found a wrong answer beside that. If rank 0 dies and its host's loop starts the next job, the new process
 passed for the old one come back, and the running job published its contigs in the next job's OUT. The ledger now has each
-member's OUT, and while any member of the team lives on, a successor with another is refused.
+member's OUT, and while any member of the team lives on, a successor with another is refused. The black-box checker
+failed that at once: a node that returns to a serving job may find its OUT finished, is told to choose another, and was
+then refused for doing so. Jobs with `--serve` are therefore exempt, and need a secret each.
 
 **What remains.** Of two nodes, if one brings the disk of another job with the same secret, nothing says which is right.
 They find no leader, and fail.
