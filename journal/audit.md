@@ -103,3 +103,28 @@ A third reviewer, on `9240ede`, with real processes on a busy machine. The check
 **One job's contigs in the next one's OUT.** A process with the same secret and options, and no reads of its own, is taken
 for the lost node come back. If its rank is 0, it publishes the running job in its own OUT, and all exit with 0. Nothing
 but the secret names a job, so the guide now asks for a new one each time. With that, the process was kept out.
+
+## After the last fixes
+
+A fourth reviewer, who wrote none of the code, on `7577be5`, with fresh seeds. Nothing was run twice to make it pass, and no
+promise was broken.
+
+| Check | Seen |
+|---|---|
+| `checker/run`, from seed 777000 | 200 of 200, partitions included: 44,025 acknowledgements and 5,057,935 k-mers looked up. 24 jobs ended without contigs |
+| `checker/audit`, 100 Mb on 64 nodes | 14 of 14 with seed 7771, against a new run of the reference. 9 of 9 more of `spilling`, `rotting` and `sniper`, with seeds 7772 to 7774 |
+| The simulator, from seed 50000 | 10,000 of 10,000: 9,255 published, and 745 had lost too much and said so |
+| `checker/mutants/run` | All three were caught, in 22, 7 and 14 of 24 schedules |
+| Rank 0 dies, and the next job's node comes with the same secret and another OUT | Refused 3 times of 3, and the running job published in its own OUT. A new secret also kept it out |
+| The same with `--serve` | **The running job's contigs landed in the next job's OUT**, in the one try. This is listed as not promised |
+
+| Change | Verdict |
+|---|---|
+| `spilling` and `rotting` have 96M (f4a47e8) | As strict as they once were. They damaged 3, 6, 5 and 6 files, and 640, 638, 640 and 640. The logs of the last three seeds were read: a checksum failed in two runs of `spilling`, and in all of `rotting` |
+| The reports are synced (1f0b09e) | Right by reading: the files, then the folder, then the contigs' name. No test would notice if it were undone |
+| A successor with another OUT is refused (8563a8d, 7577be5) | Right, but for `--serve`. By reading, OUTs are also free once every node has been restarted, which passes for resuming |
+| A node stuck amid join, and files that change early (da58263) | They only add: no older test's spot, limit or assertion changed, and they pass |
+| The balance tests' control, 2.0 for 2.5 (45c2380) | The reason is true: with that commit the unremedied inserts of `skew` fell from 2.84 to 2.39. It is looser, but still far above the 1.25 demanded of the remedies, which give at most 1.09 |
+
+**`sniper` mostly misses.** Of its 23 kills, 3 were noticed in join and 20 in publish or after it, so it says little
+about link and join at this size. The named tests and the simulator do strike those phases.
