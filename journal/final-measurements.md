@@ -1,9 +1,55 @@
 # Final measurements
 
-Commit `0e9579a` against `baseline` (`cfd9efd`), in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC
-cores. The inputs are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
+Against `baseline` (`cfd9efd`), in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
+are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
 
-## `wheat` 100 Mb, seed 23
+## At `7577be5`
+
+`wheat` 100 Mb, seed 53, with the commands given below for `0e9579a`. Every run of ours, the default assembly included,
+equals `thresh reference`. CPU time and memory are medians.
+
+| | Warm-up, s | Runs, s | Median, s | CPU s | GB |
+|---|---|---|---|---|---|
+| `baseline` | 2.51, 2.44 | 2.41, 2.46, 2.50, 2.48, 2.35, 2.37 | 2.44 | 62.2 | 5.8 |
+| `7577be5` | 2.29, 2.17 | 2.28, 2.21, 2.32, 2.28, 2.26, 2.26 | 2.27 | 54.9 | 5.7 |
+| Cuttlefish 3.1 | 16.6 | 16.8, 16.9, 16.0 | 16.8 | 232 | 1.8 |
+| 16 nodes | 2.25 | 2.34, 2.31, 2.29 | 2.31 | 56.9 | 6.0 |
+| 16 nodes, one killed late in the scatter | 2.66 | 2.71, 2.69, 2.63 | 2.69 | 64.4 | 6.0 |
+| 16 nodes, one killed late in counting | 2.66 | 2.73, 2.67, 2.64 | 2.67 | 66.6 | 5.6 |
+| 16 gzip files | 2.46 | 2.49, 2.47, 2.46 | 2.47 | 56.9 | 5.9 |
+| 2 gzip files | 4.43 | 4.53, 4.37, 4.49 | 4.49 | 62.9 | 5.8 |
+| Default assembly | 7.59 | 7.71, 7.63, 7.74 | 7.71 | 188 | 7.0 |
+
+That is 7% less time than `baseline` and 12% less CPU, nearly all of it in the scatter (0.75 s against 0.87) and counting
+(0.58 against 0.63). The greater gain is on [separate hosts](fresh-memory.md).
+
+`wheat` 500 Mb, seed 1, by `bench/scale/scale.py curve`, with state on ext4. The first run met memory that the machine had
+never used, and the 8 nodes condensed their piles.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 8 nodes, s | 14.9 | 11.0 | 10.8 |
+| 1,000 nodes, s | 30.9 | 25.3 | 23.6 |
+| Largest of the 1,000, MiB | 79.4 | 92.4 | 89.2 |
+
+| | Measured | Bar |
+|---|---|---|
+| Faster than Cuttlefish | 7.4 times, on 0.24 of its CPU time | 3, 0.6 |
+| Losing one node of 16 | 1.16 | 1.5 |
+| Two gzip files against 16 | 1.82 | 2 |
+| The default against `--unitigs -k 31` | 3.4 | 6 |
+| Bytes of memory an input base, for unitigs and by default | 1.44, 1.75 | 2 |
+| 1,000 nodes against 8 | 2.3 | 3 |
+| Busiest owner on `skew` at 100 Mb, bytes / work, at 64 and 1,000 nodes (one run each) | 1.03 / 1.04, 1.24 / 1.28 | 1.25, 2 |
+| The same on `motif` | 1.02 / 1.02, 1.20 / 1.28 | 1.25, 2 |
+| Bytes a k-mer and hop at 1,000 nodes, on `wheat` and `motif` | 1.23, 1.33 | 1.4 |
+
+On a machine that was busy with other work, one run of 1,000 nodes had no leader for over 30 s, and still finished. I
+suspect the council's syncs waiting behind the batches', but it did not recur.
+
+## At `0e9579a`
+
+### `wheat` 100 Mb, seed 23
 
 Scratch is on tmpfs. Each cell has wall seconds / CPU seconds / GB. Our memory is the sum of the nodes' peaks; files on
 tmpfs are counted for neither tool. The medians leave out the warm-up.
@@ -35,7 +81,7 @@ undisturbed run just before, and each report shows the loss during counting. Its
 
 They were run and timed by `bench/timing/tools.py`, and the kill is `Loss("count", 0.8)` of `bench/timing/losses.py`.
 
-## A thousand nodes: `wheat` 500 Mb, seed 1
+### A thousand nodes: `wheat` 500 Mb, seed 1
 
 State is on ext4. All three runs equal the reference's digest, `3eeef0f0fcc736ccf7f1abf78a5c45da`, which was made earlier.
 
@@ -49,7 +95,7 @@ State is on ext4. All three runs equal the reference's digest, `3eeef0f0fcc736cc
     reads wheat 500 1 I/wheat500
     bench/scale/scale.py --inputs I --scratch S --megabases 500 --nodes 1000 curve
 
-## Against MEGAHIT: `wheat` 5 Mb, seed 23
+### Against MEGAHIT: `wheat` 5 Mb, seed 23
 
 Wall / CPU seconds, with output on tmpfs and no warm-up. All six runs of ours equal `thresh reference`.
 
@@ -59,7 +105,7 @@ Wall / CPU seconds, with output on tmpfs and no warm-up. All six runs of ours eq
 | `thresh assemble --nodes 8 --threads 4` | 1.19 / 13.3 | 1.11 / 13.6 | 1.07 / 12.9 |
 | `thresh assemble` | 1.13 / 13.5 | 1.08 / 13.5 | 1.11 / 12.5 |
 
-## Against the bars
+### Against the bars
 
 | | Measured | Bar |
 |---|---|---|
