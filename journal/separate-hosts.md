@@ -22,7 +22,8 @@ seconds each, and spent the rest in the many small exchanges of joining and resc
 
 ## Weak scaling
 
-Each phase gives the median host's busy seconds and the slowest's, for the middle run.
+Each phase gives the median host's busy seconds and the slowest's, for the middle run. Those on 8 to 100 hosts are filed
+as `first-*`. [A later repeat](#weak-scaling-again) on other machines **missed the bar**.
 
 | Hosts | Seconds | ingest | scatter | count | link, join, publish | CPU-s a host | Peak GB |
 |---|---|---|---|---|---|---|---|
@@ -90,3 +91,68 @@ sending loses that advantage as its frames shrink, to 17 s on 100 hosts and 25 s
   scattered until all is read and sampled. So the server is the main limit but not yet the only one.
 
 These runs, and those on real faults, took about 483 core-hours.
+
+## Weak scaling again
+
+Commit `7577be5`, which reads past the page cache and condenses its piles ([fresh-memory.md](fresh-memory.md)), in turns
+with `0e17843`, which does neither. A new set of 100 hosts, and seeds 1531 to 1533. The 8 and the 32 were disjoint subsets
+of it, chosen by number before any run, and ran at the same time. Phases, CPU and memory are the median host's and the
+worst's, for the middle run or the first of two. These are `weak-*` and `before-*` in `bench/results/`.
+
+| Hosts | Seconds | ingest | scatter | count | link, join, publish | CPU-s a host | Peak GB |
+|---|---|---|---|---|---|---|---|
+| 8 | 24.4, 25.1, 25.2 | 3.6 / 4.6 | 12.2 / 12.5 | 2.5 / 3.4 | 2.3 / 2.7 | 20 / 22 | 0.8 / 0.9 |
+| 32 | 31.8, 34.6, 35.9 | 3.5 / 7.3 | 14.5 / 16.4 | 3.1 / 4.8 | 2.5 / 3.7 | 22 / 30 | 0.9 / 1.2 |
+| 100 | 38.6, 40.7, 43.5 | 3.4 / 8.3 | 16.2 / 18.5 | 2.9 / 5.3 | 2.8 / 5.1 | 24 / 32 | 0.8 / 1.9 |
+| 8, at `0e17843` | 31.6 | 8.5 / 9.8 | 13.1 / 13.2 | 3.1 / 3.7 | 2.3 / 2.9 | 28 / 31 | 1.9 / 1.9 |
+| 100, at `0e17843` | 50.4, 51.7 | 8.7 / 14.7 | 17.4 / 20.7 | 3.4 / 6.2 | 2.8 / 4.9 | 31 / 44 | 1.9 / 2.1 |
+
+**100 hosts take 1.62 times as long as 8, against a bar of 1.4: a miss.** Any pairing of the runs gives 1.53 to 1.78. The
+older commit gives 1.61 on the same hosts, so the changes did not cause it: they take a fifth off at both sizes, and more
+than half of the median host's memory. The earlier 1.37 came from other machines, and the ratio is not a property of the
+code alone.
+
+Of the 15.6 s between 8 hosts and 100, the scatter has 6.0, ingest 3.8, the graph phases 3.5 and counting 1.9.
+
+- **Every phase waits for the slowest host.** The median host's busy time grows only 1.23 times. In ingest it does not grow
+  at all, while the slowest goes from 1.3 times the median to 2.4. The 8 had none of the slowest machines.
+- **The median host's scatter grows by 4 s,** for 6% more bytes, as its frames shrink from 500 KB to 126 and 42. The frames
+  are the cause that we suspect; it was not isolated.
+
+Over the middle run, the median host of 8 was idle for 18% of the time and that of 100 for 35%, with 10% stolen from both.
+Measured from outside over the last half minute of the first run on 100, the median host used 80% of its CPU and 24% of
+its memory, page cache included, and the busiest 94% and 43%. In two runs node 0 alone peaked at 1.9 GB, as if it had
+chosen not to condense.
+
+### One very slow host
+
+The runs on 100 above came after one host was replaced. With it, every run had a fault that nobody injected. It took 16 s
+to ingest against a median of 3.9, and 9.3 s to count against 3.0.
+
+| Commit | Seconds | What happened in the scatter |
+|---|---|---|
+| `7577be5` | 43.5 | It was silent for 6 s and was dropped, and 99 hosts finished |
+| `7577be5` | 63.9 | A link to it timed out. It stayed, and every phase waited for it |
+| `0e17843` | 80.0 | The same |
+
+So a host three or four times slower than the rest costs more than a dead one: relief takes its batches, but it keeps its
+shards. Between these runs, one more never began. Our script started it while the last one's voters were still up, at the
+same addresses with the same secret. Most nodes did not join, and the one we looked at had said that it was left over from
+an earlier job.
+
+### The answers, a loss, and the default assembly
+
+| On 100 hosts, one run each | Seconds | Bar | Peak GB |
+|---|---|---|---|
+| A host destroyed 8 s into the scatter | 40.4 | 66 | 0.9 / 1.2 |
+| The default assembly, at k = 63, 113 and 127 | 108.1 | | 1.7 / 2.3 |
+
+The loss cost less than the spread between runs. On the first set of hosts, the default assembly took 92.8 s and peaked at
+4.5 GB; the older commit's was not run on these.
+
+- All nine runs of unitigs on 100 hosts, of both commits, gave the CRC-32 `4cc90bed`. The three on 32 agree too. On 8, every
+  part has the same SHA-256 in all four runs.
+- In every run, reads, bases and k-mer occurrences equal the simulator's totals, and each host that finished the job
+  checked its parts against the manifest. No single-machine reference was run on these inputs.
+
+These runs took about 75 core-hours.
