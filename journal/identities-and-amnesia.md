@@ -28,7 +28,8 @@ dies, and C returns empty. If C votes as C, then B is elected and the command is
 
 **What it cannot do.** An old copy that is revived because no quorum runs may undo commands. A seed that starts over a
 second late is a lost voter until it is recruited, a few syncs after the leader hears of it. The crate's documentation
-lists the guarantees.
+lists the guarantees. A test that kills the leader as soon as the first team shows met that window in 11 runs of 150 under load,
+and the survivors found no leader. So the first team now waits, for up to 5 s, until every voter has its seat.
 
 **Evidence.** `crates/council/tests/faults` runs real councils in simulated time: crashes, one-way cuts, lost, late and
 doubled messages, slow, failing, wiped and rolled-back disks. Every ledger ever shown must be a prefix of one history

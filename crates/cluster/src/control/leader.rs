@@ -138,6 +138,10 @@ impl Leader {
             let effects = office.coordinator.on(self.now(), Event::Committed(standing.ledger.clone()));
             office.queue(effects);
         }
+        if office.coordinator.is_council_whole() != standing.is_whole {
+            let effects = office.coordinator.on(self.now(), Event::CouncilWhole(standing.is_whole));
+            office.queue(effects);
+        }
         let latest = office.coordinator.bulletin(voters(standing));
         self.bulletin.send_if_modified(|known| {
             let is_news = known.as_ref().is_none_or(|known| known.edition != latest.edition);

@@ -35,6 +35,8 @@ pub(crate) enum Event {
     NotGone(usize),
     /// The ledger has changed.
     Committed(Arc<Ledger>),
+    /// Whether every voter now has its seat and answers.
+    CouncilWhole(bool),
     /// The last proposal has been committed or refused.
     Answered,
     /// A client has more reads to come.
@@ -93,6 +95,7 @@ pub(crate) struct Coordinator {
     complaints: Option<(Duration, BTreeSet<usize>)>,
     /// The accused whose probes are under way.
     probing: BTreeSet<usize>,
+    is_council_whole: bool,
     proposing: bool,
     stopping: bool,
     epoch_began: Duration,
@@ -123,6 +126,7 @@ impl Coordinator {
             departures: BTreeMap::new(),
             complaints: None,
             probing: BTreeSet::new(),
+            is_council_whole: true,
             proposing: false,
             stopping: false,
             epoch_began: now,
@@ -141,6 +145,7 @@ impl Coordinator {
             Event::Gone(node) => self.lose(node, "its process is gone"),
             Event::NotGone(node) => _ = self.probing.remove(&node),
             Event::Committed(ledger) => self.adopt(now, ledger),
+            Event::CouncilWhole(is_whole) => self.is_council_whole = is_whole,
             Event::Answered => self.proposing = false,
             Event::ClientSeen => self.client_seen = now,
             Event::Stop => self.stopping = true,

@@ -12,8 +12,13 @@ impl Coordinator {
     /// The number, incarnation and host of each node that is fit to vote. `None` while members are yet to be heard from.
     pub fn candidates(&self) -> Option<impl Iterator<Item = (usize, u64, &str)>> {
         let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains_key(node);
-        let is_known = self.ledger.view.epoch > 0 && self.ledger.view.members.keys().all(is_accounted_for);
+        let is_known = self.followers.len() == self.nodes()
+            || self.ledger.view.epoch > 0 && self.ledger.view.members.keys().all(is_accounted_for);
         is_known.then(|| self.followers.iter().map(|(&node, it)| (node, it.incarnation, it.location.host.as_str())))
+    }
+
+    pub fn is_council_whole(&self) -> bool {
+        self.is_council_whole
     }
 
     pub fn ledger(&self) -> &Ledger {

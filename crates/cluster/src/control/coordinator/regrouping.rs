@@ -152,7 +152,9 @@ impl Coordinator {
     /// Whether nodes that are all starting afresh may yet be joined by more.
     pub(super) fn is_gathering(&self, now: Duration) -> bool {
         let is_afresh = self.followers.values().all(|follower| follower.report.epoch == 0) && self.are_all_newcomers();
-        let may_more_come = self.followers.len() < self.nodes() && now < self.last_arrival + GATHERING;
+        // A seed that started too late for the founding has no seat yet. Until it has, one loss could end the council.
+        let lacks_voter = self.ledger.view.epoch == 0 && !self.is_council_whole;
+        let may_more_come = (self.followers.len() < self.nodes() || lacks_voter) && now < self.last_arrival + GATHERING;
         // One that has come is waited for, however long the council takes to commit its inputs.
         is_afresh && (may_more_come || self.followers.values().any(|follower| follower.inputs.is_some()))
     }
