@@ -128,3 +128,10 @@ promise was broken.
 
 **`sniper` mostly misses.** Of its 23 kills, 3 were noticed in join and 20 in publish or after it, so it says little
 about link and join at this size. The named tests and the simulator do strike those phases.
+
+## An epoch that went back
+
+A check of `1649eed` passed 159 of 160 fresh schedules. In seed 888112 all nodes were down, and two voters came back on old
+disks, so the ledger was rolled back and numbered a new team 5 although a team 6 had acknowledged batches. A client that had
+seen 6 waited for it in silence. Nothing wrong was published. A restarted node now reports the latest team noted on its
+disk, and the next is numbered above it. A team that a client heard of, but that never wrote its note, is still not known.

@@ -195,6 +195,7 @@ impl Follower {
             location: location.clone(),
             inputs: inputs.clone(),
             out: hash_of(&out.as_os_str().as_encoded_bytes()),
+            epoch_found: job.map_or(0, |job| self.store.latest_epoch_found(job)),
         });
         let sources_version = known.sources.map(|_| known.sources_version);
         let report = Report { is_disk_stuck: self.store.sync_age() > LEAST_PATIENCE, ..self.progress.report() };

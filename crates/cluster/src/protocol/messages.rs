@@ -61,6 +61,8 @@ pub(crate) struct Hello {
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
+    /// The latest epoch of that job which its disk shows. A ledger from an old disk may be behind it.
+    pub epoch_found: u64,
 }
 
 /// How a node's part in its epoch stands. The leader hears of a change at once.

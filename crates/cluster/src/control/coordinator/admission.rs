@@ -68,8 +68,19 @@ impl Coordinator {
         self.liveness.expect(node, now);
         self.last_arrival = now;
         let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
-        self.followers
-            .insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report, advancing: true });
+        self.followers.insert(
+            node,
+            Follower {
+                incarnation,
+                location,
+                out,
+                epoch_found: hello.epoch_found,
+                inputs,
+                beat_number: 0,
+                report,
+                advancing: true,
+            },
+        );
         Ok(())
     }
 

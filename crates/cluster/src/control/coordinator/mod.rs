@@ -70,6 +70,7 @@ struct Follower {
     incarnation: u64,
     location: Location,
     out: u64,
+    epoch_found: u64,
     /// Until the ledger holds them.
     inputs: Option<Vec<Declared>>,
     beat_number: u64,

@@ -90,7 +90,7 @@ impl Coordinator {
         let newcomers = members.len() - kept;
         let is_worth_admitting = newcomers > 0 && (is_idle || newcomers > kept / 3);
         // Only a council that has lost entries can be behind its nodes.
-        let latest = self.followers.values().map(|follower| follower.report.epoch).fold(old.epoch, u64::max);
+        let latest = self.followers.values().map(|it| it.report.epoch.max(it.epoch_found)).fold(old.epoch, u64::max);
         let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || latest > old.epoch;
         if !is_due || members.len() < self.config.terms.copies() {
             return None;

@@ -45,6 +45,7 @@ fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect
 fn report(coordinator: &mut Coordinator, now: Duration, node: usize, report: Report) -> Vec<Effect> {
     let hello = Hello {
         out: 0,
+        epoch_found: 0,
         job: coordinator.ledger().job,
         terms: coordinator.terms.clone(),
         location: Location::default(),
