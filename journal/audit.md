@@ -135,3 +135,9 @@ A check of `1649eed` passed 159 of 160 fresh schedules. In seed 888112 all nodes
 disks, so the ledger was rolled back and numbered a new team 5 although a team 6 had acknowledged batches. A client that had
 seen 6 waited for it in silence. Nothing wrong was published. A restarted node now reports the latest team noted on its
 disk, and the next is numbered above it. A team that a client heard of, but that never wrote its note, is still not known.
+Nor is one whose notes are all on disks that are lost or old too. The fix has no test of its own; that seed then passed four
+times of four, though it may not have met the race again.
+
+Of 80 further schedules on a debug build, 79 passed. In seed 999038 five of six nodes came back on old disks, and the one
+that had stayed up tripped a debug assertion of `openraft`, since committed entries had been undone. The others failed
+loudly, asking for their streams to be closed again. That is the known limit of old disks, and is not fixed.
