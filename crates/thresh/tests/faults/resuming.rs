@@ -1,9 +1,12 @@
 //! Every process is killed, and the same command is run again.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::time::SystemTime;
 
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use thresh_cluster::Phase;
 
 use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup};
@@ -106,4 +109,27 @@ fn a_command_that_names_fewer_files_is_refused() {
     job.setup.args = vec![FILE];
     job.start_all();
     job.fails_saying(&[STREAM, "no longer named"]);
+}
+
+/// A compressed file is read from its start again. A node that showed no progress meanwhile would be taken for stuck.
+#[test]
+fn reading_past_the_saved_batches_of_a_compressed_file_counts_as_progress() {
+    let mut job = Setup::nodes(1).without_stream().prepare();
+    let mut compressed = GzEncoder::new(File::create(job.path(FILE)).unwrap(), Compression::fast());
+    compressed.write_all(SAMPLE.text(FILE)).and_then(|()| compressed.finish()).unwrap();
+    let segments = |job: &Job| {
+        let names = fs::read_dir(job.path("state/node-0")).unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("batches-")).count()
+    };
+    job.start_all();
+    let epoch = job.run_until([0], Spot::LATE_INGEST);
+    job.kill([0]);
+    assert_eq!(segments(&job), 1);
+
+    job.hold(0, Spot::new(Phase::Ingest, Spot::LATE_INGEST.steps / 2).after_epoch(epoch));
+    job.start_all();
+    job.await_hold(0);
+    assert_eq!(segments(&job), 1, "it showed progress only once it had new batches to save");
+    job.release_all();
+    job.succeeds();
 }

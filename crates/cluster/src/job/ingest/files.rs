@@ -45,9 +45,13 @@ pub(super) fn read(
     let inflating = Workload::of(crew.config(), 0).inflating_threads(crew.config().memory);
     let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
     crew.team.map(wholes, |source| {
-        let save_if_missing = |ordinal, batch| match censuses[source].holds(ordinal) {
-            true => Ok(()),
-            false => save(source, ordinal, batch),
+        let save_if_missing = |ordinal, batch| {
+            if !censuses[source].holds(ordinal) {
+                return save(source, ordinal, batch);
+            }
+            // It may take minutes to get to the first missing batch, and a member that shows no progress is left out.
+            crew.reporter.advance();
+            Ok(())
         };
         read_whole(crew, &sources[source], threads, save_if_missing)
     })?;
