@@ -8,7 +8,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use thresh_reads::{Batch, Input, InputError};
 
-pub(crate) const TYPICAL_COMPRESSION: u64 = 5;
+/// Bytes of text for each byte of a compressed file.
+const TYPICAL_COMPRESSION: u64 = 5;
 
 /// Names a source of one job, across restarts.
 pub type SourceId = u64;
@@ -94,6 +95,11 @@ impl FileFacts {
         Ok(Self { size: input.size(), modified, fingerprint: input.fingerprint(), batches: input.batches(batch_size) })
     }
 
+    /// Exact for a plain file, and a guess for a compressed one.
+    pub(crate) fn likely_text_bytes(&self) -> u64 {
+        if self.batches.is_some() { self.size } else { self.size * TYPICAL_COMPRESSION }
+    }
+
     /// Whether the file has been written to or replaced since. One that has been removed is still as it was.
     pub(crate) fn are_outdated(&self, path: &Path) -> bool {
         size_and_time(path).is_some_and(|seen| seen != (self.size, self.modified))
@@ -129,10 +135,10 @@ pub struct Declared {
 }
 
 impl Declared {
-    /// A guess from a file's size, in which a base has a quality too. Of a stream, nothing is known.
+    /// A guess from a file's size: half of FASTQ is bases. It is 0 for a stream.
     pub fn likely_bases(&self) -> u64 {
         let Supply::File(facts) = self.supply else { return 0 };
-        facts.size * if facts.batches.is_some() { 1 } else { TYPICAL_COMPRESSION } / 2
+        facts.likely_text_bytes() / 2
     }
 
     /// Batches belong to one job alone. Only its ledger has the time of modification by which a change to the middle of

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
-use crate::source::{Extent, Source, TYPICAL_COMPRESSION, list_numbers};
+use crate::source::{Extent, Source, list_numbers};
 use crate::store::Held;
 
 /// What is known of one source: by one member, or, once merged, by all.
@@ -123,7 +123,7 @@ pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> 
             Some(batches) => {
                 census.missing().for_each(|ordinal| assign(Errand::Batch { source, ordinal }, 1 + facts.size / batches))
             }
-            None => assign(Errand::Whole { source }, 1 + TYPICAL_COMPRESSION * facts.size),
+            None => assign(Errand::Whole { source }, 1 + facts.likely_text_bytes()),
         }
     }
     errands

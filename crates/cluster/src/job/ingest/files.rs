@@ -13,9 +13,12 @@ use crate::job::copies::Copies;
 use crate::job::crew::Crew;
 use crate::memory::Workload;
 use crate::protocol::ledger::Outcome;
-use crate::source::{BatchId, Declared, Extent, Source, Supply};
+use crate::source::{BatchId, Declared, Extent, FileFacts, Source, Supply};
 
-/// `files` are as this member saw them for the census.
+/// Sampling a file with this much text takes under a hundredth of the time of reading it.
+const SAMPLED_FROM_BYTES: u64 = 1 << 30;
+
+/// Runs this member's errands, and waits for their second copies. `files` are as it saw them for the census.
 pub(super) fn read(
     crew: &Crew,
     sources: &[Source],
@@ -64,7 +67,7 @@ pub(super) fn read(
     copies.finish()
 }
 
-/// Keeps what has just been read from being saved if it may be of another version of the file. The next census tells.
+/// A batch that may be of another version of the file must not be saved. The next census finds out whether it was.
 fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
     let name = &source.declared.name;
     match files.iter().find(|file| file.name == *name).map(|file| &file.supply) {
@@ -75,17 +78,28 @@ fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
     }
 }
 
+/// Gives `take` every batch of a file, from its start.
 fn read_whole(
     crew: &Crew,
     source: &Source,
     threads: usize,
     take: impl Fn(u64, Batch) -> Result<()> + Sync,
 ) -> Result<()> {
-    let text_bytes = Input::open(&source.declared.name).map_or(0, |input| input.estimated_text_bytes());
-    crew.reporter.expect(text_bytes.div_ceil(source.declared.batch_size) as usize);
+    crew.reporter.expect(likely_batches(source) as usize);
     let take = |ordinal, batch| crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
     let read = thresh_reads::for_each_batch(&source.declared.name, source.declared.batch_size, threads, take);
     read.map(drop).map_err(|halt| halt.interrupt(crew))
+}
+
+/// For the progress bar alone. Only a file that takes long to read is worth sampling for a better guess.
+fn likely_batches(source: &Source) -> u64 {
+    let mut text_bytes = source.facts().map_or(0, FileFacts::likely_text_bytes);
+    if text_bytes >= SAMPLED_FROM_BYTES
+        && let Ok(input) = Input::open(&source.declared.name)
+    {
+        text_bytes = input.estimated_text_bytes();
+    }
+    text_bytes.div_ceil(source.declared.batch_size)
 }
 
 /// Why reading stopped.
@@ -101,7 +115,7 @@ impl Halt {
     fn interrupt(self, crew: &Crew) -> Interrupted {
         match self {
             Halt::Input(error) if error.is_bad_content() => {
-                // Bad input has the job's state discarded, which must not befall reads that were acknowledged.
+                // After `BadInput` the job's state is removed, and acknowledged reads would go with it.
                 let has_streams = crew.station.sources().iter().any(Source::is_stream);
                 let outcome = if has_streams { Outcome::Failed } else { Outcome::BadInput };
                 crew.fail(outcome(error.to_string()))
@@ -112,7 +126,8 @@ impl Halt {
     }
 }
 
-/// Of those batches of the file, as it is now, that the team holds.
+/// Reads the file as it is now, and gives the extent of those of its batches that the team holds. If the team holds
+/// all, that includes any further ones, which show that it has grown.
 pub(super) fn extent_of(crew: &Crew, source: &Source, census: &Census) -> Result<Extent> {
     let extent = Mutex::new(Extent::default());
     read_whole(crew, source, crew.team.threads(), |ordinal, batch| {
