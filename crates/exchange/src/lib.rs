@@ -17,6 +17,12 @@
 //!   ahead to a later step. The stream's own flow control then holds the sender back.
 //! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
 //!   wait only for a [`Sink`]; and on each link, all frames of a step precede those of the next.
+//!
+//! # Modules
+//!
+//! A `team` posts parcels to its `switch`, which gathers them into an `outgoing` `frame` for their next hop on the
+//! `grid`. Each `link` writes those with its `writer`, and puts the frames that it reads in `sequence`. `ends` says
+//! when a full exchange is over, and `tree` is the light one.
 
 mod ends;
 mod frame;
@@ -24,8 +30,10 @@ mod gauges;
 mod grid;
 mod in_memory;
 mod link;
+mod outgoing;
 mod scheduler;
 mod sequence;
+mod setup;
 mod switch;
 mod team;
 mod tree;
@@ -34,7 +42,8 @@ mod writer;
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
-pub use team::{Interrupter, Parcel, Post, Setup, Team};
+pub use setup::Setup;
+pub use team::{Interrupter, Post, Team};
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -42,6 +51,17 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Connection for T {}
+
+/// A parcel that has arrived.
+#[derive(Debug)]
+pub struct Parcel {
+    /// The sender's rank.
+    pub from: usize,
+    /// Whatever the sender chose.
+    pub tag: u64,
+    /// The content.
+    pub bytes: Vec<u8>,
+}
 
 /// Takes the parcels of one step as they arrive, on several threads at once.
 pub trait Sink: Send + Sync {

@@ -9,8 +9,9 @@ use tokio::time::timeout;
 
 use crate::ends::Event;
 use crate::frame::{self, Envelope, Frame, Kind};
+use crate::outgoing::Outgoing;
 use crate::sequence::{Arrival, Sequence};
-use crate::switch::{Outgoing, Switch};
+use crate::switch::Switch;
 use crate::writer::Writer;
 use crate::{Interrupted, Result};
 

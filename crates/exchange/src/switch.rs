@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::ends::{Effect, Ends, Event};
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
+use crate::outgoing::{Claim, Outgoing};
 use crate::writer::Writer;
 use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
@@ -17,45 +18,7 @@ const LARGEST_FRAME: usize = 256 << 10;
 /// A frame that outgrows this is likely to be filled.
 const SMALL_FRAME: usize = 4 << 10;
 
-/// A frame under construction, or on its way to a link's writer.
-pub(crate) struct Outgoing {
-    pub frame: Vec<u8>,
-    pub step: u32,
-    pub kind: Kind,
-    /// The part of the send budget that it holds until it is dropped.
-    claim: Option<Claim>,
-}
-
-impl Outgoing {
-    pub fn new(step: u32, kind: Kind, room: usize) -> Self {
-        Self { frame: frame::begin(room), step, kind, claim: None }
-    }
-}
-
-/// A part of the send budget.
-pub(crate) struct Claim {
-    permit: OwnedSemaphorePermit,
-    gauges: Arc<Gauges>,
-}
-
-impl Claim {
-    pub fn new(permit: OwnedSemaphorePermit, gauges: &Arc<Gauges>) -> Self {
-        gauges.buffer(permit.num_permits());
-        Self { permit, gauges: gauges.clone() }
-    }
-
-    fn merge(&mut self, mut other: Self) {
-        let all = other.permit.num_permits();
-        self.permit.merge(other.permit.split(all).expect("it has that many"));
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.gauges.unbuffer(self.permit.num_permits());
-    }
-}
-
+/// The way to one peer.
 pub(crate) struct Port {
     pub peer: usize,
     pub hop: Hop,
@@ -85,8 +48,8 @@ impl Port {
         self.unwritten.fetch_sub(1, SeqCst);
     }
 
-    /// Writes a parcel on this thread, unless a frame waits, which might be one of an earlier step. Then it gives the
-    /// claim back.
+    /// Writes a parcel on this thread. If a frame is waiting, which might be one of an earlier step, it writes nothing
+    /// and gives the claim back.
     fn write(&self, step: u32, parcel: Envelope, claim: Claim) -> Option<Claim> {
         let _turn = self.turn.lock();
         let writer = self.writer.upgrade().and_then(|writer| writer.try_lock_owned().ok());
@@ -194,7 +157,8 @@ impl Switch {
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
         let claim = Claim::new(permit, &self.gauges);
         let fills_frame = 2 * parcel.size() > self.frame_size;
-        if let Some(claim) = if fills_frame { port.write(step, parcel, claim) } else { Some(claim) } {
+        let unwritten = if fills_frame { port.write(step, parcel, claim) } else { Some(claim) };
+        if let Some(claim) = unwritten {
             self.stage(port, step, parcel, claim);
         }
         Ok(())

@@ -16,32 +16,14 @@ use tokio::time::Instant;
 use crate::ends::Event;
 use crate::frame::{Envelope, Kind};
 use crate::link::Link;
-use crate::switch::{Outgoing, Switch};
+use crate::outgoing::Outgoing;
+use crate::switch::Switch;
 use crate::tree::Sorting;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Grid, Interrupted, Result, Scheduler, Sink};
+use crate::{Connection, Gauges, Interrupted, Parcel, Result, Scheduler, Setup, Sink};
 
 /// One node passes on about so many bytes in the time that each frame of an empty exchange costs the team.
 const LIGHT_BYTES_PER_END_MARK: u64 = 64;
-
-/// What a node needs to take its place in a team.
-#[derive(Clone)]
-pub struct Setup {
-    /// Its place, from 0.
-    pub rank: usize,
-    /// The team's links.
-    pub grid: Grid,
-    /// The threads that its program may keep busy.
-    pub threads: usize,
-    /// The bytes that may wait to be written, to all peers together.
-    pub send_budget: usize,
-    /// How long a link may be silent.
-    pub patience: Duration,
-    /// Holds the program while it waits.
-    pub scheduler: Arc<dyn Scheduler>,
-    /// Where traffic is counted.
-    pub gauges: Arc<Gauges>,
-}
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -54,17 +36,6 @@ pub struct Team {
     steps: AtomicU32,
     barrier_nanos: AtomicU64,
     _tasks: JoinSet<()>,
-}
-
-/// A parcel that has arrived.
-#[derive(Debug)]
-pub struct Parcel {
-    /// The sender's rank.
-    pub from: usize,
-    /// Whatever the sender chose.
-    pub tag: u64,
-    /// The content.
-    pub bytes: Vec<u8>,
 }
 
 impl Sink for Mutex<Vec<Parcel>> {
@@ -104,7 +75,7 @@ impl Interrupter {
 }
 
 impl Team {
-    /// Serves one connection to each of [`Grid::peers`], given in that order, on the current Tokio runtime.
+    /// Serves one connection to each of [`Grid::peers`](crate::Grid::peers), given in that order, on the current Tokio runtime.
     pub fn new(setup: Setup, connections: Vec<impl Connection>) -> Self {
         let peers = setup.grid.peers(setup.rank);
         assert_eq!(peers.len(), connections.len(), "one connection for each peer");

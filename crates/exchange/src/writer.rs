@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frame::{self, Envelope, Kind};
-use crate::switch::{Claim, Outgoing};
+use crate::outgoing::{Claim, Outgoing};
 
 pub(crate) struct Writer {
     stream: Pin<Box<dyn AsyncWrite + Send>>,

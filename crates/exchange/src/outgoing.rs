@@ -1,0 +1,47 @@
+//! A frame that has yet to be written, and the part of the send budget that it holds until then.
+
+use std::sync::Arc;
+
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::frame::{self, Kind};
+use crate::gauges::Gauges;
+
+/// A frame under construction, or on its way to a link's writer.
+pub(crate) struct Outgoing {
+    pub frame: Vec<u8>,
+    pub step: u32,
+    pub kind: Kind,
+    /// The part of the send budget that it holds until it is dropped.
+    pub claim: Option<Claim>,
+}
+
+impl Outgoing {
+    pub fn new(step: u32, kind: Kind, room: usize) -> Self {
+        Self { frame: frame::begin(room), step, kind, claim: None }
+    }
+}
+
+/// A part of the send budget.
+pub(crate) struct Claim {
+    permit: OwnedSemaphorePermit,
+    pub gauges: Arc<Gauges>,
+}
+
+impl Claim {
+    pub fn new(permit: OwnedSemaphorePermit, gauges: &Arc<Gauges>) -> Self {
+        gauges.buffer(permit.num_permits());
+        Self { permit, gauges: gauges.clone() }
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        let all = other.permit.num_permits();
+        self.permit.merge(other.permit.split(all).expect("it has that many"));
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.gauges.unbuffer(self.permit.num_permits());
+    }
+}

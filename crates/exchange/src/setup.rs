@@ -1,0 +1,25 @@
+//! What a team is formed with.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Gauges, Grid, Scheduler};
+
+/// What a node needs to take its place in a team.
+#[derive(Clone)]
+pub struct Setup {
+    /// Its place, from 0.
+    pub rank: usize,
+    /// The team's links.
+    pub grid: Grid,
+    /// The threads that its program may keep busy.
+    pub threads: usize,
+    /// The bytes that may wait to be written, to all peers together.
+    pub send_budget: usize,
+    /// How long a link may be silent.
+    pub patience: Duration,
+    /// Holds the program while it waits.
+    pub scheduler: Arc<dyn Scheduler>,
+    /// Where traffic is counted.
+    pub gauges: Arc<Gauges>,
+}
