@@ -128,7 +128,7 @@ impl File for fs::File {
 
     #[cfg(target_os = "linux")]
     fn uncache(&self) {
-        // SAFETY: it takes no pointer, and the descriptor is open for as long as `self` is borrowed.
-        unsafe { libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(self), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        // It is only advice, and the sync's own failure is what gets reported.
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -38,12 +38,6 @@ impl Summary {
         let short = self.short.iter().map(|(&length, count)| u64::from(length).saturating_sub(overlap) * count);
         short.sum::<u64>() + self.long_bases - self.long_count * overlap
     }
-
-    /// Ascending pairs of a stretch length and its count. All stretches longer than 512 appear under their mean.
-    pub fn lengths(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
-        let long = self.long_bases.checked_div(self.long_count).map(|mean| (mean, self.long_count));
-        self.short.iter().map(|(&length, &count)| (u64::from(length), count)).chain(long)
-    }
 }
 
 /// A summary in the making, dense so that a stretch costs one increment.

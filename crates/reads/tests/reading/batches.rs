@@ -20,7 +20,7 @@ pub fn assert_holds(batch: &Batch, reads: &[Vec<u8>]) {
     let summary = batch.summary();
     assert_eq!((summary.reads, summary.bases), (reads.len() as u64, reads.concat().len() as u64));
     assert!(stretches.packed.len() >= summary.bases.div_ceil(4) as usize + Stretches::PADDING);
-    assert_eq!(summary.lengths().map(|(_, count)| count).sum::<u64>(), expected.len() as u64);
+    assert_eq!(summary.kmers(1) - summary.kmers(2), expected.len() as u64);
     for k in [1, 15, 31, 127] {
         assert_eq!(summary.kmers(k), expected.iter().flat_map(|stretch| stretch.windows(k)).count() as u64);
     }
