@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, Supply};
 
 use crate::args::Job;
@@ -15,8 +15,8 @@ pub struct Pipe {
     pub batch_size: u64,
 }
 
-/// `earlier` is what was declared when this state folder was first used. A pipe's stream is named for its path and for
-/// `reader`, since each host's is its own.
+/// Gives the inputs, and the pipes that feed some of them. `earlier` is what was declared when this state folder was
+/// first used. A pipe's stream is named by its path followed by `reader`, since one path is another pipe on each host.
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
     let stream = |name| Declared { name, supply: Supply::Stream, batch_size };
@@ -48,6 +48,12 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Dec
         }
     }
     Ok((inputs, pipes))
+}
+
+/// Refuses a job that names nothing to read.
+pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
+    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    Ok(())
 }
 
 /// Whether a job begun with `earlier` can go on with `inputs`, with nothing read through again.

@@ -69,7 +69,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
     }
 
-    // Or another program could be given the port of a dead node, which then could not be restarted.
+    // These keep a dead node's port from being given to another program, so that the node can be restarted.
     let ports: Vec<_> = (0..nodes).map(|_| Reservation::new()).collect::<Result<_, _>>()?;
     let peers: Vec<_> = ports.iter().map(Reservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
@@ -98,7 +98,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
 /// Looks at the inputs, and makes sure that there is room to save them.
 fn admit(job: &Job, state: &StateDir, earlier: Option<&Launch>, nodes: usize) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let (inputs, pipes) = inputs::declare(job, earlier.map_or(&[], |earlier| &earlier.config.inputs), "")?;
-    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    inputs::ensure_any(&inputs)?;
     state.ensure_room(&inputs, nodes, nodes)?;
     Ok((inputs, pipes))
 }
@@ -183,7 +183,8 @@ impl Children {
         Ok((children, outcome))
     }
 
-    /// A child is killed when the thread that started it ends, so only the main thread and the global pool may call this.
+    /// A child is killed when the thread that started it ends, so only the main thread and the global pool may call
+    /// this.
     fn spawn(&self, node: usize, listener: TcpListener) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
         command

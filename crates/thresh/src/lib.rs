@@ -5,8 +5,9 @@
 //! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `member` |
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
 //! | `args`, `inputs`, `setup` | From the command line to a node's configuration |
-//! | `state`, `output` | The two folders of a job |
+//! | `state`, `output`, `claim` | The two folders of a job, and the locks on them |
 //! | `machine`, `allocation`, `memory`, `volume` | What there is to work with, and how much there is to do |
+//! | `log` | Messages on standard error |
 
 mod allocation;
 mod args;
@@ -34,7 +35,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use thresh_cluster::Platform;
 use tracing::Level;
 
-/// Has the last word on what a node runs on. The fault tests put a network and a disk that fail in its way.
+/// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
 pub type Refit = fn(Platform) -> Platform;
 
 const FIRST_STEPS: &str = "\
@@ -137,7 +138,7 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
 
 fn reference(args: &args::Reference) -> Result<()> {
     let (options, paths) = (args.assembly.options()?, args.assembly.paths()?);
-    anyhow::ensure!(!paths.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    inputs::ensure_any(&paths)?;
     output::check(&args.assembly)?;
     let _claim = claim::Claim::alone(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;

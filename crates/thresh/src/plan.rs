@@ -1,6 +1,8 @@
 //! `thresh plan`: what a job will need, judged from the start of each file by the model that nodes themselves go by.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::io::{Write, stdout};
+
+use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use serde::Serialize;
 use thresh_cluster::{Workload, mebibytes};
@@ -10,8 +12,8 @@ use thresh_rules::Options;
 use thresh_table::Sample;
 
 use crate::args::{Assembly, MOST_NODES, parse_size};
-use crate::machine;
 use crate::volume::Volume;
+use crate::{inputs, machine};
 
 /// With fewer, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
@@ -62,11 +64,11 @@ struct Plan {
 
 pub fn run(args: &Args) -> Result<()> {
     let paths = args.assembly.paths()?;
-    ensure!(!paths.is_empty(), "no reads were given; name FASTQ or FASTA files");
+    inputs::ensure_any(&paths)?;
     let volumes: Vec<_> = paths.par_iter().map(|path| Volume::of(path)).collect::<Result<_>>()?;
     let plan = Plan::new(args, &volumes)?;
-    println!("{}", if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() });
-    Ok(())
+    let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
+    Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
 
 impl Plan {

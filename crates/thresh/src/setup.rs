@@ -49,37 +49,23 @@ impl Share {
     }
 }
 
-/// The configuration that all nodes on this machine have in common.
-pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &[u8], share: Share) -> Result<Config> {
+/// The configuration that all nodes on this machine have in common. Each fills in its own number, incarnation and
+/// folder. Nodes take each other for parts of one job if they have the same `identity`, which includes the secret.
+pub fn configure(
+    job: &Job,
+    peers: Vec<String>,
+    inputs: Vec<Declared>,
+    identity: &[u8],
+    share: Share,
+) -> Result<Config> {
     let cluster = &job.cluster;
     ensure!(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
         "--send-buffer must be from 4K to 1G"
     );
-    let uses = |mechanism| !cluster.without.contains(&mechanism);
-    let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
-        (true, true) => Routing::Auto,
-        (_, false) => Routing::Direct,
-        (false, true) => Routing::TwoHop,
-    };
-    let remedies = Remedies {
-        combine: uses(Mechanism::Combining),
-        split: uses(Mechanism::Splitting),
-        weigh: uses(Mechanism::Weighing),
-    };
     let mut config = Config {
-        job_id: xxhash_rust::xxh3::xxh3_64_with_seed(secret, peers.len() as u64),
-        terms: Terms {
-            options: job.assembly.options()?,
-            peers,
-            own_inputs: cluster.peers.is_some(),
-            serve: cluster.serve,
-            parts: cluster.parts,
-            routing,
-            remedies,
-            relief_from: uses(Mechanism::Relief).then_some(RELIEF_FROM_BATCHES),
-            spare_shards: uses(Mechanism::Spares),
-        },
+        job_id: xxhash_rust::xxh3::xxh3_64_with_seed(identity, peers.len() as u64),
+        terms: terms(job, peers)?,
         node: 0,
         incarnation: 0,
         location: Location {
@@ -97,4 +83,30 @@ pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, secret: &
     config.send_budget =
         cluster.send_buffer.map_or_else(|| Workload::of(&config, 0).usual_send_budget(), |bytes| bytes as usize);
     memory::check(&config).map(|()| config)
+}
+
+fn terms(job: &Job, peers: Vec<String>) -> Result<Terms> {
+    let cluster = &job.cluster;
+    let uses = |mechanism| !cluster.without.contains(&mechanism);
+    let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
+        (true, true) => Routing::Auto,
+        (_, false) => Routing::Direct,
+        (false, true) => Routing::TwoHop,
+    };
+    let remedies = Remedies {
+        combine: uses(Mechanism::Combining),
+        split: uses(Mechanism::Splitting),
+        weigh: uses(Mechanism::Weighing),
+    };
+    Ok(Terms {
+        options: job.assembly.options()?,
+        peers,
+        own_inputs: cluster.peers.is_some(),
+        serve: cluster.serve,
+        parts: cluster.parts,
+        routing,
+        remedies,
+        relief_from: uses(Mechanism::Relief).then_some(RELIEF_FROM_BATCHES),
+        spare_shards: uses(Mechanism::Spares),
+    })
 }

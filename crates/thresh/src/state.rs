@@ -5,7 +5,7 @@
 //! peers         every node's address, for clients
 //! launch.json   what `assemble` gave the nodes that it started
 //! meeting-*/    where the tasks of `srun` find each other
-//! node-N/       one node's saved batches and council log, and its `pid`
+//! node-N/       one node's saved batches and council log, its `pid`, and notes on what it was started with
 //! ```
 
 use std::fs::{self, DirBuilder};

@@ -66,7 +66,7 @@ pub fn submit_all(
     })
 }
 
-/// Cuts reads into batches, and visits each.
+/// Cuts reads into batches, visits each, and gives their number and digest.
 pub fn measure(
     batch_size: u64,
     name: &str,

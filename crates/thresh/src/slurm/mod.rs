@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::Outcome;
+use thresh_cluster::{Config, Declared, Outcome};
 
-use self::meeting::{Card, Meeting};
+use self::meeting::{Card, Meeting, Roster};
 pub use self::step::Step;
 use crate::args::Job;
 use crate::client::pipes::Pipes;
@@ -25,6 +25,7 @@ use crate::{Refit, inputs, machine, output, setup};
 /// Names the council whose log is in a node's folder.
 const LINEAGE: &str = "lineage.json";
 
+/// One of the tasks of `srun`.
 pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     job.assembly.options()?;
     output::check(&job.assembly)?;
@@ -32,17 +33,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(&shared.0), StateDir::create)?;
     let _claim = state.claim_for(step.task, &job.assembly.out)?;
     let own = StateDir(state.node(step.task));
-    let earlier = own.first_inputs();
-    let (inputs, pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), "")?;
-    ensure!(!inputs.is_empty(), "no reads were given; name FASTQ or FASTA files");
-    ensure!(
-        pipes.is_empty(),
-        "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
-    );
-    if job.assembly.force && earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs)) {
-        state.remove_nodes(step.task..step.task + 1);
-    }
-    state.ensure_room(&inputs, step.tasks_here, step.tasks)?;
+    let inputs = admit(job, step, &state)?;
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = member::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
@@ -64,11 +55,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
         tracing::info!("tasks keep their state in {}", state.0.display());
     }
 
-    let identity = [&secret[..], &roster.lineage.to_le_bytes()].concat();
-    let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };
-    let mut config = setup::configure(job, roster.peers.clone(), inputs, &identity, share)?;
-    config.location.host = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
-    tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
+    let config = configure(job, step, roster, inputs, &secret)?;
     let member = Member { config, rank: step.task, state, listener, secret_file, shows_progress };
     let outcome = member.serve(job, Pipes::default(), refit)?;
     meeting.clear();
@@ -78,6 +65,32 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
     member::conclude(outcome)
+}
+
+/// Looks at the inputs, discards this task's saved batches of others if forced to, and makes sure that there is room.
+fn admit(job: &Job, step: &Step, state: &StateDir) -> Result<Vec<Declared>> {
+    let earlier = StateDir(state.node(step.task)).first_inputs();
+    let (inputs, pipes) = inputs::declare(job, earlier.as_deref().unwrap_or_default(), "")?;
+    inputs::ensure_any(&inputs)?;
+    ensure!(
+        pipes.is_empty(),
+        "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
+    );
+    if job.assembly.force && earlier.is_some_and(|earlier| !inputs::are_same(&earlier, &inputs)) {
+        state.remove_nodes(step.task..step.task + 1);
+    }
+    state.ensure_room(&inputs, step.tasks_here, step.tasks)?;
+    Ok(inputs)
+}
+
+/// The lineage is part of the job's identity, so that a new council ignores the logs of an earlier one.
+fn configure(job: &Job, step: &Step, roster: Roster, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
+    let identity = [secret, &roster.lineage.to_le_bytes()].concat();
+    let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };
+    let mut config = setup::configure(job, roster.peers, inputs, &identity, share)?;
+    config.location.host = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
+    tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
+    Ok(config)
 }
 
 /// A folder on this machine's own disk, named so that a later attempt at the same output finds it again.
