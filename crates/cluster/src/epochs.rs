@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::control::progress::{Progress, Reporter};
 use crate::job::crew::{Crew, Station};
-use crate::job::{self, Memory};
+use crate::job::{self, Kept};
 use crate::platform::Network;
 use crate::protocol::Purpose;
 use crate::protocol::messages::{Bulletin, Roster, State};
@@ -51,7 +51,9 @@ impl Lobby {
                 // If the wish has been given up, the link is closed.
                 let _ = wish.send(stream);
             }
-            (Some(later), _) if later.0.0 == job && later.0.1 > epoch => drop(meetings.insert(from, later)),
+            (Some(later @ ((of_job, of_epoch), _)), _) if of_job == job && of_epoch > epoch => {
+                meetings.insert(from, later);
+            }
             (_, new) => drop(meetings.insert(from, ((job, epoch), new))),
         }
     }
@@ -77,8 +79,8 @@ impl Epochs {
     /// Never returns.
     pub async fn run(self) {
         let mut bulletins = self.station.bulletin.clone();
-        // The program of one epoch hands its memory to that of the next.
-        let mut memory: BoxFuture<Memory> = async { Memory::default() }.boxed();
+        // The program of one epoch hands what it has kept to that of the next.
+        let mut kept: BoxFuture<Kept> = async { Kept::default() }.boxed();
         let mut epoch = 0;
         loop {
             let Ok(bulletin) = bulletins.wait_for(|it| it.roster.epoch > epoch).await.map(|it| it.clone()) else {
@@ -89,13 +91,13 @@ impl Epochs {
             self.station.desk.send_replace(None);
             if bulletin.admitted {
                 let superseded = async { drop(bulletins.wait_for(|it| it.roster.epoch > epoch).await) };
-                tokio::select! { biased; () = superseded => {}, () = self.take_part(bulletin, &mut memory) => {} }
+                tokio::select! { biased; () = superseded => {}, () = self.take_part(bulletin, &mut kept) => {} }
             }
         }
     }
 
     /// Never returns, and may be cancelled at any point.
-    async fn take_part(&self, bulletin: Bulletin, memory: &mut BoxFuture<'static, Memory>) {
+    async fn take_part(&self, bulletin: Bulletin, kept: &mut BoxFuture<'static, Kept>) {
         let reporter = self.progress.begin_epoch(bulletin.roster.epoch);
         let members = bulletin.roster.members(self.station.config.terms.peers.len());
         let (team, _links) = match self.form_team(&bulletin, &members).await {
@@ -106,8 +108,8 @@ impl Epochs {
             }
         };
         if let Some(Membership(team)) = &team {
-            let kept = (&mut *memory).await;
-            *memory = self.start_program(team.clone(), bulletin.roster, reporter.clone(), kept);
+            let handed_on = (&mut *kept).await;
+            *kept = self.start_program(team.clone(), bulletin.roster, reporter.clone(), handed_on);
             let cause = team.interruption().await;
             report(&reporter, &members, cause);
         }
@@ -152,15 +154,15 @@ impl Epochs {
         team: Arc<Team>,
         roster: Roster,
         reporter: Reporter,
-        mut memory: Memory,
-    ) -> BoxFuture<'static, Memory> {
+        mut kept: Kept,
+    ) -> BoxFuture<'static, Kept> {
         let station = self.station.clone();
         let program = move || {
             let crew = Crew::muster(station, team.clone(), roster, reporter);
-            if let Err(cause) = crew.and_then(|crew| job::assemble(&crew, &mut memory)) {
+            if let Err(cause) = crew.and_then(|crew| job::assemble(&crew, &mut kept)) {
                 team.interrupter().interrupt(cause);
             }
-            memory
+            kept
         };
         self.station.scheduler.offload(program).boxed()
     }

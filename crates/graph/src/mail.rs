@@ -127,6 +127,7 @@ impl<'a> Outbox<'a> {
 
     /// Moves the records into runs in `sorted`, and gives the end of each address's run.
     fn sort(&mut self) -> Vec<usize> {
+        // A counting sort: each place is first the length of its run, and then where the next record goes.
         let mut places = vec![0; self.routes.addresses()];
         for &(address, len) in &self.records {
             places[address as usize] += len as usize;

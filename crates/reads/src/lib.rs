@@ -8,6 +8,9 @@
 //! a batch size `B` that the job records. A text of `n` bytes has `max(1, ceil(n / B))` batches, some perhaps empty,
 //! and the last says that it is. So batches depend on the text and on `B` alone: not on compression, threads, or who
 //! reads them. [`Input::read_batch`] makes any one batch of a plain file; [`for_each_batch`] makes all of any source.
+//!
+//! The rest is for speed, and changes no batch: `direct` reads past the page cache, `gzip` inflates on several threads,
+//! and `fast_path` and `pack` parse with vector instructions.
 
 mod batch;
 mod builder;

@@ -26,7 +26,7 @@ pub(super) struct Milestone {
     batches: u64,
 }
 
-/// Also gives the next round's input.
+/// Saves a round's contigs on two nodes. Gives the milestone, and the next round's input.
 pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Findings) -> Result<(Milestone, Reads)> {
     let (team, epoch) = (&*crew.team, crew.roster.epoch);
     let source = hash_of(&(
@@ -66,6 +66,7 @@ pub(super) fn recall(crew: &Crew, reads: &Reads, own: Option<Milestone>) -> Resu
 }
 
 impl Milestone {
+    /// The reads and these contigs together. `to_scan` is this member's share of the contigs.
     fn input(&self, reads: &Reads, to_scan: Vec<BatchId>) -> Reads {
         let carried = to_scan.into_iter().map(|id| (reads.batches + id.ordinal as usize, id));
         Reads {

@@ -38,7 +38,7 @@ use crate::protocol::messages::{Phase, State};
 
 /// What a node keeps in memory from one epoch to the next.
 #[derive(Default)]
-pub(crate) struct Memory {
+pub(crate) struct Kept {
     unchanged: Unchanged,
     /// The first round's, which answers lookups.
     first_table: Table,
@@ -47,21 +47,23 @@ pub(crate) struct Memory {
     is_published: bool,
 }
 
-pub(crate) fn assemble(crew: &Crew, memory: &mut Memory) -> Result<()> {
+/// Runs the job as far as this team can take it.
+pub(crate) fn assemble(crew: &Crew, kept: &mut Kept) -> Result<()> {
     let terms = &crew.config().terms;
-    let reads = ingest::ingest(crew, &mut memory.unchanged)?;
+    let reads = ingest::ingest(crew, &mut kept.unchanged)?;
     let first_k = terms.options.first_k(|k| reads.summary.kmers(k));
+    // Lookups need the first table to be whole in every epoch, even after its round is over.
     if terms.serve {
         if crew.station.shelf.lock().take_if(|shelf| shelf.is_damaged.load(Relaxed)).is_some() {
-            memory.first_table = Table::default();
+            kept.first_table = Table::default();
         }
-        with_width!(first_k, W => memory.first_table.count::<W>(crew, &reads, first_k))?;
+        with_width!(first_k, W => kept.first_table.count::<W>(crew, &reads, first_k))?;
     }
     // A job that serves lookups goes on losing nodes after it has published.
-    if !crew.team.all_reduce(memory.is_published, |a, b| a || b)? {
-        let (contigs, findings) = run_rounds(crew, memory, &reads, first_k)?;
+    if !crew.team.all_reduce(kept.is_published, |a, b| a || b)? {
+        let (contigs, findings) = run_rounds(crew, kept, &reads, first_k)?;
         with_width!(contigs.k(), W => publish::publish::<W>(crew, &reads, &contigs, &findings))?;
-        memory.is_published = true;
+        kept.is_published = true;
     }
     crew.reporter.finish_at(Phase::Publish);
     crew.reporter.set_state(State::Reached(Outcome::Published));
@@ -69,13 +71,13 @@ pub(crate) fn assemble(crew: &Crew, memory: &mut Memory) -> Result<()> {
 }
 
 /// Assembles at each k in turn, beginning after the last round whose contigs the team still holds.
-fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -> Result<(Contigs, Findings)> {
+fn run_rounds(crew: &Crew, kept: &mut Kept, reads: &Reads, first_k: usize) -> Result<(Contigs, Findings)> {
     let terms = &crew.config().terms;
-    let mut before: Option<(Findings, Reads)> = carry::recall(crew, reads, memory.milestone.clone())?;
+    let mut before: Option<(Findings, Reads)> = carry::recall(crew, reads, kept.milestone.clone())?;
     loop {
         let (table, input, k) = match &before {
-            None => (&mut memory.first_table, reads, first_k),
-            Some((findings, input)) => (&mut memory.later_table, input, findings.next_k()),
+            None => (&mut kept.first_table, reads, first_k),
+            Some((findings, input)) => (&mut kept.later_table, input, findings.next_k()),
         };
         let counted = with_width!(k, W => table.count::<W>(crew, input, k))?;
         let mut findings = before.map_or_else(|| Findings::first(crew, reads, &counted), |(findings, _)| findings);
@@ -86,10 +88,10 @@ fn run_rounds(crew: &Crew, memory: &mut Memory, reads: &Reads, first_k: usize) -
             return Ok((contigs, findings));
         }
         let (milestone, input) = carry::save(crew, reads, &contigs, findings.clone())?;
-        memory.milestone = Some(milestone);
-        memory.later_table = Table::default();
+        kept.milestone = Some(milestone);
+        kept.later_table = Table::default();
         if !terms.serve {
-            memory.first_table = Table::default();
+            kept.first_table = Table::default();
         }
         before = Some((findings, input));
     }

@@ -19,6 +19,7 @@ use crate::store::Held;
 use crate::store::desk::registrar;
 use crate::store::witnesses::Seating;
 
+/// What a member tells a registrar of one batch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Claim {
     rank: usize,
@@ -33,8 +34,10 @@ enum Role {
     Witness,
 }
 
+/// What a registrar tells a member to do with one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Order {
+    /// Cut it into super-k-mers.
     Scan,
     /// The member of this rank scans it, and may need help.
     Assist(usize),
@@ -65,19 +68,25 @@ pub(super) struct Roll {
 pub(super) struct Totals {
     /// Of all that the team holds.
     pub extents: BTreeMap<SourceId, Extent>,
-    /// The highest ordinal known of each source, and whether that batch is its last.
-    tails: BTreeMap<SourceId, (u64, bool)>,
+    tails: BTreeMap<SourceId, Tail>,
     /// Whether any member holds less than it did before the roll call.
     pub has_forgotten: bool,
+}
+
+/// The batch with the highest ordinal that is known of a source.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Tail {
+    ordinal: u64,
+    is_last: bool,
 }
 
 impl Totals {
     /// How many batches those sources have whose last one is known.
     pub fn lengths(&self) -> BTreeMap<SourceId, u64> {
-        self.tails.iter().filter(|(_, tail)| tail.1).map(|(&source, tail)| (source, tail.0 + 1)).collect()
+        self.tails.iter().filter(|(_, tail)| tail.is_last).map(|(&source, tail)| (source, tail.ordinal + 1)).collect()
     }
 
-    fn reach(&mut self, source: SourceId, tail: (u64, bool)) {
+    fn reach(&mut self, source: SourceId, tail: Tail) {
         let known = self.tails.entry(source).or_insert(tail);
         *known = tail.max(*known);
     }
@@ -89,6 +98,7 @@ impl Totals {
     }
 }
 
+/// The whole team must call this, each member with the copies and the pledges that it has.
 pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result<Roll> {
     let (team, rank) = (&*crew.team, crew.team.rank());
     let copies = holdings.iter().map(|&Held { stamp, digest, is_last, .. }| Claim {
@@ -101,6 +111,7 @@ pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result
 
     let firsts = holdings.iter().filter(|held| held.stamp.first).count();
     let (most, all) = team.all_reduce((firsts, firsts), |a, b| (a.0.max(b.0), a.1 + b.1))?;
+    // No member has taken in much over 5% more than its share.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = crew.station.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
     let Registrar { register, totals, orders, .. } =
@@ -128,6 +139,7 @@ struct Registrar<'a> {
     spans_hosts: bool,
     epoch: u64,
     streams: BTreeSet<SourceId>,
+    /// Whether first copies are spread so evenly that each may as well be scanned where it is.
     firsts_are_even: bool,
     /// How many batches it has given each rank.
     scans: Vec<usize>,
@@ -145,11 +157,12 @@ impl<'a> Registrar<'a> {
     }
 
     fn decide(mut self, mut claims: Vec<Claim>) -> Self {
+        // Within each name, the claim that decides what it stands for comes first.
         claims.sort_unstable_by_key(|it| (it.says.id, it.role != Role::Witness, Reverse(it.says.epoch), it.rank));
         for claims in claims.chunk_by(|a, b| a.says.id == b.says.id) {
             let Pledge { id, digest, is_last, .. } = claims[0].says;
             self.register.insert(id, digest);
-            self.totals.reach(id.source, (id.ordinal, is_last));
+            self.totals.reach(id.source, Tail { ordinal: id.ordinal, is_last });
             let (witnesses, holders) = claims.split_at(claims.partition_point(|it| it.role == Role::Witness));
             let (sound, superseded): (Vec<Claim>, Vec<Claim>) = holders.iter().partition(|it| it.says.digest == digest);
             self.orders.extend(superseded.iter().map(|claim| (claim.rank, (Order::Forget, id))));

@@ -1,4 +1,4 @@
-//! Where a node's second copies and third pledges go, and their way there.
+//! Chooses the members that get a node's second copies and pledges, and sends those.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -24,6 +24,7 @@ pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     let distance = |other: usize| locations[rank].distance(&locations[other]);
     let farthest = others().map(distance).max();
     let far: Vec<usize> = others().filter(|&other| Some(distance(other)) == farthest).collect();
+    // Ranks that are near each other have the same far ones, so each begins at another of those.
     let among_near = (0..rank).filter(|&other| Some(distance(other)) != farthest).count();
     let count = far.len().min(MOST_PARTNERS);
     (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
@@ -36,7 +37,7 @@ pub(crate) struct Turns(Mutex<BTreeMap<SourceId, usize>>);
 impl Turns {
     fn take(&self, source: SourceId) -> usize {
         let mut turns = self.0.lock();
-        // Or many sources of one batch each would all go to the first partner.
+        // Sources begin at different turns, so that many with one batch each do not all go to the first partner.
         let first = turns.len();
         *turns.entry(source).and_modify(|turn| *turn += 1).or_insert(first)
     }
@@ -48,7 +49,7 @@ impl Turns {
 /// that has lost power looks sound, and its failure would be held against that host's next process.
 pub(crate) struct Copier {
     pub caller: Caller,
-    /// On whose connections nothing waits for a disk.
+    /// Pings members, over connections on which nothing waits for a disk.
     pub prober: Caller,
     pub epoch: u64,
     pub rank: usize,
@@ -58,8 +59,9 @@ pub(crate) struct Copier {
     /// Their ranks. Empty if the job has one node.
     pub partners: Vec<usize>,
     pub turns: Turns,
+    /// How long a member that answers pings may take over a call.
     pub limit: Duration,
-    /// That of a link.
+    /// How long it may take over a ping, which is as long as a link may be silent.
     pub patience: Duration,
 }
 
@@ -72,7 +74,7 @@ impl Copier {
         let partner = self.partners[self.turns.take(id.source) % self.partners.len()];
         let mut requests = vec![(partner, Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), care })];
         if care == Care::Pledge {
-            // Each partner has its own, which bounds the connections.
+            // The further witnesses depend only on the partner, which bounds the number of connections.
             let witnesses = self.seating.further_witnesses(&[self.rank, partner], self.rank + partner);
             requests.extend(witnesses.into_iter().map(|it| (it, Request::Witness(Pledge::of(id, self.epoch, batch)))));
         }
@@ -89,7 +91,8 @@ impl Copier {
         Err(Interrupted::Link { peer, cause })
     }
 
-    /// Waits long for a busy member, but not for one that is out of reach, which no link of the team may show.
+    /// Waits long for a busy member, but not for one that is out of reach. It finds that out by pinging, since in a
+    /// large team this member may have no link to that one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
         let probes = async {
             loop {

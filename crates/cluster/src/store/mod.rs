@@ -3,9 +3,9 @@
 //!
 //! # Invariants
 //!
-//! - What a store lists was written whole, and checked out when last read. What fails to is forgotten, so the next
-//!   roll call finds one copy and makes another. Damage seldom comes alone, and each find costs an epoch, so the first
-//!   has the whole store checked.
+//! - What a store lists was written whole, and checked out when last read. A copy that fails its check is
+//!   forgotten, so the next roll call finds one copy and makes another. Damage seldom comes alone, and each discovery
+//!   costs an epoch, so the first has the whole store checked.
 //! - Once it is fenced at an epoch, a store takes nothing from an earlier one. So whatever is acknowledged in one
 //!   epoch is in the holdings with which both of its holders begin the next, and likewise for its witnesses.
 //! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
@@ -72,6 +72,7 @@ pub(crate) struct Store {
 struct State {
     held: BTreeMap<BatchId, Held>,
     pledges: BTreeMap<BatchId, Pledge>,
+    /// The earliest epoch that is not over.
     fence: u64,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
     idle: Vec<(Arc<dyn File>, u64)>,
@@ -126,6 +127,7 @@ impl Store {
         self.found.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(0)
     }
 
+    /// Refuses from now on whatever is of an earlier epoch.
     pub fn fence(&self, epoch: u64) {
         let mut state = self.state.lock();
         state.fence = state.fence.max(epoch);
@@ -163,7 +165,7 @@ impl Store {
         Ok(is_in_time)
     }
 
-    /// Has a record written at the end of a segment, and gives its place.
+    /// Lets `write` add a record at the end of a segment, and gives where the record begins.
     fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
         let idle = self.state.lock().idle.pop();
         let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
@@ -236,7 +238,7 @@ impl Store {
         self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// [`Store::put`] for tasks.
+    /// [`Store::put`] without blocking, followed by a pledge and a sync as far as `care` asks for them.
     pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, care: Care, limit: Duration) -> io::Result<bool> {
         let pledge = (care == Care::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));
         let write =
@@ -246,7 +248,8 @@ impl Store {
 
     /// Runs `write`, which blocks and gives whether it was in time, and then syncs if asked to.
     ///
-    /// A disk may hang instead of failing. `limit` runs from the start of the sync under way, so that is waited out once.
+    /// A disk may hang instead of failing. If a sync is under way, `limit` runs from its start, so that callers do not
+    /// each wait out the same hang.
     pub async fn write(
         self: &Arc<Self>,
         write: impl FnOnce(&Store) -> io::Result<bool> + Send + 'static,

@@ -49,7 +49,7 @@ impl Store {
         Ok(())
     }
 
-    /// Gives nothing of a note that is missing or damaged. It blocks.
+    /// Gives `None` for a note that is missing or damaged. It blocks.
     pub fn read_note<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         let file = self.platform.disk.open(name)?;
         let mut bytes = vec![0; file.size()? as usize];

@@ -11,8 +11,8 @@ use crate::visit::Visit;
 /// What is asked of the junctions that changed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Question {
-    /// Whether they hold the suspect unitigs that end there. The graph is compact, so none can be passed but the cut of
-    /// a cycle, which must stay.
+    /// Whether they hold the suspect unitigs that end there. Nothing is glued: the graph is compact, so the only
+    /// junction that could be passed is the cut of a cycle, which must stay.
     Held,
     /// Whether they can now be passed and, if not, whom they hold.
     Passable,

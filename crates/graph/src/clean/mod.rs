@@ -44,8 +44,8 @@ impl Add for Changes {
     }
 }
 
-/// Turns a round's unitigs into its contigs. Of the last round's, only those that are written remain, and the others count
-/// as removed.
+/// Turns a round's unitigs into its contigs. Of the last round's, only those that are written remain, and the others
+/// count as removed.
 pub fn clean<const W: usize>(
     team: &Team,
     unitigs: Contigs,

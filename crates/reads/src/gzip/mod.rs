@@ -4,8 +4,8 @@
 //! them, the *history*. So the file is cut into slices of about a megabyte, and for each a worker
 //!
 //! 1. finds the first block by the look of its header ([`blocks`]);
-//! 2. inflates up to the next slice's first block, twice, after two made-up histories ([`mod@slice`]). Bytes on which the
-//!    two texts differ were copied from the history, and their difference says from where ([`history`]);
+//! 2. inflates up to the next slice's first block, twice, after two made-up histories ([`mod@slice`]). Bytes on which
+//!    the two texts differ were copied from the history, and their difference says from where ([`history`]);
 //! 3. waits for the true history from the worker before it, hands on the next, and fills in those bytes.
 //!
 //! The first worker instead waits for its history and inflates once, so it does twice as much as each other in the same

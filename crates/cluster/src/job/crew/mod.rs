@@ -39,8 +39,11 @@ pub(crate) struct Station {
     pub scheduler: Arc<dyn Scheduler>,
     pub budget: Arc<Budget>,
     pub observer: Arc<dyn Observer>,
+    /// Takes batches from clients, once the present team is ready for them.
     pub desk: watch::Sender<Option<Arc<Desk>>>,
+    /// The batches that this node is to cut, which others may ask to take over.
     pub backlog: Mutex<Option<Arc<Backlog>>>,
+    /// Answers lookups, once counting is over.
     pub shelf: Mutex<Option<Arc<Shelf>>>,
     pub logbook: Mutex<Logbook>,
     pub leader_messages: Arc<AtomicU64>,

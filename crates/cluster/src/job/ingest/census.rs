@@ -12,15 +12,17 @@ use crate::store::Held;
 /// What is known of one source: by one member, or, once merged, by all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Census {
+    /// The ordinals of the batches that are held.
     held: FixedBitSet,
     /// How many batches it has, if that is known yet.
     batches: Option<u64>,
-    /// Only if every member has heard of it, for only then did each look at its store after the last batch was saved.
+    /// What a stream was closed with, but only if every member has heard of that. Only then has each looked at its
+    /// store after the last batch was saved.
     pub closed: Option<Extent>,
     /// The ranks that can read the file.
     readers: FixedBitSet,
     /// Times of modification other than the one that the job began with, each with the first rank that sees it.
-    pub doubts: BTreeMap<Duration, usize>,
+    pub new_times: BTreeMap<Duration, usize>,
 }
 
 /// Reading to be done. The source is given by its index.
@@ -38,27 +40,27 @@ pub(super) enum Errand {
 
 impl Census {
     /// What `rank` knows, given the time of modification of the file as it sees it, if it does.
-    pub fn of(source: &Source, holdings: &[Held], rank: usize, sees: Option<Duration>) -> Self {
+    pub fn of(source: &Source, holdings: &[Held], rank: usize, seen_time: Option<Duration>) -> Self {
         let last_held = || holdings.iter().find(|held| held.is_last).map(|held| held.stamp.id.ordinal + 1);
-        let is_doubtful = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
+        let is_new = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
         Self {
             held: holdings.iter().map(|held| held.stamp.id.ordinal as usize).collect(),
             batches: source.facts().and_then(|facts| facts.batches.or_else(last_held)),
             closed: source.closed,
-            readers: sees.map(|_| rank).into_iter().collect(),
-            doubts: sees.filter(is_doubtful).map(|modified| (modified, rank)).into_iter().collect(),
+            readers: seen_time.map(|_| rank).into_iter().collect(),
+            new_times: seen_time.filter(is_new).map(|modified| (modified, rank)).into_iter().collect(),
         }
     }
 
-    /// `other` is of later ranks.
+    /// `other` must be of later ranks.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.held.union_with(&other.held);
         self.readers.union_with(&other.readers);
-        other.doubts.append(&mut self.doubts);
+        other.new_times.append(&mut self.new_times);
         Self {
             batches: self.batches.or(other.batches),
             closed: self.closed.and(other.closed),
-            doubts: other.doubts,
+            new_times: other.new_times,
             ..self
         }
     }
@@ -84,7 +86,7 @@ impl Census {
     }
 
     /// Says what is missing that the team cannot make, and what to do. An open stream lacks nothing yet.
-    pub fn want(&self, source: &Source) -> Option<String> {
+    pub fn shortfall(&self, source: &Source) -> Option<String> {
         if self.is_complete() || !self.readers.is_clear() || source.is_stream() && self.closed.is_none() {
             return None;
         }

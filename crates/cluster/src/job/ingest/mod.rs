@@ -31,7 +31,7 @@ use crate::store::desk::Desk;
 
 /// How often a paused team looks again.
 const RETRY: Duration = Duration::from_millis(500);
-const MOST_WANTS_NAMED: usize = 8;
+const MOST_SHORTFALLS_NAMED: usize = 8;
 
 /// The complete input of a round, as one member sees it.
 pub(super) struct Reads {
@@ -52,6 +52,7 @@ pub(super) struct Reads {
 /// Files whose time of modification is new, each with the digest of the saved batches that it has turned out to match.
 pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
+/// The whole team must call this. It returns once every source is complete, however long that takes.
 pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
     crew.enter(0, Phase::Ingest);
     let (mut files, mut desk, mut is_checked) = (crew.config().inputs.clone(), None, false);
@@ -59,6 +60,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
         let sources = crew.station.sources();
         let (holdings, censuses) = take_census(crew, &sources, &mut files)?;
         let is_complete = censuses.iter().all(Census::is_complete);
+        // A roll call is needed before anything is added to what is held, and again once nothing is missing.
         if is_complete || !is_checked {
             let mut roll = call_roll(crew, &sources, &censuses, &holdings)?;
             if desk.is_none() {
@@ -67,7 +69,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
             crew.reporter.set_state(State::Working);
             Copies::restore(crew, &roll.to_copy)?;
             if roll.totals.has_forgotten {
-                // The census counted those copies.
+                // The census counted copies that have since been dropped.
                 continue;
             }
             check_contents(crew, &sources, &censuses, &roll, unchanged)?;
@@ -87,6 +89,7 @@ pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
     }
 }
 
+/// Looks at this node's `files` again. Gives the copies that it holds, and the team's census of each source.
 fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Result<(Vec<Held>, Vec<Census>)> {
     let job = crew.station.bulletin.borrow().job;
     let mut seen = BTreeMap::new();
@@ -105,6 +108,7 @@ fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Resul
     Ok((holdings.concat(), all))
 }
 
+/// A new job that has only files holds nothing yet, and skips the exchanges.
 fn call_roll(crew: &Crew, sources: &[Source], censuses: &[Census], holdings: &[Held]) -> Result<Roll> {
     if !sources.iter().any(Source::is_stream) && censuses.iter().all(Census::is_blank) {
         return Ok(Roll::default());
@@ -113,6 +117,7 @@ fn call_roll(crew: &Crew, sources: &[Source], censuses: &[Census], holdings: &[H
     roll::call(crew, holdings, &pledges)
 }
 
+/// Lets clients hand in batches, and has the team earn the trust that it needs to acknowledge them.
 fn open_desk(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &mut Roll) -> Result<Arc<Desk>> {
     let streams = || sources.iter().zip(censuses).filter(|(source, _)| source.is_stream());
     let held = |source: &Source| roll.totals.extents.get(&source.id).copied().unwrap_or_default();
@@ -122,7 +127,7 @@ fn open_desk(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &mut Ro
         // A team that holds all that the streams were closed with has nothing to learn from others.
         None
     } else {
-        trust::doubt(crew)?
+        trust::hindrance(crew)?
     };
     let desk = Arc::new(Desk {
         store: crew.station.store.clone(),
@@ -139,17 +144,18 @@ fn open_desk(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &mut Ro
     Ok(desk)
 }
 
+/// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
 fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census], hindrance: Option<String>) -> Result<()> {
-    let mut wants: Vec<String> =
-        censuses.iter().zip(sources).filter_map(|(census, source)| census.want(source)).collect();
-    if wants.len() > MOST_WANTS_NAMED {
-        let more = wants.drain(MOST_WANTS_NAMED..).count();
-        wants.push(format!("and so for {more} more sources"));
+    let mut shortfalls: Vec<String> =
+        censuses.iter().zip(sources).filter_map(|(census, source)| census.shortfall(source)).collect();
+    if shortfalls.len() > MOST_SHORTFALLS_NAMED {
+        let more = shortfalls.drain(MOST_SHORTFALLS_NAMED..).count();
+        shortfalls.push(format!("and so for {more} more sources"));
     }
     let needs_client = sources.iter().zip(censuses).any(|(source, census)| source.is_stream() && !census.is_complete());
-    wants.extend(hindrance.filter(|_| needs_client));
-    if !wants.is_empty() {
-        crew.reporter.set_state(State::Paused(wants.join("; ")));
+    shortfalls.extend(hindrance.filter(|_| needs_client));
+    if !shortfalls.is_empty() {
+        crew.reporter.set_state(State::Paused(shortfalls.join("; ")));
         return crew.sleep(RETRY);
     }
     crew.reporter.set_state(State::AwaitingStreams);
@@ -159,7 +165,7 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census], hindrance: O
 }
 
 /// Checks what is held against what each stream was closed with, and against each file that may have changed. The
-/// latter comes before any more of the file is read, or batches of two versions would be saved, and neither would do.
+/// latter comes before any more of the file is read, or the saved batches would be a mix of two versions.
 fn check_contents(
     crew: &Crew,
     sources: &[Source],
@@ -173,8 +179,8 @@ fn check_contents(
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
             return Err(crew.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
         }
-        let own_doubts = census.doubts.iter().filter(|&(_, &rank)| rank == crew.team.rank());
-        for (&modified, _) in own_doubts.filter(|_| !census.is_blank()) {
+        let seen_here_first = census.new_times.iter().filter(|&(_, &rank)| rank == crew.team.rank());
+        for (&modified, _) in seen_here_first.filter(|_| !census.is_blank()) {
             let finding = (source.id, modified, held.digest);
             if !unchanged.contains(&finding) && files::extent_of(crew, source, census)? != held {
                 let complaint = format!("{source} has changed since this job began");
@@ -185,9 +191,10 @@ fn check_contents(
             unchanged.insert(finding);
         }
     }
-    if censuses.iter().any(|census| !census.doubts.is_empty()) { crew.barrier() } else { Ok(()) }
+    if censuses.iter().any(|census| !census.new_times.is_empty()) { crew.barrier() } else { Ok(()) }
 }
 
+/// Numbers the batches of the complete input, adds up their totals, and starts to sync them.
 fn seal(crew: &Crew, holdings: &[Held], roll: Roll) -> Result<Reads> {
     let mut summary = Summary::default();
     let scanned = holdings.iter().filter(|held| roll.to_scan.binary_search(&held.stamp.id).is_ok());

@@ -27,7 +27,7 @@ struct Trustees {
 }
 
 /// Says why the team may not know of every batch that has been acknowledged, if it may not. All must call this.
-pub(super) fn doubt(crew: &Crew) -> Result<Option<String>> {
+pub(super) fn hindrance(crew: &Crew) -> Result<Option<String>> {
     if crew.roster.trusted == 0 || crew.roster.absent.is_empty() {
         return Ok(None);
     }
