@@ -116,7 +116,7 @@ promise was broken.
 | The simulator, from seed 50000 | 10,000 of 10,000: 9,255 published, and 745 had lost too much and said so |
 | `checker/mutants/run` | All three were caught, in 22, 7 and 14 of 24 schedules |
 | Rank 0 dies, and the next job's node comes with the same secret and another OUT | Refused 3 times of 3, and the running job published in its own OUT. A new secret also kept it out |
-| The same with `--serve` | **The running job's contigs landed in the next job's OUT**, in the one try. This is listed as not promised |
+| The same with `--serve` | **The running job's contigs landed in the next job's OUT**, in the one try. [Since fixed](two-councils.md) |
 
 | Change | Verdict |
 |---|---|

@@ -54,7 +54,7 @@ No broken promise. It found two rough edges, and was itself wrong three times.
 - **A serving job that has published cannot always be resumed by the same command.** A node whose OUT is finished
   rejoins only if a leader answers. After all were killed, it refuses, and asks for another OUT or `--force`. The
   contigs are there and the refusal is loud, so the checker takes that advice, and demands that the node then rejoin.
-  Demanding the same command failed 14 of 200.
+  Demanding the same command failed 14 of 200. It [has since been made to work](two-councils.md).
 - The checker read an earlier process's error as a later one's, and restarted nodes that had exited 0: 11 of 200.
 
 **A wrong guess.** Faults were first drawn over 0.8 s after the last close, and none of 80 schedules hit link, join or

@@ -49,7 +49,18 @@ The audit then found a wrong answer beside that. If rank 0 dies and its host's l
 passed for the old one come back, and the running job published its contigs in the next job's OUT. The ledger now has each
 member's OUT, and while any member of the team lives on, a successor with another is refused. The black-box checker
 failed that at once: a node that returns to a serving job may find its OUT finished, is told to choose another, and was
-then refused for doing so. Jobs with `--serve` are therefore exempt, and need a secret each.
+then refused for doing so. Jobs with `--serve` were therefore exempt, which left them the wrong answer.
+
+The fault was in the advice. A restarted node asked a leader whether *some* job had published, and if none answered within
+5 s, it took its own job's contigs for a stranger's: it refused, or with `--force` removed them. Now a serving job puts a
+[mark](../crates/cluster/src/out.rs) in OUT before its contigs, a digest of its identity and options, and removes it when it
+ends. A node that finds a mark decides only once a leader has named the job. So no node of the job is told to choose
+another OUT, the exemption is gone, and the same command resumes a serving job that has lost all its nodes. The mark could
+not go in the state folder, since a node may come back with an empty one. Nor could it be permanent: the refusal of a job
+that ended long ago would then have to wait for a council.
+
+At first the mark was read when the leader answered. The simulator failed that in 3 of 335 seeds, in which a node came back
+as the job ended, found contigs with no mark any more, and refused them. It is now read as the node starts.
 
 **What remains.** Of two nodes, if one brings the disk of another job with the same secret, nothing says which is right.
 They find no leader, and fail.

@@ -94,6 +94,8 @@ pub struct Config {
     pub inputs: Vec<Declared>,
     /// Where results go.
     pub out: PathBuf,
+    /// Whether another job's results may be overwritten there.
+    pub force: bool,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.
     pub spill_dir: PathBuf,
     /// The threads that it may keep busy.

@@ -11,6 +11,7 @@
 //! | `store` | Saved batches, on this node and on a second, and the pledges of their digests |
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the ledger |
+//! | `out` | The output folder, and whose assembly it holds |
 //! | `memory` | What a node needs, and how it divides what it has |
 //! | `config`, `source` | What a job is, and where its reads come from |
 
@@ -21,6 +22,7 @@ mod epochs;
 mod job;
 mod memory;
 mod node;
+pub mod out;
 mod platform;
 mod protocol;
 mod rpc;
@@ -29,9 +31,9 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, Location, Terms};
-pub use job::publish::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
 pub use memory::{Workload, mebibytes};
 pub use node::Node;
+pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::ledger::{Command, Ledger, Outcome};
 pub use protocol::messages::Phase;

@@ -23,6 +23,7 @@ use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
 use crate::job::crew::{Logbook, Shelf, Station};
 use crate::memory::Workload;
+use crate::out;
 use crate::platform::Platform;
 use crate::protocol::ledger::{Ledger, Outcome};
 use crate::protocol::messages::GATHERING;
@@ -98,6 +99,7 @@ impl Node {
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
         let follower = Follower {
             store: station.store.clone(),
+            found: out::Found::look(&config),
             config,
             council: council.clone(),
             council_file,
@@ -122,6 +124,9 @@ impl Node {
         tasks.spawn(epochs.run());
         let peers = &self.station.config.terms.peers;
         let outcome = self.follower.run(seeds(peers)).await;
+        if outcome == Outcome::Published {
+            out::unmark(&self.station.config, self.station.bulletin.borrow().job);
+        }
         on_end(&outcome);
         let is_voter = self.council.watch().borrow().voters.contains(&(self.station.config.node as u32));
         if is_voter && peers.len() > 1 {

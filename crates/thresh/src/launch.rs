@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Declared, Outcome};
+use thresh_cluster::{Client, Config, Declared, Outcome, out};
 use thresh_transport::{Gate, Reservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -57,7 +57,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
     let nodes = job.cluster.nodes.map_or((machine::cores() / 4).clamp(3, 8), usize::from);
     job.assembly.options()?;
-    output::check(&job.assembly)?;
+    output::check(&job.assembly, job.cluster.serve)?;
     let state = setup::state_dir(job)?;
     let _claim = Claim::alone(&[&job.assembly.out, &state.0])?;
     let earlier = state.read_json::<Launch>(LAUNCH);
@@ -78,7 +78,8 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
         setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;
     let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
     let own_pipes = pipes::Pipes::check(own_pipes, state.node(0), config.job_id, is_resuming)?;
-    output::prepare(&job.assembly)?;
+    output::prepare(&job.assembly, job.cluster.serve)?;
+    let was_finished = out::is_finished(&job.assembly.out);
     memory::prepare_children(&config);
     state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id(), first_inputs })?;
     state.write(PEERS, &peers.join("\n"))?;
@@ -92,7 +93,11 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     }
     drop(children);
     output::sweep(&job.assembly.out);
-    result.and_then(member::conclude).inspect_err(|_| output::withdraw(&job.assembly.out))
+    let result = result.and_then(member::conclude);
+    if result.is_err() && !was_finished {
+        out::withdraw(&job.assembly.out);
+    }
+    result
 }
 
 /// Looks at the inputs, and makes sure that there is room to save them.

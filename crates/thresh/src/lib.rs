@@ -139,10 +139,10 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
 fn reference(args: &args::Reference) -> Result<()> {
     let (options, paths) = (args.assembly.options()?, args.assembly.paths()?);
     inputs::ensure_any(&paths)?;
-    output::check(&args.assembly)?;
+    output::check(&args.assembly, false)?;
     let _claim = claim::Claim::alone(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let reads = thresh_reference::Reads::from_files(&paths)?;
-    output::prepare(&args.assembly)?;
+    output::prepare(&args.assembly, false)?;
     thresh_reference::assemble(&reads, &options).write(&args.assembly.out)
 }

@@ -1,31 +1,21 @@
 //! Starts one node of a job whose addresses the user has listed with `--peers`.
 
 use std::net::TcpListener;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::Client;
-use thresh_transport::{Gate, Secret};
 
 use crate::args::{Job, peer_list};
 use crate::client::pipes::Pipes;
 use crate::member::{self, Member};
 use crate::state::{PEERS, StateDir};
-use crate::{Refit, inputs, machine, output, setup};
-
-/// Long enough for a running job to replace its leader.
-const ELECTION: Duration = Duration::from_secs(5);
+use crate::{Refit, inputs, output, setup};
 
 /// One of the nodes of `--peers`.
 pub fn run(job: &Job, refit: Refit) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
     let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    let is_rejoining = job.cluster.serve && output::is_finished(&job.assembly.out) && is_still_served(job, &peers);
-    if !is_rejoining {
-        output::check(&job.assembly)?;
-    }
+    output::check(&job.assembly, job.cluster.serve)?;
     let state = setup::state_dir(job)?;
     let _claim = state.claim_for(rank, &job.assembly.out)?;
     let own = StateDir(state.node(rank));
@@ -42,23 +32,11 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
     let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, setup::Share::among(neighbours))?;
     let own_pipes = Pipes::check(own_pipes, own.0.clone(), config.job_id, earlier.is_some())?;
 
-    if !is_rejoining {
-        output::prepare(&job.assembly)?;
-    }
+    output::prepare(&job.assembly, job.cluster.serve)?;
     StateDir::create(&own.0)?.note_inputs(&config.inputs)?;
     state.write(PEERS, &config.terms.peers.join("\n"))?;
     let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
     member::conclude(member.serve(job, own_pipes, refit)?)
-}
-
-/// Whether the job that has published is still running, so that its results are not those of an earlier one.
-fn is_still_served(job: &Job, peers: &[String]) -> bool {
-    let ask = || {
-        let gate = Gate::new(&Secret::load(&setup::secret_path(job))?);
-        let client = Client::new(Arc::new(gate), peers, ELECTION);
-        anyhow::Ok(machine::runtime(1)?.block_on(client.status())?)
-    };
-    ask().is_ok_and(|status| status.published)
 }
 
 fn listen_as_peer(address: &str) -> Result<TcpListener> {

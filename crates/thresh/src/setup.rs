@@ -18,16 +18,7 @@ const RELIEF_FROM_BATCHES: usize = 64;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 pub fn state_dir(job: &Job) -> Result<StateDir> {
-    StateDir::create(&state_path(job))
-}
-
-fn state_path(job: &Job) -> PathBuf {
-    job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE))
-}
-
-/// Where the job's secret is, if it has one yet.
-pub fn secret_path(job: &Job) -> PathBuf {
-    job.cluster.secret_file.clone().unwrap_or_else(|| state_path(job).join(SECRET))
+    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
 }
 
 /// Makes the job's secret unless one is given or already there, and gives its path.
@@ -74,6 +65,7 @@ pub fn configure(
         },
         inputs,
         out: std::path::absolute(&job.assembly.out)?,
+        force: job.assembly.force,
         spill_dir: PathBuf::new(),
         threads: cluster.threads.map_or(share.cores, usize::from),
         memory: cluster.memory.unwrap_or(share.memory),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use common::{Bench, peer_addresses, until};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
@@ -17,6 +18,22 @@ fn bench() -> Bench {
     bench.write_shares_of_reads(2);
     bench.run(&format!("reference {OPTIONS} -o expected 0.fq"));
     bench
+}
+
+/// Gives the status.
+fn wait_until_all_serve(bench: &Bench, contact: &str) -> Value {
+    let is_done = |node: &Value| node["role"] == "member" && node["phase"] == "publish";
+    let mut status = Value::Null;
+    until("all nodes to serve", || {
+        status = bench.status(contact).unwrap_or_default();
+        status["published"] == true && status["nodes"].as_array().is_some_and(|nodes| nodes.iter().all(is_done))
+    });
+    status
+}
+
+fn stop_once_all_serve(bench: &Bench, contact: &str) {
+    wait_until_all_serve(bench, contact);
+    bench.run(&format!("stop {contact}"));
 }
 
 #[test]
@@ -126,19 +143,78 @@ fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
 
 #[test]
 fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_one() {
-    let (bench, peers) = (bench(), peer_addresses(3).join(","));
-    let contact = format!("--peers {peers} --secret-file secret");
-    let node = |rank, out| format!("node {OPTIONS} {contact} --stream s --rank {rank} -o {out}{rank}");
-    let mut job = Vec::from([0, 1, 2].map(|rank| bench.start(&node(rank, "this"))));
-    bench.wait_for_members(&contact, 3);
-    drop(job.remove(0));
-    bench.wait_for_members(&contact, 2);
-    let complaint = bench.fail(&node(0, "next"));
-    assert!(complaint.contains("another OUT"), "{complaint}");
+    for serve in ["", "--serve"] {
+        let (bench, peers) = (bench(), peer_addresses(3).join(","));
+        let contact = format!("--peers {peers} --secret-file secret");
+        let node = |rank, out| format!("node {OPTIONS} {contact} {serve} --stream s --rank {rank} -o {out}{rank}");
+        let mut job = Vec::from([0, 1, 2].map(|rank| bench.start(&node(rank, "this"))));
+        bench.wait_for_members(&contact, 3);
+        drop(job.remove(0));
+        bench.wait_for_members(&contact, 2);
+        let mut intruder = bench.start_logged(&node(0, "next"), "next.log");
+        until("the intruder's refusal", || intruder.0.try_wait().unwrap().is_some());
+        assert!(!intruder.0.wait().unwrap().success() && bench.read("next.log").contains("another OUT"));
 
-    job.push(bench.start(&node(0, "this")));
-    bench.wait_for_members(&contact, 3);
+        job.push(bench.start(&node(0, "this")));
+        bench.wait_for_members(&contact, 3);
+        bench.run(&format!("submit {contact} --stream s 0.fq"));
+        if !serve.is_empty() {
+            stop_once_all_serve(&bench, &contact);
+        }
+        job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
+        bench.assert_same("this0", "expected", "after the intruder");
+    }
+}
+
+#[test]
+fn a_serving_job_resumes_over_its_own_finished_assembly_and_no_other() {
+    let bench = bench();
+    let serving = |options: &str| format!("assemble {options} --nodes 3 --serve -o out");
+    let own = serving(&format!("{OPTIONS} --keep-state 0.fq"));
+    let mut job = bench.start(&own);
+    bench.wait_for("out/contigs.fa", &mut job);
+    drop(job);
+    until("the nodes to die", || bench.processes().is_empty());
+
+    let is_refused = |command: &str| {
+        let mut job = bench.start_logged(command, "refused.log");
+        until("the refusal", || job.0.try_wait().unwrap().is_some());
+        assert!(!job.0.wait().unwrap().success() && bench.read("refused.log").contains("holds a finished assembly"));
+        bench.assert_same("out", "expected", command);
+    };
+    is_refused(&own.replace("--serve", ""));
+    is_refused(&own.replace("-k 21", "-k 23"));
+    is_refused(&serving(&format!("{OPTIONS} --state-dir other 1.fq")));
+
+    let mut job = bench.start(&own);
+    stop_once_all_serve(&bench, "-o out");
+    assert!(job.0.wait().unwrap().success());
+    is_refused(&own);
+}
+
+#[test]
+fn force_withdraws_what_another_serving_job_has_left_but_not_what_this_one_has_published() {
+    let (bench, peers) = (bench(), peer_addresses(2).join(","));
+    let mut earlier = bench.start(&format!("assemble {OPTIONS} --nodes 1 --serve --state-dir earlier -o out 1.fq"));
+    bench.wait_for("out/contigs.fa", &mut earlier);
+    drop(earlier);
+    until("the node to die", || bench.processes().is_empty());
+
+    let contact = format!("--peers {peers} --secret-file secret");
+    let start =
+        |rank| bench.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
+    let mut job = [0, 1].map(start);
+    bench.wait_for_members(&contact, 2);
+    assert!(!bench.path("out/contigs.fa").exists());
     bench.run(&format!("submit {contact} --stream s 0.fq"));
-    job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
-    bench.assert_same("this0", "expected", "after the intruder");
+    bench.wait_for("out/contigs.fa", &mut job[0]);
+
+    let [mut survivor, victim] = job;
+    let before = wait_until_all_serve(&bench, &contact);
+    drop(victim);
+    let mut successor = start(1);
+    until("the successor to be counted", || bench.status(&contact).is_some_and(|it| it["epoch"] != before["epoch"]));
+    stop_once_all_serve(&bench, &contact);
+    assert!(survivor.0.wait().unwrap().success() && successor.0.wait().unwrap().success());
+    bench.assert_same("out", "expected", "after a restart with --force");
 }

@@ -18,6 +18,7 @@ use super::leader::is_gone;
 use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
+use crate::out::Found;
 use crate::protocol::ledger::{Ledger, Outcome};
 use crate::protocol::messages::{Beat, Bulletin, Hello, LEAST_PATIENCE, Report, State, beat_interval};
 use crate::protocol::{Request, Response};
@@ -44,6 +45,7 @@ pub(crate) struct Follower {
     pub caller: Arc<Caller>,
     pub progress: Arc<Progress>,
     pub store: Arc<Store>,
+    pub found: Found,
     pub bulletin: watch::Sender<Bulletin>,
     /// Set by the first leader that answers.
     pub job: OnceLock<u64>,
@@ -125,7 +127,9 @@ impl Follower {
                         }
                         Ok(Response::Refused(reason)) => return Err(reason),
                         Ok(Response::Introduce(job)) => {
-                            self.job.get_or_init(|| job);
+                            if self.job.set(job).is_ok() {
+                                self.found.settle(&self.config, job)?;
+                            }
                             calls.push(call(node, true));
                             continue;
                         }

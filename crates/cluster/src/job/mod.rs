@@ -18,7 +18,7 @@ mod count;
 pub mod crew;
 mod findings;
 mod ingest;
-pub mod publish;
+mod publish;
 mod roll;
 mod walk;
 

@@ -113,6 +113,7 @@ impl Workload {
             threads: 1,
             memory: self.memory,
             send_budget: self.send_budget,
+            force: false,
             pause_limit: self.pause_limit,
         }
     }

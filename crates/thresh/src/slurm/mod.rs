@@ -28,7 +28,7 @@ const LINEAGE: &str = "lineage.json";
 /// One of the tasks of `srun`.
 pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     job.assembly.options()?;
-    output::check(&job.assembly)?;
+    output::check(&job.assembly, job.cluster.serve)?;
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(&shared.0), StateDir::create)?;
     let _claim = state.claim_for(step.task, &job.assembly.out)?;
@@ -45,7 +45,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
-    output::prepare(&job.assembly)?;
+    output::prepare(&job.assembly, job.cluster.serve)?;
     StateDir::create(&own.0)?.note_inputs(&inputs)?;
     own.write_json(LINEAGE, &roster.lineage)?;
     let shows_progress = roster.first_present() == step.task;

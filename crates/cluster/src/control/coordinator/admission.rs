@@ -84,11 +84,9 @@ impl Coordinator {
         Ok(())
     }
 
-    /// If so, it may be of the next job in its host's loop, and must not get this one's contigs. A job that serves
-    /// lookups is exempt: it outlives publishing, and a node that then finds its OUT finished is told to choose another.
+    /// If so, it may be of the next job in its host's loop, and must not get this one's contigs.
     pub(super) fn has_other_out(&self, node: usize) -> bool {
-        !self.config.terms.serve
-            && self.ledger.view.outs.get(&node).is_some_and(|&out| out != self.followers[&node].out)
+        self.ledger.view.outs.get(&node).is_some_and(|&out| out != self.followers[&node].out)
     }
 
     fn check_inputs(&self, node: usize, inputs: &[Declared]) -> Result<(), Unheard> {

@@ -34,6 +34,7 @@ fn config() -> Config {
         threads: 1,
         memory: 0,
         send_budget: 0,
+        force: false,
         pause_limit: Duration::from_secs(100),
     }
 }

@@ -10,16 +10,9 @@ use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
 use crate::job::crew::Crew;
+use crate::out::{self, CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST, MARK};
 use crate::protocol::ledger::Outcome;
 
-/// The name of the contigs.
-pub const CONTIGS: &str = "contigs.fa";
-/// What takes its place when the output is left in parts.
-pub const MANIFEST: &str = "manifest.json";
-/// The name of the graph.
-pub const GRAPH: &str = "graph.gfa";
-/// Files whose names begin so are unfinished.
-pub const DRAFT_PREFIX: &str = ".draft-";
 pub(super) const PART_PREFIX: &str = "part-";
 const SPECTRUM: &str = "spectrum.tsv";
 
@@ -33,6 +26,10 @@ pub(super) fn draft_summaries(crew: &Crew, spectrum: &Spectrum, manifest: &Manif
     write_synced(&draft(crew, SPECTRUM), spectrum_tsv(spectrum).as_bytes())?;
     if crew.config().terms.parts {
         write_synced(&draft(crew, MANIFEST), &serde_json::to_vec_pretty(manifest)?)?;
+    }
+    if crew.config().terms.serve {
+        let job = crew.station.bulletin.borrow().job;
+        write_synced(&draft(crew, MARK), out::mark(crew.config(), job).as_bytes())?;
     }
     Ok(())
 }
@@ -66,6 +63,9 @@ pub(super) fn reveal(crew: &Crew) -> io::Result<()> {
     fs::rename(draft(crew, SPECTRUM), out.join(SPECTRUM))?;
     if terms.options.gfa && !terms.parts {
         fs::rename(draft(crew, GRAPH), out.join(GRAPH))?;
+    }
+    if terms.serve {
+        fs::rename(draft(crew, MARK), out.join(MARK))?;
     }
     folder.sync_all()?;
     let last = if terms.parts { MANIFEST } else { CONTIGS };

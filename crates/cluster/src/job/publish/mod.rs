@@ -15,13 +15,13 @@ use thresh_exchange::Result;
 use thresh_graph::{Contigs, Printer};
 use thresh_report::Run;
 
-pub use self::folder::{CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST};
 use self::folder::{PART_PREFIX, cannot_write};
 use self::manifest::Manifest;
 use self::writing::{Text, rendered};
 use crate::job::crew::Crew;
 use crate::job::findings::Findings;
 use crate::job::ingest::Reads;
+use crate::out::{CONTIGS, GRAPH};
 use crate::protocol::messages::Phase;
 
 pub(super) fn publish<const W: usize>(
