@@ -79,7 +79,7 @@ pub struct Standing<L> {
     /// Whether this node leads, no change of voters is under way, and the seat of each answers. A node that is back
     /// without its seat is among the voters until it has been given a new one, but is of no help.
     pub is_whole: bool,
-    /// The result of a prefix of the committed commands. It only moves forward.
+    /// The result of a prefix of the committed commands. It only moves forward, unless old disks undo commands.
     pub ledger: Arc<L>,
 }
 

@@ -20,7 +20,7 @@ use crate::{Rank, Slate};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// All that one seat must remember.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub id: SeatId,
     pub vote: Option<Vote>,
@@ -31,7 +31,7 @@ pub(crate) struct Record {
 }
 
 /// The ledger as of some entry. It is encoded together with its charter, which a snapshot thus carries.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub meta: SnapshotMeta,
     pub ledger: Encoded,
@@ -56,9 +56,22 @@ impl Record {
         self.log.last().map(|entry| entry.log_id).or(self.purged)
     }
 
+    pub fn last_checkpointed(&self) -> Option<LogId> {
+        self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id)
+    }
+
+    /// In the log or the checkpoint.
+    pub fn last_entry(&self) -> Option<LogId> {
+        self.last_log().max(self.last_checkpointed())
+    }
+
+    pub fn voted_for(&self) -> Option<LeaderId> {
+        self.vote.map(|vote| vote.leader_id)
+    }
+
     fn voters(&self) -> Vec<BTreeSet<SeatId>> {
         let checkpoint = self.checkpoint.as_ref().map(|checkpoint| &checkpoint.meta);
-        let later = self.log.iter().filter(|entry| Some(entry.log_id) > checkpoint.and_then(|meta| meta.last_log_id));
+        let later = self.log.iter().filter(|entry| Some(entry.log_id) > self.last_checkpointed());
         let logged = later.rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(membership),
             _ => None,
@@ -68,8 +81,8 @@ impl Record {
     }
 
     fn report(&self, running: bool) -> SeatReport {
-        let last_log = self.last_log().max(self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id));
-        SeatReport { id: self.id, running, allegiance: self.allegiance(), last_log, voters: self.voters() }
+        let (vote, last_log) = (self.voted_for(), self.last_entry());
+        SeatReport { id: self.id, running, allegiance: self.allegiance(), vote, last_log, voters: self.voters() }
     }
 }
 

@@ -49,7 +49,7 @@ impl Record {
             self.commands().next().is_some_and(|(first, _)| id >= first)
                 && self.log.iter().any(|entry| entry.log_id == id)
         };
-        !own.admits(theirs) || theirs != own.charter && entries_named(message).into_iter().any(is_lookalike)
+        !own.admits(theirs) || theirs != own.charter && message.entries_named().into_iter().any(is_lookalike)
     }
 
     fn commands(&self) -> impl Iterator<Item = (LogId, Charter)> {
@@ -57,13 +57,5 @@ impl Record {
             EntryPayload::Normal(proposal) => Some((entry.log_id, proposal.charter)),
             _ => None,
         })
-    }
-}
-
-fn entries_named(message: &Message) -> Vec<LogId> {
-    match message {
-        Message::Append(append) => append.entries.iter().map(|it| it.log_id).chain(append.prev_log_id).collect(),
-        Message::Snapshot(_, meta, _) => meta.last_log_id.into_iter().collect(),
-        Message::PreVote(_) | Message::Vote(_) | Message::Vacant(_) => Vec::new(),
     }
 }

@@ -7,6 +7,7 @@
 //! Raft is safe only while no voter forgets, and a restarted process cannot tell whether its disk is current. So the
 //! seats that it finds there stay *dormant* while it asks around (`survey`), and it revives them only if no leader
 //! could be elected without doing so (`verdict`). Otherwise it waits to be recruited like any other node.
+//! A seat that is revived first catches up with those that it can reach (`revival`).
 //!
 //! Councils that follow one another at the same addresses are kept apart by their `charter`s.
 //!
@@ -24,7 +25,8 @@
 //!
 //! # What is not
 //!
-//! - An old copy of a disk that is revived, because no quorum was running, may undo commands.
+//! - An old copy of a disk that is revived, because no quorum was running, may undo commands that no seat within its
+//!   reach both has and could be elected with. Voters that had them then follow the new leader, and their ledgers go back.
 //! - If a majority of the voters' disks are lost, or are another council's, and some seat survives, it waits for ever.
 //! - A majority of the seeds, all with empty disks or logs, found a new ledger if none of those that they ask shows a
 //!   trace of the old one in time. They ask the seeds and 32 more nodes, which are also the first to be recruited.
@@ -40,6 +42,7 @@ mod machine;
 mod member;
 mod node;
 mod recruit;
+mod revival;
 mod roster;
 mod seat;
 mod survey;

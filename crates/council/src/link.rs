@@ -59,7 +59,17 @@ impl Network {
             Ok(Reply::Busy) | Err(NoReply::Silent) => {}
             Ok(_) => self.note(to, Contact::Heard),
         }
-        outcome
+        outcome.map(|reply| self.disown_forgotten_votes(reply))
+    }
+
+    fn disown_forgotten_votes(&self, mut reply: Reply) -> Reply {
+        if let Reply::Outvoted(vote)
+        | Reply::Snapshot(SnapshotResponse { vote })
+        | Reply::Vote(VoteResponse { vote, .. }) = &mut reply
+        {
+            *vote = self.log.with(|record| record.unless_forgotten(*vote)).unwrap_or(*vote);
+        }
+        reply
     }
 
     fn note(&self, id: SeatId, contact: fn(Instant) -> Contact) {

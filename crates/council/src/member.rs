@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::archive::Archive;
 use crate::bulletin::{Bulletin, Outlook};
@@ -39,6 +39,8 @@ pub(crate) struct Member<L: Ledger> {
     pub network: Network,
     /// The last leader that is known for certain to have died or resigned.
     pub vacated: watch::Sender<Option<LeaderId>>,
+    /// Told if its leader turns out to lack entries that were committed.
+    pub undone: Notify,
 }
 
 impl<L: Ledger> Member<L> {
@@ -51,7 +53,7 @@ impl<L: Ledger> Member<L> {
         let network = Network::new(chamber.caller.clone(), log.clone());
         let raft = openraft::Raft::new(id, Arc::new(raft_config()), network.clone(), log.clone(), machine).await;
         let raft = raft.inspect_err(|error| tracing::error!(seat = %id, %error, "cannot start a council seat")).ok()?;
-        Some(Self { id, chamber, log, raft, network, vacated: watch::Sender::default() })
+        Some(Self { id, chamber, log, raft, network, vacated: watch::Sender::default(), undone: Notify::new() })
     }
 
     pub fn metrics(&self) -> Metrics {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::archive::{Archive, Disk, Record};
 use crate::charter::Charter;
 use crate::member::Chamber;
+use crate::revival::{Revival, fetch_record};
 use crate::seat::Seat;
 use crate::survey::Survey;
 use crate::types::{Encoded, SeatId};
@@ -84,6 +85,11 @@ impl<L: Ledger> Council<L> for RaftCouncil<L> {
             let job = node.chamber.config.job;
             let reply = match unseal(job, &request) {
                 Some(Request::Probe) => Reply::Report(node.report_to_others()),
+                Some(Request::Record(id)) => node
+                    .chamber
+                    .archive
+                    .with(id, |record| Reply::Record(record.clone().into()))
+                    .unwrap_or(Reply::Absent),
                 Some(Request::Recruit(id)) => node.enlist(id).await,
                 Some(Request::Seat(id, charter, message)) => node.deliver(id, charter, *message).await,
                 None => Reply::Busy,
@@ -163,12 +169,12 @@ impl<L: Ledger> Node<L> {
             if verdict == Verdict::Yield {
                 doubting_since = Instant::now();
             }
-            self.obey(verdict);
+            self.obey(verdict).await;
             survey.advance().await;
         }
     }
 
-    fn obey(&self, verdict: Verdict) {
+    async fn obey(&self, verdict: Verdict) {
         let Config { rank, seeds, .. } = &self.chamber.config;
         let founding = SeatId::founding(*rank);
         let vouch_for = |companions| self.seating.send_modify(|seating| seating.companions = companions);
@@ -180,11 +186,30 @@ impl<L: Ledger> Node<L> {
                 vouch_for(companions);
                 self.sit(founding, Some(Record::founding(*rank, seeds)));
             }
-            Verdict::Revive { seats, companions } => {
-                vouch_for(companions);
-                seats.into_iter().for_each(|id| self.sit(id, None));
+            Verdict::Revive { revival, companions } => {
+                if self.catch_up(&revival).await.is_some() {
+                    vouch_for(companions);
+                    revival.seats.into_iter().for_each(|id| self.sit(id, None));
+                }
             }
         }
+    }
+
+    /// `None` if the tutor does not answer. The survey will then find that out too.
+    async fn catch_up(&self, revival: &Revival) -> Option<()> {
+        let Chamber { caller, archive, .. } = &*self.chamber;
+        let tutor = match revival.tutor {
+            Some(id) => Some(fetch_record(caller, id).await?),
+            None => None,
+        };
+        for &id in &revival.seats {
+            archive.with(id, |record| record.revive(tutor.as_ref(), revival.vote))?;
+        }
+        if tutor.is_some() {
+            // A member takes its log to be durable.
+            archive.sync().await;
+        }
+        Some(())
     }
 
     async fn enlist(&self, id: SeatId) -> Reply {
@@ -192,10 +217,13 @@ impl<L: Ledger> Node<L> {
         if id != SeatId::recruited(config.rank, config.incarnation) {
             return Reply::Absent;
         }
+        // A seat that runs here may have shown entries since undone. The bulletin prefers those of later terms.
+        let mut record = Record::empty(id);
+        self.report().seats.iter().filter(|seat| seat.running).for_each(|seat| record.raise_vote(seat.vote));
         tokio::select! {
             biased;
             () = archive.until_failing() => Reply::Absent,
-            () = async { self.sit(id, Some(Record::empty(id))); archive.sync().await } => Reply::Done,
+            () = async { self.sit(id, Some(record)); archive.sync().await } => Reply::Done,
         }
     }
 

@@ -1,7 +1,8 @@
 //! A running seat: it keeps a [`Member`] going, and passes it messages and proposals.
 //!
 //! A seat stands down by opening a new member from its record. That is how a leader that hears no quorum resigns, so
-//! that its heartbeats cannot keep the others from electing, and how a seat sits out a failing disk.
+//! that its heartbeats cannot keep the others from electing, how a seat sits out a failing disk, and how it gives up
+//! a log that old disks have undone.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::archive::Disk;
+use crate::archive::{Disk, Record};
 use crate::charter::Charter;
 use crate::member::{Chamber, Member};
 use crate::recruit::keep_members;
@@ -76,6 +77,10 @@ impl<L: Ledger> Seat<L> {
             if charter.is_some() && charter == *self.shunned.lock() {
                 return Some(Reply::Absent);
             }
+            if member.log.with(|record| record.is_undone_by(&message)).ok()? {
+                member.undone.notify_one();
+                return None;
+            }
             deliver(&member, message).await
         };
         tokio::select! {
@@ -90,18 +95,23 @@ async fn run<L: Ledger>(id: SeatId, chamber: Arc<Chamber<L>>, current: watch::Se
     let mut vigil = Vigil::default();
     while let Some(member) = Member::open(id, chamber.clone()).await.map(Arc::new) {
         current.send_replace(Some(member.clone()));
-        tokio::select! {
+        let is_undone = tokio::select! {
             biased;
-            () = chamber.archive.until_failing() => {}
-            () = member.keep_vigil(&mut vigil) => {}
+            () = member.undone.notified() => true,
+            () = chamber.archive.until_failing() => false,
+            () = member.keep_vigil(&mut vigil) => false,
             never = keep_members(&member) => match never {},
-        }
+        };
         current.send_replace(None);
         chamber.bulletin.post_outlook(id, None);
         let (stopped, ()) = tokio::join!(biased; member.raft.try_shutdown(), member.resign());
         tracing::debug!(seat = %id, ?stopped, "stood down");
         // The next member takes all that is in the record to be durable.
         tokio::join!(biased; chamber.archive.sync(), sleep(TICK));
+        if is_undone {
+            tracing::warn!("nodes with old disks have undone some of the job's record; following them");
+            chamber.archive.with(id, Record::give_up_log);
+        }
     }
 }
 

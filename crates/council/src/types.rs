@@ -17,6 +17,9 @@ pub(crate) struct SeatId {
 }
 
 impl SeatId {
+    /// A vote for this closes its term to all.
+    pub const NOBODY: Self = Self { rank: Rank::MAX, recruit: None };
+
     pub fn founding(rank: Rank) -> Self {
         Self { rank, recruit: None }
     }

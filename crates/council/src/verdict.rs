@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::revival::{Revival, leap};
 use crate::types::SeatId;
 use crate::wire::{NoReply, Report, SeatReport};
 use crate::{Config, Rank};
@@ -25,8 +26,8 @@ pub(crate) enum Verdict {
     Found { companions: Vec<u64> },
     /// Take the founding seat with no log, as one of two nodes.
     Inherit,
-    /// Run these dormant seats.
-    Revive { seats: Vec<SeatId>, companions: Vec<u64> },
+    /// Run dormant seats.
+    Revive { revival: Revival, companions: Vec<u64> },
 }
 
 /// `waited` is the time since the start, or since the last verdict of `Yield`.
@@ -72,17 +73,23 @@ impl Evidence<'_> {
         let contenders = self.contenders(|_| true);
         let is_needed = |id| contenders.iter().any(|seat| seat.voters.iter().any(|set| set.contains(&id)));
         let dormant = self.own.seats.iter().filter(|seat| !seat.running);
-        let seats: Vec<_> = dormant.map(|seat| seat.id).filter(|&id| is_needed(id)).collect();
+        let seats: Vec<_> = dormant.filter(|seat| is_needed(seat.id)).collect();
+        let vote = self.seats().filter_map(|seat| seat.vote).max();
         match self.voucher() {
             // A process that was recruited since it was vouched for has no more use for its old seats.
             Some(voucher) if !seats.is_empty() && self.own.seats.iter().all(|seat| !seat.running) => {
-                Verdict::Revive { seats, companions: voucher.companions.clone() }
+                // The voucher has made the leap for all.
+                let revival = Revival::new(&seats, &contenders, vote);
+                Verdict::Revive { revival, companions: voucher.companions.clone() }
             }
             _ if self.has_running_quorum() => Verdict::Yield,
             _ if seats.is_empty() || !self.has_heard_enough() => Verdict::Wait,
             _ => {
                 let companions = self.incarnations(|report| report.seats.iter().any(|seat| !seat.running));
-                Verdict::Revive { seats, companions }
+                Verdict::Revive {
+                    revival: Revival::new(&seats, &contenders, Some(leap(vote, &companions))),
+                    companions,
+                }
             }
         }
     }
@@ -169,7 +176,7 @@ mod tests {
         let voters = voters.iter().map(|set| set.iter().map(|&rank| SeatId::founding(rank)).collect()).collect();
         let last_log = Some(LogId::new(LeaderId { term: 1, node_id: SeatId::default() }, entries));
         let allegiance = Allegiance { charter: (entries > 0).then_some(7), is_settled: entries > 0 };
-        let seat = SeatReport { id: SeatId::default(), running, allegiance, last_log, voters };
+        let seat = SeatReport { id: SeatId::default(), running, allegiance, vote: None, last_log, voters };
         Ok(Report { seats: vec![seat], ..Report::default() })
     }
 

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::archive::Record;
 use crate::charter::{Allegiance, Charter};
 use crate::types::{Encoded, LeaderId, LogId, SeatId, SnapshotMeta, Types, Vote};
 use crate::{Peers, Rank};
@@ -35,6 +36,8 @@ pub(crate) fn unseal<T: DeserializeOwned>(job: u64, bytes: &[u8]) -> Option<T> {
 pub(crate) enum Request {
     /// Asks for a [`Report`].
     Probe,
+    /// Asks for a copy of all that a seat remembers.
+    Record(SeatId),
     /// Asks the process that the id names to take that seat, empty.
     Recruit(SeatId),
     /// For that seat, from one with that charter in its log.
@@ -51,9 +54,29 @@ pub(crate) enum Message {
     Vacant(LeaderId),
 }
 
+impl Message {
+    /// Its sender, if that claims to lead.
+    pub fn leader(&self) -> Option<LeaderId> {
+        match self {
+            Self::Append(AppendEntriesRequest { vote, .. }) | Self::Snapshot(vote, ..) => Some(vote.leader_id),
+            Self::PreVote(_) | Self::Vote(_) | Self::Vacant(_) => None,
+        }
+    }
+
+    /// The entries that it shows to be in a leader's log.
+    pub fn entries_named(&self) -> Vec<LogId> {
+        match self {
+            Self::Append(append) => append.entries.iter().map(|it| it.log_id).chain(append.prev_log_id).collect(),
+            Self::Snapshot(_, meta, _) => meta.last_log_id.into_iter().collect(),
+            Self::PreVote(_) | Self::Vote(_) | Self::Vacant(_) => Vec::new(),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Report(Report),
+    Record(Box<Record>),
     Appended(Option<LogId>),
     Outvoted(Vote),
     Conflict(LogId),
@@ -83,6 +106,7 @@ pub(crate) struct SeatReport {
     /// False while it is dormant.
     pub running: bool,
     pub allegiance: Allegiance,
+    pub vote: Option<LeaderId>,
     pub last_log: Option<LogId>,
     /// The latest voters in its log: two sets during a change, and none if the log is empty.
     pub voters: Vec<BTreeSet<SeatId>>,

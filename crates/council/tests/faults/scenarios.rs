@@ -340,7 +340,7 @@ async fn garbage_is_answered_and_changes_nothing() {
         let mut garbage: Vec<_> = (0..length / 30).map(|_| random.u8(..) >> random.u8(..8)).collect();
         // With a true checksum, it reaches the decoder.
         if length % 2 == 0 {
-            garbage.insert(0, 1);
+            garbage.insert(0, 2);
             garbage.extend(xxhash_rust::xxh3::xxh3_64_with_seed(&garbage, 0).to_le_bytes());
         }
         world.council(length % 3).unwrap().handle(garbage).await;

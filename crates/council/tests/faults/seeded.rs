@@ -8,12 +8,16 @@ use crate::world::{World, ms};
 
 #[test]
 fn no_command_is_lost_and_progress_resumes() {
+    for_each_seed(endure);
+}
+
+pub fn for_each_seed(mut run: impl AsyncFnMut(u64)) {
     let seeds = std::env::var("COUNCIL_SEEDS").unwrap_or("0..8".into());
     let (first, end) = seeds.split_once("..").expect("COUNCIL_SEEDS is a range");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        runtime.block_on(endure(seed));
+        runtime.block_on(run(seed));
     }
 }
 
@@ -46,7 +50,7 @@ async fn endure(seed: u64) {
     (0..nodes).for_each(|rank| world.kill(rank));
 }
 
-async fn keep_proposing(world: World, rank: u32) {
+pub async fn keep_proposing(world: World, rank: u32) {
     loop {
         world.propose(rank).await;
         sleep(ms(150)).await;

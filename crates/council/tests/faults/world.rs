@@ -1,8 +1,10 @@
 //! Processes, links and disks that can fail, and the checks that hold throughout every test.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::panic;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,6 +13,22 @@ use thresh_council::{BoxFuture, Candidate, Config, Council, Ledger, Peers, RaftC
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+
+thread_local! {
+    /// Raft's own assertions fail in its tasks, where the runtime would swallow them.
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+fn note_panics() {
+    static HOOKED: Once = Once::new();
+    HOOKED.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            HAS_PANICKED.set(true);
+            report(panic);
+        }));
+    });
+}
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -66,6 +84,7 @@ struct State {
     violations: Vec<String>,
     /// Nodes that may show the ledger of another council while they do not lead.
     strays: BTreeSet<Rank>,
+    is_audited: bool,
 }
 
 #[derive(Clone)]
@@ -78,6 +97,7 @@ pub struct World {
 impl World {
     /// The seeds are the lowest ranks. No process runs yet.
     pub fn new(nodes: u32, seeds: u32, seed: u64) -> Self {
+        note_panics();
         let disks = vec![Disk { sync_ms: 3, ..Disk::default() }; nodes as usize];
         let state = State {
             conditions: Conditions { disks, hosts: vec![0; nodes as usize], ..Conditions::default() },
@@ -88,6 +108,7 @@ impl World {
             leaders: BTreeMap::new(),
             violations: Vec::new(),
             strays: BTreeSet::new(),
+            is_audited: true,
         };
         Self { nodes, seeds, state: Arc::new(Mutex::new(state)) }
     }
@@ -134,6 +155,7 @@ impl World {
     }
 
     pub fn kill(&self, rank: Rank) {
+        assert!(!HAS_PANICKED.get(), "a task has panicked");
         let process = self.state.lock().processes.remove(&rank);
         drop(process);
     }
@@ -209,6 +231,11 @@ impl World {
         self.state.lock().strays.insert(rank);
     }
 
+    /// Lets every node show any ledger from now on, because commands may be undone.
+    pub fn end_audit(&self) {
+        self.state.lock().is_audited = false;
+    }
+
     /// `None` if the process dies first.
     async fn run_on<T: Send + 'static>(&self, rank: Rank, work: BoxFuture<T>) -> Option<T> {
         let (done, outcome) = oneshot::channel();
@@ -271,7 +298,7 @@ impl Port {
         while watch.changed().await.is_ok() {
             let Standing { leading, ledger, .. } = watch.borrow_and_update().clone();
             let state = &mut *self.world.state.lock();
-            if leading.is_none() && state.strays.contains(&self.rank) {
+            if !state.is_audited || leading.is_none() && state.strays.contains(&self.rank) {
                 continue;
             }
             if ledger.0.starts_with(&state.history) {
