@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::control::coordinator::Event;
+use crate::control::diary::Diary;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
 use crate::control::progress::Progress;
@@ -65,7 +66,11 @@ impl Node {
     ) -> io::Result<Arc<Self>> {
         let config = Arc::new(config);
         let (own, incarnation) = (platform.clone(), config.incarnation);
-        let store = platform.scheduler.offload(move || Store::open(own, incarnation)).await?;
+        let open = move || {
+            let store = Arc::new(Store::open(own.clone(), incarnation)?);
+            io::Result::Ok((store.clone(), Arc::new(Diary::open(store, &*own.disk))))
+        };
+        let (store, diary) = platform.scheduler.offload(open).await?;
 
         let caller = Arc::new(Caller::new(platform.network.clone(), &config.terms.peers));
         let seat = thresh_council::Config {
@@ -81,7 +86,7 @@ impl Node {
         let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());
         let station = Arc::new(Station {
             config: config.clone(),
-            store: Arc::new(store),
+            store,
             network: platform.network.clone(),
             bulletin: bulletin.subscribe(),
             gauges: gauges.clone(),
@@ -100,6 +105,7 @@ impl Node {
         let follower = Follower {
             store: station.store.clone(),
             found: out::Found::look(&config),
+            diary,
             config,
             council: council.clone(),
             council_file,
@@ -121,6 +127,7 @@ impl Node {
         };
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(self.leader.clone().run(self.station.bulletin.clone()));
+        tasks.spawn(self.follower.diary.clone().keep(self.station.bulletin.clone()));
         tasks.spawn(epochs.run());
         let peers = &self.station.config.terms.peers;
         let outcome = self.follower.run(seeds(peers)).await;

@@ -109,9 +109,12 @@ impl RaftNetworkV2<Types> for Link {
 
     async fn append_entries(
         &mut self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // A follower would remember a commit beyond its log, and act on it even after old disks had undone it.
+        let last_sent = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+        request.leader_commit = request.leader_commit.min(last_sent);
         let start = Instant::now();
         let outcome = self.network.send(self.to, Message::Append(request), self.append_limit).await;
         self.append_limit = (2 * start.elapsed()).clamp(APPEND_LIMIT_MIN, APPEND_LIMIT_MAX);

@@ -82,10 +82,13 @@ impl Record {
     /// Whether a leader that this seat must follow has other entries in the place of some that were committed.
     pub fn is_undone_by(&self, message: &Message) -> bool {
         let Some(committed) = self.committed.max(self.last_checkpointed()) else { return false };
-        let known = || self.log.iter().map(|entry| entry.log_id).chain([committed]);
-        let is_other = |id: LogId| id > committed || known().any(|own| own.index == id.index && own != id);
+        // Within one log, the order of ids is that of their places.
+        let is_other = |id: LogId| {
+            let is_replaced = |own: LogId| own <= committed && own.index == id.index && own != id;
+            id.cmp(&committed) != id.index.cmp(&committed.index) || self.log.iter().any(|own| is_replaced(own.log_id))
+        };
         message.leader().is_some_and(|leader| self.voted_for() <= Some(leader))
-            && message.entries_named().into_iter().any(|id| id.index <= committed.index && is_other(id))
+            && message.entries_named().into_iter().any(is_other)
     }
 
     pub fn give_up_log(&mut self) {

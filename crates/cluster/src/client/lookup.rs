@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use thresh_dna::Kmer;
 
-use super::{Client, ClientError, PROMPT};
+use super::{Client, ClientError, PROMPT, no_older_than};
 use crate::protocol::directory::{Directory, write_key};
 use crate::protocol::{Request, Response};
 
@@ -53,9 +53,9 @@ impl Client {
         if let Some(fresh) = self.unless_stale(&known, stale) {
             return Ok(fresh);
         }
-        let least = known.map_or(0, |known| known.epoch);
+        let is_recent = no_older_than(known.map_or(0, |known| known.epoch));
         let accept = |answer: &Response| match answer {
-            Response::Directory(directory) if directory.epoch >= least => Some(Arc::new(directory.clone())),
+            Response::Directory(directory) if is_recent(directory.epoch) => Some(Arc::new(directory.clone())),
             _ => None,
         };
         let latest = self.ask(&Request::Directory, accept).await?;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::ledger::Outcome;
-use crate::protocol::messages::Bulletin;
+use crate::protocol::messages::{Bulletin, LEAST_PATIENCE};
 use crate::protocol::status::Status;
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
@@ -134,9 +134,10 @@ impl Client {
         if let Some(fresh) = self.unless_stale(&known, stale) {
             return Ok(fresh);
         }
-        let least = known.map_or(1, |known| known.roster.epoch);
+        let is_recent = no_older_than(known.map_or(0, |known| known.roster.epoch));
         // A job that is run again after it has ended keeps its epoch, and has no members at first.
-        let has_team = |it: &Bulletin| it.roster.epoch >= least && it.roster.absent.len() < self.nodes;
+        let has_team =
+            |it: &Bulletin| it.roster.epoch > 0 && is_recent(it.roster.epoch) && it.roster.absent.len() < self.nodes;
         let accept = |answer: &Response| match answer {
             Response::Bulletin(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(it.clone())),
             _ => None,
@@ -161,4 +162,11 @@ impl Client {
     fn attempts(&self) -> Attempts {
         Attempts { patience: self.patience, began: Instant::now(), failed: 0 }
     }
+}
+
+/// Tells which epochs to accept in one search. An earlier one is usually that of a node that is cut off, and is passed
+/// over at first. But old disks can set the whole job back, and acting on a stale answer only costs time.
+fn no_older_than(known: u64) -> impl Fn(u64) -> bool {
+    let began = Instant::now();
+    move |epoch| epoch >= known || began.elapsed() > LEAST_PATIENCE
 }

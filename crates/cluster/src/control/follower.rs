@@ -14,6 +14,7 @@ use thresh_council::Council;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::diary::Diary;
 use super::leader::is_gone;
 use super::progress::Progress;
 use super::seat::CouncilFile;
@@ -46,6 +47,7 @@ pub(crate) struct Follower {
     pub progress: Arc<Progress>,
     pub store: Arc<Store>,
     pub found: Found,
+    pub diary: Arc<Diary>,
     pub bulletin: watch::Sender<Bulletin>,
     /// Set by the first leader that answers.
     pub job: OnceLock<u64>,
@@ -91,6 +93,7 @@ impl Follower {
             latest.sources = latest.sources.or(known.sources);
             let outcome = latest.outcome.clone();
             if latest.edition != known.edition {
+                self.diary.hear(&latest);
                 self.bulletin.send_replace(latest);
             }
             if let Some(outcome) = outcome {
@@ -199,7 +202,7 @@ impl Follower {
             location: location.clone(),
             inputs: inputs.clone(),
             out: hash_of(&out.as_os_str().as_encoded_bytes()),
-            epoch_found: job.map_or(0, |job| self.store.latest_epoch_found(job)),
+            milestones: job.map(|job| self.diary.milestones(job)).unwrap_or_default(),
         });
         let sources_version = known.sources.map(|_| known.sources_version);
         let report = Report { is_disk_stuck: self.store.sync_age() > LEAST_PATIENCE, ..self.progress.report() };

@@ -233,11 +233,7 @@ impl Leader {
 
     pub fn status(&self) -> Response {
         let standing = self.council.watch().borrow().clone();
-        let status = self
-            .office
-            .lock()
-            .as_ref()
-            .map(|office| office.coordinator.status(self.now(), voters(&standing), standing.is_whole));
+        let status = self.office.lock().as_ref().map(|office| office.coordinator.status(self.now(), voters(&standing)));
         status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
     }
 

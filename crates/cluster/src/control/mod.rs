@@ -8,6 +8,7 @@
 //! A wrong eviction, or two leaders at once, only has work done twice.
 
 pub mod coordinator;
+pub mod diary;
 pub mod follower;
 pub mod leader;
 pub mod progress;

@@ -67,6 +67,8 @@ pub enum Command {
     Regroup(View, Vec<Fault>),
     /// Lets the team of this epoch acknowledge batches, unless another has followed it.
     Trust(u64),
+    /// Records that this earlier team was allowed to, which old disks had undone.
+    RecallTrust(u64),
     /// Ends the run of these incarnations.
     End(Outcome, BTreeSet<u64>),
     /// Forgets a run that has ended, and keeps its sources.
@@ -93,7 +95,8 @@ impl thresh_council::Ledger for Ledger {
                 self.faults.drain(..self.faults.len().saturating_sub(MOST_FAULTS));
             }
             Command::Trust(epoch) if epoch == self.view.epoch => self.trusted = epoch,
-            Command::Regroup(..) | Command::Trust(_) => {}
+            Command::RecallTrust(epoch) if epoch < self.view.epoch => self.trusted = self.trusted.max(epoch),
+            Command::Regroup(..) | Command::Trust(_) | Command::RecallTrust(_) => {}
             Command::End(outcome, witnesses) => drop(self.outcome.get_or_insert((outcome, witnesses))),
             Command::Restart => {
                 self.outcome = None;

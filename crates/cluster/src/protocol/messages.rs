@@ -10,7 +10,7 @@ use thresh_report::Fault;
 
 use super::ledger::Outcome;
 use crate::config::Location;
-use crate::source::{Declared, Source};
+use crate::source::{Declared, Extent, Source, SourceId};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);
@@ -61,8 +61,29 @@ pub(crate) struct Hello {
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
-    /// The latest epoch of that job which its disk shows. A ledger from an old disk may be behind it.
-    pub epoch_found: u64,
+    /// What it has heard of that job. A ledger from old disks may be behind it.
+    pub milestones: Milestones,
+}
+
+/// The facts in the ledger that nodes and clients rely on never to be undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Milestones {
+    pub epoch: u64,
+    pub trusted: u64,
+    pub closed: BTreeMap<SourceId, Extent>,
+}
+
+impl Milestones {
+    pub fn of(bulletin: &Bulletin) -> Self {
+        let sources = bulletin.sources.iter().flat_map(|sources| sources.iter());
+        let closed = sources.filter_map(|source| Some((source.id, source.closed?))).collect();
+        Self { epoch: bulletin.roster.epoch, trusted: bulletin.roster.trusted, closed }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        (self.epoch, self.trusted) = (self.epoch.max(other.epoch), self.trusted.max(other.trusted));
+        self.closed.extend(&other.closed);
+    }
 }
 
 /// How a node's part in its epoch stands. The leader hears of a change at once.

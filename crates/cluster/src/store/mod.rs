@@ -60,8 +60,6 @@ impl Held {
 pub(crate) struct Store {
     platform: Platform,
     incarnation: u64,
-    /// The files that earlier processes left.
-    found: Vec<String>,
     state: Mutex<State>,
     /// The kernel reports a failed write-back to one sync only, so syncs take turns.
     syncing: Arc<tokio::sync::Mutex<()>>,
@@ -81,11 +79,6 @@ struct State {
     has_unsynced_names: bool,
     syncing_since: Option<Instant>,
     failure: Option<String>,
-}
-
-/// The name of the note on a trusted team, less its epoch.
-pub(crate) fn team_note_prefix(job: u64) -> String {
-    format!("team-{job:016x}-")
 }
 
 impl Store {
@@ -114,17 +107,10 @@ impl Store {
         Ok(Self {
             platform,
             incarnation,
-            found: names,
             state: Mutex::new(state),
             syncing: Arc::default(),
             scrubbing: Mutex::default(),
         })
-    }
-
-    /// The latest epoch in which an earlier process of this node was fit to acknowledge batches of `job`, or 0.
-    pub fn latest_epoch_found(&self, job: u64) -> u64 {
-        let prefix = team_note_prefix(job);
-        self.found.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(0)
     }
 
     /// Refuses from now on whatever is of an earlier epoch.

@@ -25,6 +25,7 @@ mod launcher;
 mod lookups;
 mod losses;
 mod messages;
+mod old_disks;
 mod partitions;
 mod rejoining;
 mod resuming;

@@ -67,20 +67,10 @@ impl Coordinator {
         }
         self.liveness.expect(node, now);
         self.last_arrival = now;
+        self.recalled.merge(&hello.milestones);
         let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
-        self.followers.insert(
-            node,
-            Follower {
-                incarnation,
-                location,
-                out,
-                epoch_found: hello.epoch_found,
-                inputs,
-                beat_number: 0,
-                report,
-                advancing: true,
-            },
-        );
+        self.followers
+            .insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report, advancing: true });
         Ok(())
     }
 
@@ -118,6 +108,8 @@ impl Coordinator {
         let by_slot: BTreeMap<_, _> =
             undeclared.filter_map(|(&node, it)| Some((self.slot(node), it.inputs.as_ref()?))).collect();
         commands.extend(by_slot.into_iter().map(|(slot, inputs)| Command::Declare(slot, inputs.clone())));
+        let reopened = self.ledger.sources.iter().filter(|source| source.is_open());
+        commands.extend(reopened.filter_map(|it| Some(Command::Close(it.id, *self.recalled.closed.get(&it.id)?))));
         commands
     }
 

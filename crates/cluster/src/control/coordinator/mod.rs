@@ -21,7 +21,7 @@ use self::liveness::Liveness;
 use self::strikes::Strikes;
 use crate::config::{Config, Location};
 use crate::protocol::ledger::{Command, Ledger};
-use crate::protocol::messages::{Phase, Report, State, beat_interval};
+use crate::protocol::messages::{Milestones, Phase, Report, State, beat_interval};
 use crate::source::Declared;
 
 /// A leader is replaced only after a silence, which counts against it as a member too.
@@ -70,7 +70,6 @@ struct Follower {
     incarnation: u64,
     location: Location,
     out: u64,
-    epoch_found: u64,
     /// Until the ledger holds them.
     inputs: Option<Vec<Declared>>,
     beat_number: u64,
@@ -84,6 +83,8 @@ pub(crate) struct Coordinator {
     terms: BTreeMap<String, String>,
     ledger: Arc<Ledger>,
     followers: BTreeMap<usize, Follower>,
+    /// All that nodes have said they heard from earlier leaders. Only old disks can leave the ledger behind it.
+    recalled: Milestones,
     liveness: Liveness,
     strikes: Strikes,
     /// Members of the present view that are to be left out, and why.
@@ -120,6 +121,7 @@ impl Coordinator {
             config,
             ledger,
             followers: BTreeMap::new(),
+            recalled: Milestones::default(),
             liveness,
             strikes: Strikes::default(),
             lost: BTreeMap::new(),
@@ -208,6 +210,7 @@ impl Coordinator {
         } else if let Some((view, faults)) = regrouping {
             effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
             commands.push(Command::Regroup(view, faults));
+            commands.extend(self.forgotten_trust().map(Command::RecallTrust));
         } else if self.is_asked_for_trust() {
             commands.push(Command::Trust(self.ledger.view.epoch));
         }
@@ -220,6 +223,10 @@ impl Coordinator {
 
     fn is_asked_for_trust(&self) -> bool {
         self.ledger.trusted != self.ledger.view.epoch && self.reports().any(|(_, report)| report.asks_for_trust)
+    }
+
+    fn forgotten_trust(&self) -> Option<u64> {
+        Some(self.recalled.trusted).filter(|&epoch| epoch > self.ledger.trusted)
     }
 
     fn nodes(&self) -> usize {

@@ -53,7 +53,7 @@ impl Coordinator {
         }
     }
 
-    pub fn status(&self, now: Duration, voters: Vec<usize>, is_council_whole: bool) -> Status {
+    pub fn status(&self, now: Duration, voters: Vec<usize>) -> Status {
         let view = &self.ledger.view;
         let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
         let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
@@ -73,7 +73,7 @@ impl Coordinator {
             epoch: view.epoch,
             leader: self.config.node,
             voters,
-            is_council_whole,
+            is_council_whole: self.is_council_whole,
             phase,
             k,
             done: in_phase().map(|report| report.done).sum(),

@@ -90,8 +90,10 @@ impl Coordinator {
         let newcomers = members.len() - kept;
         let is_worth_admitting = newcomers > 0 && (is_idle || newcomers > kept / 3);
         // Only a council that has lost entries can be behind its nodes.
-        let latest = self.followers.values().map(|it| it.report.epoch.max(it.epoch_found)).fold(old.epoch, u64::max);
-        let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || latest > old.epoch;
+        let heard_of = self.followers.values().map(|follower| follower.report.epoch).chain([self.recalled.epoch]);
+        let latest = heard_of.fold(old.epoch, u64::max);
+        let is_behind = latest > old.epoch || self.forgotten_trust().is_some();
+        let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || is_behind;
         if !is_due || members.len() < self.config.terms.copies() {
             return None;
         }

@@ -44,9 +44,19 @@ fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect
 }
 
 fn report(coordinator: &mut Coordinator, now: Duration, node: usize, report: Report) -> Vec<Effect> {
+    recall(coordinator, now, node, report, Milestones::default())
+}
+
+fn recall(
+    coordinator: &mut Coordinator,
+    now: Duration,
+    node: usize,
+    report: Report,
+    milestones: Milestones,
+) -> Vec<Effect> {
     let hello = Hello {
         out: 0,
-        epoch_found: 0,
+        milestones,
         job: coordinator.ledger().job,
         terms: coordinator.terms.clone(),
         location: Location::default(),
@@ -129,5 +139,17 @@ fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
         }
         tick(&mut coordinator, now);
         assert_eq!(coordinator.ledger().view.members.contains_key(&3), !is_disk_stuck, "after {second} s");
+    }
+}
+
+#[test]
+fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_and_trust_from_any_node() {
+    for (epoch, trusted) in [(6, 5), (6, 6), (1, 1)] {
+        let mut coordinator = in_first_epoch();
+        coordinator.followers.remove(&3);
+        let milestones = Milestones { epoch, trusted, closed: [].into() };
+        let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), milestones);
+        commit(&mut coordinator, Duration::ZERO, proposals);
+        assert_eq!((coordinator.ledger().view.epoch, coordinator.ledger().trusted), (epoch + 1, trusted));
     }
 }

@@ -15,8 +15,8 @@ use thresh_exchange::Result;
 
 use crate::job::crew::Crew;
 use crate::source::{Pledge, list_numbers};
+use crate::store::Store;
 use crate::store::witnesses::Seating;
-use crate::store::{Store, team_note_prefix};
 
 /// What each member notes of a team that asks to be trusted.
 #[derive(Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub(super) fn earn(crew: &Crew, pledges: Vec<Pledge>) -> Result<()> {
 }
 
 fn note_name(crew: &Crew, epoch: u64) -> String {
-    format!("{}{epoch}", team_note_prefix(crew.station.bulletin.borrow().job))
+    format!("team-{:016x}-{epoch}", crew.station.bulletin.borrow().job)
 }
 
 impl Trustees {

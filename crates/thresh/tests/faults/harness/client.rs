@@ -96,11 +96,16 @@ impl Stream {
         self.runtime.block_on(futures_util::future::join_all(attempts))
     }
 
-    /// Says that the stream consists of its first `batches`.
-    pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
+    /// Of its first `batches`.
+    pub fn extent(batches: usize) -> Extent {
         let mut extent = Extent::default();
         SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| extent.add(ordinal, batch.digest()));
-        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(extent).await })
+        extent
+    }
+
+    /// Says that the stream consists of its first `batches`.
+    pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
+        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(Self::extent(batches)).await })
     }
 
     #[track_caller]

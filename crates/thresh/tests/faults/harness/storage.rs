@@ -12,6 +12,13 @@ use crate::rig::Event;
 #[derive(Default)]
 pub struct Snapshot(BTreeMap<std::ffi::OsString, Vec<u8>>);
 
+impl Snapshot {
+    pub fn has_in_diary(&self, bytes: &[u8]) -> bool {
+        let mut pages = self.0.iter().filter(|(name, _)| name.to_string_lossy().starts_with("diary-"));
+        pages.any(|(_, page)| page.windows(bytes.len()).any(|window| window == bytes))
+    }
+}
+
 impl Job {
     fn disk(&self, node: usize) -> PathBuf {
         self.path(&format!("state/node-{node}"))

@@ -1,0 +1,64 @@
+//! What a node remembers of the ledger, in case old copies of the voters' disks undo it.
+//!
+//! Every node notes the [`Milestones`] that its bulletins show, and tells each new leader, who restores what the ledger
+//! lacks. Only a job with streams has anything in its ledger that cannot be made again, so only there do the notes go
+//! to disk. They are a second line of defence: nothing waits for them, and a failure to keep them is no fault.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::platform::Disk;
+use crate::protocol::messages::{Bulletin, Milestones};
+use crate::source::Source;
+use crate::store::Store;
+
+/// They are written in turn, so that a power cut can tear only one.
+const PAGES: [&str; 2] = ["diary-0", "diary-1"];
+
+pub(crate) struct Diary {
+    store: Arc<Store>,
+    /// What earlier processes wrote, each with its job.
+    found: Vec<(u64, Milestones)>,
+    heard: Mutex<Milestones>,
+}
+
+impl Diary {
+    /// It blocks.
+    pub fn open(store: Arc<Store>, disk: &dyn Disk) -> Self {
+        let pages = disk.list().into_iter().flatten().filter(|name| PAGES.contains(&name.as_str()));
+        let found = pages.filter_map(|page| store.read_note(&page).ok()?).collect();
+        Self { store, found, heard: Mutex::default() }
+    }
+
+    /// All that this node knows of `job`, which is the only one whose bulletins it hears.
+    pub fn milestones(&self, job: u64) -> Milestones {
+        let mut all = self.heard.lock().clone();
+        self.found.iter().filter(|(of, _)| *of == job).for_each(|(_, found)| all.merge(found));
+        all
+    }
+
+    pub fn hear(&self, bulletin: &Bulletin) {
+        self.heard.lock().merge(&Milestones::of(bulletin));
+    }
+
+    /// Writes down what is heard, for as long as there are bulletins.
+    pub async fn keep(self: Arc<Self>, mut bulletins: watch::Receiver<Bulletin>) {
+        let (mut written, mut pages) = (Milestones::default(), PAGES.into_iter().cycle());
+        while bulletins.changed().await.is_ok() {
+            let Bulletin { job, sources, roster, .. } = bulletins.borrow_and_update().clone();
+            let latest = self.milestones(job);
+            if latest == written || !sources.is_some_and(|sources| sources.iter().any(Source::is_stream)) {
+                continue;
+            }
+            // An epoch matters once it has acknowledged a batch, and the sync of that takes the page along.
+            let needs_sync = latest.closed != written.closed;
+            let (page, note) = (pages.next().expect("they go round"), (job, latest.clone()));
+            let write = move |store: &Store| store.write_note(page, &note).map(|()| true);
+            if self.store.write(write, needs_sync, roster.disk_patience()).await.is_ok() {
+                written = latest;
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! So many nodes come back with old copies of their disks that the ledger is set back.
+
+use thresh_cluster::Role;
+
+use crate::harness::{Job, SAMPLE, Setup, Stream, eventually};
+use crate::rig::Spot;
+
+#[test]
+fn a_client_goes_on_though_every_node_has_forgotten_its_epoch() {
+    let mut job = Setup::nodes(3).run();
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.kill(job.all());
+    let old: Vec<_> = job.all().map(|node| job.snapshot(node)).collect();
+    for _ in 0..5 {
+        job.start_all();
+        stream.save([0]);
+        job.await_whole_council();
+        job.kill(job.all());
+    }
+
+    job.all().for_each(|node| job.replace_disk(node, &old[node]));
+    job.start_all();
+    stream.save(second);
+    stream.close();
+    job.succeeds();
+}
+
+/// Closes the stream, lets `hide` put node 0 out of reach, and takes the others back to before the closing.
+fn undo_closing(hide: impl FnOnce(&mut Job)) -> Job {
+    let mut job = Setup::nodes(3).run();
+    let stream = job.stream();
+    stream.save(0..SAMPLE.batches.len());
+    let old = [1, 2].map(|node| job.snapshot(node));
+    job.hold(0, Spot::SCATTER);
+    stream.close();
+    job.await_hold(0);
+    hide(&mut job);
+    job.kill([1, 2]);
+    job.release_all();
+
+    for (node, old) in [1, 2].into_iter().zip(&old) {
+        job.replace_disk(node, old);
+        job.start_node(node);
+    }
+    job.await_role(0, Role::Absent);
+    job.await_status("the stream is open again", |status| status.leader != 0 && !status.open_streams.is_empty());
+    job
+}
+
+#[test]
+fn a_closing_that_was_undone_is_restored_by_a_voter_that_was_cut_off() {
+    let mut job = undo_closing(|job| job.change(|script| script.cuts = [(0, 1), (1, 0), (0, 2), (2, 0)].into()));
+    job.change(|script| script.cuts.clear());
+    job.succeeds();
+}
+
+#[test]
+fn a_closing_that_was_undone_is_restored_from_the_disk_of_a_node_that_comes_late() {
+    let mut job = undo_closing(|job| {
+        let extent = postcard::to_stdvec(&Stream::extent(SAMPLE.batches.len())).unwrap();
+        eventually("node 0 has noted the closing", || job.snapshot(0).has_in_diary(&extent).then_some(()));
+        job.kill([0]);
+    });
+    job.start_node(0);
+    job.succeeds();
+}
