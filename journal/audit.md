@@ -140,4 +140,4 @@ times of four, though it may not have met the race again.
 
 Of 80 further schedules on a debug build, 79 passed. In seed 999038 five of six nodes came back on old disks, and the one
 that had stayed up tripped a debug assertion of `openraft`, since committed entries had been undone. The others failed
-loudly, asking for their streams to be closed again. That is the known limit of old disks, and is not fixed.
+loudly, asking for their streams to be closed again. Both have since been [mended](old-disks.md).

@@ -26,7 +26,7 @@ dies, and C returns empty. If C votes as C, then B is elected and the command is
 - Of two nodes, one that returns empty takes its old seat with no log. Both are in every quorum, so the other has all
   that was committed, and refuses its vote to a shorter log. With three nodes the same rule is option 1.
 
-**What it cannot do.** An old copy that is revived because no quorum runs may undo commands. A seed that starts over a
+**What it cannot do.** An old copy that is revived because no quorum runs may undo commands ([old-disks.md](old-disks.md)). A seed that starts over a
 second late is a lost voter until it is recruited, a few syncs after the leader hears of it. The crate's documentation
 lists the guarantees. A test that kills the leader as soon as the first team shows met that window in 11 runs of 150 under load,
 and the survivors found no leader. So the first team now waits, for up to 5 s, until every voter has its seat.

@@ -31,7 +31,7 @@ fn undo_closing(hide: impl FnOnce(&mut Job)) -> Job {
     let stream = job.stream();
     stream.save(0..SAMPLE.batches.len());
     let old = [1, 2].map(|node| job.snapshot(node));
-    job.hold(0, Spot::SCATTER);
+    job.all().for_each(|node| job.hold(node, Spot::SCATTER));
     stream.close();
     job.await_hold(0);
     hide(&mut job);
