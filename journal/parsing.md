@@ -25,7 +25,7 @@ helicase chooses its instructions at compile time, so a portable build rules it 
 | needletail, then our packer | 3.2 to 3.6 |
 | paraseq, then our packer | 2.7 to 2.9 |
 | ours, with a `memchr2` call per line (4b0845d) | 3.7 to 4.2 |
-| ours, with the AVX2 loop of `scan.rs` | 2.7 to 2.9 |
+| ours, with the AVX2 loop of `fast_path.rs` | 2.7 to 2.9 |
 
 Half or more of our time is the kernel's copy. Checking a batch of 4 million bases takes 48 µs, and listing its
 stretches 75 µs.

@@ -12,11 +12,13 @@ use crate::output::{Layout, Sink, write_genome, write_reads};
 use crate::truth::Tally;
 use crate::{Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
 
-/// Make a synthetic genome with known repeats, and paired reads from it
-///
-/// Writes the reads (L1_R1.fq, L1_R2.fq, ...), genome.fa, repeats.bed and truth.json. The same options give the same
-/// reads on any machine.
+const DETAILS: &str = "\
+It writes paired reads (L1_R1.fq, L1_R2.fq, ...), genome.fa, repeats.bed and truth.json. The same options give the \
+same reads on any machine.";
+
+/// The options of `thresh simulate`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(after_help = DETAILS)]
 pub struct Args {
     /// The folder to write into
     #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "sum_truth"])]

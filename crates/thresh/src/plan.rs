@@ -20,12 +20,18 @@ const FEWEST_NODES: usize = 3;
 /// The starts of this many files are about as much as a small job samples.
 const SAMPLED_FILES: usize = 32;
 
-/// Takes the reads and the options that `assemble` will be given, and reads 8 MB of each file at most. Memory is
-/// reckoned for a repetitive genome at 40x: with less coverage, the same amount of reads needs more.
+const DETAILS: &str = "\
+Give it the reads and the options that `assemble` will be given. It looks only at the start of each file. Memory is \
+reckoned for a repetitive genome at 40x: with less coverage, the same amount of reads needs more.
+
+Example:
+  thresh plan --threads 16 --memory 60G --list files.txt";
+
 #[derive(clap::Args)]
 #[command(mut_arg("out", |out| out.required(false).default_value(".").hide(true)))]
 #[command(mut_arg("force", |force| force.hide(true)))]
-#[command(after_help = "Example:\n  thresh plan --threads 16 --memory 60G --list files.txt")]
+#[command(mut_arg("reads", |reads| reads.help("FASTQ or FASTA files, plain, gzip or zstd; not pipes")))]
+#[command(after_help = DETAILS)]
 pub struct Args {
     #[command(flatten)]
     assembly: Assembly,

@@ -13,8 +13,10 @@ use super::Contact;
 /// K-mers that are looked up together.
 const BATCH: usize = 1 << 17;
 
-/// Waits until counting is over, then prints each k-mer and its count, with a tab between them.
+const DETAILS: &str = "It waits until counting is over, then prints each k-mer and its count, with a tab between them.";
+
 #[derive(clap::Args)]
+#[command(after_help = DETAILS)]
 pub struct Args {
     /// K-mers of the job's first k, on either strand
     #[arg(value_name = "KMER", required_unless_present = "fasta")]

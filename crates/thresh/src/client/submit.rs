@@ -14,9 +14,12 @@ use super::Contact;
 /// Batches that may await their acknowledgement at once.
 const IN_FLIGHT: usize = 8;
 
-/// Prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCHES` at the end. If it is interrupted,
-/// run it again with the same reads from their start: what is already saved counts only once.
+const DETAILS: &str = "\
+It prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCHES` at the end. If it is interrupted, \
+run it again with the same reads from their start: what is already saved counts only once.";
+
 #[derive(clap::Args)]
+#[command(after_help = DETAILS)]
 pub struct Args {
     /// One FASTQ or FASTA file, plain or compressed; `-` is standard input
     reads: PathBuf,
