@@ -32,5 +32,5 @@ pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, Place};
 pub use input::{Input, Scratch};
-pub use stream::{for_each_batch, for_each_batch_of, for_each_record, for_each_record_of};
+pub use stream::{for_each_batch, for_each_batch_of, for_each_batch_watched, for_each_record, for_each_record_of};
 pub use summary::Summary;

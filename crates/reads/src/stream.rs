@@ -38,6 +38,20 @@ pub fn for_each_batch<E: From<InputError> + Send>(
     threads: usize,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
+    for_each_batch_watched(path, batch_bytes, threads, || (), deliver)
+}
+
+/// As [`for_each_batch`], for a caller that must show that it is not stuck.
+///
+/// Where a gzip file proves damaged or unusual, one thread inflates it again from the start, and no batch comes until
+/// that has caught up. Meanwhile `on_rereading` is called for every 8 MiB of text.
+pub fn for_each_batch_watched<E: From<InputError> + Send>(
+    path: impl AsRef<Path>,
+    batch_bytes: u64,
+    threads: usize,
+    on_rereading: impl Fn() + Sync,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<u64, E> {
     let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
     if !path.is_file() {
         return for_each_batch_of(&name, open(path, &name)?, batch_bytes, threads, deliver);
@@ -48,7 +62,8 @@ pub fn for_each_batch<E: From<InputError> + Send>(
     } else if input.codec() == Codec::Gzip && threads >= PARALLEL_GZIP_THREADS && input.size() >= 3 * SLICE_BYTES {
         std::thread::scope(|scope| {
             // One thread's worth is left for parsing. Several take turns at it, so that it goes on during deliveries.
-            let text = ParallelGzip::spawn(scope, &input, SLICE_BYTES, (threads - 1).min(MAX_GZIP_WORKERS));
+            let workers = (threads - 1).min(MAX_GZIP_WORKERS);
+            let text = ParallelGzip::spawn(scope, &input, SLICE_BYTES, workers, &on_rereading);
             cut_text(&name, text, batch_bytes, PARALLEL_GZIP_THREADS, deliver)
         })
     } else {

@@ -33,6 +33,8 @@ use crate::window::Text;
 
 /// Compressed bytes per slice: enough that finding its ends takes a few percent of the time.
 pub const SLICE_BYTES: u64 = 1 << 20;
+/// As much text as a batch usually has.
+const REREAD_STEP_BYTES: u64 = 8 << 20;
 
 /// The text of a gzip file. Its workers end with it, or soon after it is dropped.
 pub struct ParallelGzip<'a> {
@@ -46,6 +48,7 @@ pub struct ParallelGzip<'a> {
     member_bytes: u32,
     total_crc: Hasher,
     serial: Option<Decompressed<'a>>,
+    on_rereading: &'a (dyn Fn() + Sync),
 }
 
 /// The reader's connection to a worker. A worker that fails hangs up, and so in turn do all after it.
@@ -56,7 +59,15 @@ struct Link {
 
 impl<'a> ParallelGzip<'a> {
     /// Starts up to `threads` workers. Each has the memory for three slices' text.
-    pub fn spawn(scope: &'a Scope<'a, '_>, input: &'a Input, slice_bytes: u64, threads: usize) -> Self {
+    ///
+    /// If the serial decoder has to take over, `on_rereading` is called for every [`REREAD_STEP_BYTES`] that it skips.
+    pub fn spawn(
+        scope: &'a Scope<'a, '_>,
+        input: &'a Input,
+        slice_bytes: u64,
+        threads: usize,
+        on_rereading: &'a (dyn Fn() + Sync),
+    ) -> Self {
         let slicing = Slicing { file_bytes: input.size(), slice_bytes, workers: threads as u64 };
         let (file, slices) = (input.file(), slicing.slices());
         let threads = threads.min(slices as usize);
@@ -83,6 +94,7 @@ impl<'a> ParallelGzip<'a> {
             member_bytes: 0,
             total_crc: crc(),
             serial: None,
+            on_rereading,
         }
     }
 
@@ -108,6 +120,9 @@ impl<'a> ParallelGzip<'a> {
             let wanted = buffer.len().min((offset - skipped) as usize);
             let count @ 1.. = serial.read(skipped, &mut buffer[..wanted])? else { return Err(wrong_crc(offset)) };
             crc.update(&buffer[..count]);
+            if skipped % REREAD_STEP_BYTES + count as u64 >= REREAD_STEP_BYTES {
+                (self.on_rereading)();
+            }
             skipped += count as u64;
         }
         self.serial = Some(serial);

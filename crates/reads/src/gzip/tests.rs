@@ -1,6 +1,7 @@
 //! The parallel decoder against the serial one, on slices small enough that a test has many.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use fastrand::Rng;
 use flate2::{Compression, GzBuilder};
@@ -50,7 +51,7 @@ fn in_parallel(content: &[u8], slice_bytes: u64, threads: usize) -> Option<(Vec<
     file.write_all(content).unwrap();
     let input = Input::open(file.path()).ok()?;
     std::thread::scope(|scope| {
-        let mut gzip = ParallelGzip::spawn(scope, &input, slice_bytes, threads);
+        let mut gzip = ParallelGzip::spawn(scope, &input, slice_bytes, threads, &|| ());
         Some((read_all(&mut gzip).ok()?, gzip.serial.is_none()))
     })
 }
@@ -105,6 +106,24 @@ fn unusual_streams_fall_back_without_a_seam() {
 
     let bomb = [text.clone(), vec![b'N'; 50 << 20]].concat();
     assert!(in_parallel(&compress(random, &bomb, usize::MAX, usize::MAX), 1 << 20, 3) == Some((bomb, false)));
+}
+
+#[test]
+fn a_reader_that_starts_again_shows_that_it_is_not_stuck() {
+    let mut member = flate2::write::GzEncoder::new(Vec::new(), Compression::fast());
+    let mut random = Rng::with_seed(3);
+    let read: Vec<u8> = (0..1 << 20).map(|_| b"ACGT"[random.usize(..4)]).collect();
+    member.write_all(&[&b">read\n"[..], &read, b"\n"].concat()).unwrap();
+    let content = member.finish().unwrap().repeat(48);
+    let rereads_of = |content: &[u8]| {
+        let (mut file, rereads) = (tempfile::NamedTempFile::new().unwrap(), AtomicU64::new(0));
+        file.write_all(content).unwrap();
+        let note = || _ = rereads.fetch_add(1, Relaxed);
+        let read = crate::for_each_batch_watched(&file, 8 << 20, 4, note, |_, _| Ok::<_, crate::InputError>(()));
+        (read.is_ok(), rereads.into_inner())
+    };
+    assert_eq!(rereads_of(&content), (true, 0));
+    assert!(matches!(rereads_of(&content[..content.len() - 1000]), (false, 4..=5)));
 }
 
 #[test]

@@ -87,7 +87,12 @@ fn read_whole(
 ) -> Result<()> {
     crew.reporter.expect(likely_batches(source) as usize);
     let take = |ordinal, batch| crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
-    let read = thresh_reads::for_each_batch(&source.declared.name, source.declared.batch_size, threads, take);
+    let on_rereading = || {
+        crew.reporter.expect(1);
+        crew.reporter.advance();
+    };
+    let Declared { name, batch_size, .. } = &source.declared;
+    let read = thresh_reads::for_each_batch_watched(name, *batch_size, threads, on_rereading, take);
     read.map(drop).map_err(|halt| halt.interrupt(crew))
 }
 
