@@ -87,3 +87,54 @@ disk, one must lose a race, and the other two are two and four lines in crates t
 - `thresh/src/memory.rs` sets an option of the allocator by its number, while other threads may read it. That is
   harmless on the processors in question, but rests on the allocator's internals. Every other `unsafe` is sound by
   its stated argument.
+
+## A second reading
+
+Some 10,000 lines later, at 292e5c5, another reader who had written none of it went through the sources of all crates
+again, with the same questions. Tests, the checker, the benchmarks and the scripts were skimmed.
+
+### What was wrong
+
+The leader leaves out a member that all others have waited for, unless it is ingesting and shows progress. A reader of
+a compressed file had two ways to work for long and show none. Small test files never take the ten seconds that this
+needs. Both were found by reading, and then reproduced.
+
+| Finding | Before | After | What now catches it |
+|---|---|---|---|
+| **A job that never ends.** After a fault, an unfinished compressed file is inflated from its start, and batches that were saved already did not count as progress. | Four nodes, one gzip file of 1.5 GB, one node killed after 16 s. The reader was left out four times, and the job had neither got further nor failed when it was stopped at 100 s. | It ends well, in 60 s. | `reading_past_the_saved_batches_of_a_compressed_file_counts_as_progress` |
+| **Damage was named late, or not at all.** When the parallel decoder gives up, the serial one starts from the beginning, and delivers nothing until it has caught up. | Three nodes of eight threads, and a gzip file of 4 GB that is cut short. The reader was left out twice, and the error came after more than 79 s. | The error comes after 20 s, with no fault. | `a_reader_that_starts_again_shows_that_it_is_not_stuck`, for the decoder's part alone |
+
+These are single runs on a busy machine, of a build for testing.
+
+The help of `plan`, `query`, `submit` and `simulate` had lost its details, such as what they print: the comment on a
+subcommand replaces that on its options. That of `plan` offered standard input, which it refuses.
+
+### The three questions
+
+**Folders** still follow the pipeline. What a newcomer lacked was the vocabulary, so `ARCHITECTURE.md` now has a table
+of words. `job::Memory` is `Kept`, since `memory` is about bytes, and two of the three things called a doubt have other
+names. The steps of ingesting and the roll call now say what they are for.
+
+**Imports** point one way between crates, and between the top modules of `cluster` and of `thresh`. In `exchange`, the
+switch and the writer imported each other, and the switch and the tree took types from the team that uses them. They
+no longer do. Three small cycles were left, since others were at work there: `plan` and `split`, and `scan`'s `kernel`
+and `strands`, in `table`; and `archive`, `charter`, `types` and `wire` in `council`.
+
+**Mechanisms** are as in the table above, and no losing design was found. Witnesses use the store's segments and the
+copier's calls, and have no storage or transport of their own.
+
+### Smaller changes
+
+- Every compressed file had its first 8 MiB inflated twice, for the progress bar. Now only those of over 200 MB do, for
+  which that is nothing, and the others are judged by their size. That guess was made in two places, and is in one.
+- Removed: a method that only its test used, an `unsafe` call that rustix has a safe form of, and two dependencies of
+  the libraries that only their tests and examples need.
+- `slurm::run` and `setup::configure` are split.
+
+### Left as it is
+
+- With `--peers`, the check for room on disk takes a host's files to be shared by all. The guide says so.
+- A reader cannot be interrupted while the serial decoder catches up. If another fault comes then, it may be left out
+  of the next team.
+- `thresh node` is `assemble` with `--peers` required.
+- `peers` and `slurm` each discard changed inputs by themselves, in three lines, at different moments.
