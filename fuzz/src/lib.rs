@@ -124,6 +124,7 @@ pub fn configure(folder: &Path) -> Config {
         location: Default::default(),
         inputs: vec![Declared { name: path.display().to_string(), supply, batch_size }],
         out: folder.into(),
+        force: false,
         spill_dir: folder.into(),
         threads: 1,
         memory: 256 << 20,
