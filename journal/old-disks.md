@@ -52,3 +52,10 @@ leader, which the test allows, since a seat that is younger than every disk is l
 
 What no node within reach remembers is undone. If the old voters and their successors are disjoint and cannot see each
 other, each can elect a leader; that wastes work and changes no answer.
+
+## A leader that removed itself
+
+Seed 100881 of the simulator then ran for ever, with its clock stopped. A new leader had finished a change of voters that left
+out its own seat. While `openraft` handed over, it refused each proposal at once but still counted as leading, and the coordinator
+proposed again without a pause. A real node would have spun and flooded its log until the handover ended. A proposal now
+fails only once the standing shows that the term is over, which the test world checks for every refusal.

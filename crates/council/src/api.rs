@@ -90,7 +90,7 @@ pub struct NotLeader;
 
 /// One node's view of the replicated ledger.
 pub trait Council<L: Ledger>: Send + Sync + 'static {
-    /// Resolves once `command` is committed and shows in this node's [`Standing`].
+    /// Resolves once `command` is committed and shows in this node's [`Standing`], or that shows the term to be over.
     fn propose(&self, command: L::Command) -> BoxFuture<Result<(), NotLeader>>;
 
     /// Follows this node's [`Standing`].

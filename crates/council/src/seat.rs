@@ -46,13 +46,15 @@ impl<L: Ledger> Seat<L> {
         let write = async {
             loop {
                 match member.raft.client_write(proposal.clone()).await {
-                    // Nothing was appended. Whether late heartbeats end the leadership is for the vigil to say.
+                    // Nothing was appended. Whether late heartbeats or a handover end the term is for the vigil to say.
                     Err(RaftError::APIError(ClientWriteError::ForwardToLeader(refusal)))
-                        if refusal.reason == ForwardReason::LeaseExpired =>
+                        if refusal.reason != ForwardReason::NotLeader =>
                     {
                         sleep(TICK).await
                     }
-                    outcome => return outcome.map(drop).map_err(|_| NotLeader),
+                    // The standing is about to show why. Until then the caller would only try again.
+                    Err(_) => std::future::pending().await,
+                    Ok(_) => return Ok(()),
                 }
             }
         };

@@ -148,6 +148,24 @@ async fn the_leader_may_die_at_any_moment_of_re_seating_a_restarted_voter() {
     }
 }
 
+/// The voters are moving off one host. A successor that finishes the move may have to give up its own seat.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_removes_itself_refuses_nothing_while_it_seems_to_lead() {
+    for moment in 0..100 {
+        let world = World::founded(6, 3).await;
+        world.set(|conditions| conditions.hosts = vec![0, 0, 0, 1, 2, 3]);
+        while world.disk(3, |disk| disk.blob.is_none()) {
+            sleep(ms(1)).await;
+        }
+        sleep(ms(50 + moment)).await;
+        kill_leader(&world);
+        for _ in 0..100 {
+            world.commit().await;
+        }
+        (0..6).for_each(|rank| world.kill(rank));
+    }
+}
+
 async fn outlive_the_seeds() -> World {
     let world = World::founded(100, 3).await;
     for seed in 0..3 {

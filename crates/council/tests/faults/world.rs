@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_council::{BoxFuture, Candidate, Config, Council, Ledger, Peers, RaftCouncil, Rank, Slate, Standing};
+use thresh_council::{
+    BoxFuture, Candidate, Config, Council, Ledger, NotLeader, Peers, RaftCouncil, Rank, Slate, Standing,
+};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -194,7 +196,14 @@ impl World {
         else {
             return false;
         };
-        let is_acknowledged = self.run_on(rank, proposal).await == Some(Ok(()));
+        let term = standing.borrow().leading;
+        let outcome = self.run_on(rank, proposal).await;
+        // A caller that still seemed to lead would propose again at once, and for ever.
+        assert!(
+            outcome != Some(Err(NotLeader)) || term.is_none() || standing.borrow().leading != term,
+            "refused in office"
+        );
+        let is_acknowledged = outcome == Some(Ok(()));
         if is_acknowledged {
             assert!(standing.borrow().ledger.0.contains(&command));
             self.state.lock().acknowledged.push(command);
