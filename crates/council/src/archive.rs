@@ -3,88 +3,18 @@
 //! It is edited in memory, and one task writes all of it to the slate, so edits made during one write share the next.
 //! A failed write is retried until it succeeds. To Raft that is only a slow disk; meanwhile the seats stand down.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::EntryPayload;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
 
-use crate::charter::Charter;
-use crate::types::{Encoded, Entry, LeaderId, LogId, Membership, SeatId, SnapshotMeta, Vote};
-use crate::wire::{SeatReport, seal, unseal};
-use crate::{Rank, Slate};
+use crate::Slate;
+use crate::record::{Record, SeatReport};
+use crate::types::{Membership, SeatId};
+use crate::wire::{seal, unseal};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-
-/// All that one seat must remember.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub id: SeatId,
-    pub vote: Option<Vote>,
-    pub committed: Option<LogId>,
-    pub purged: Option<LogId>,
-    pub log: Vec<Entry>,
-    pub checkpoint: Option<Checkpoint>,
-}
-
-/// The ledger as of some entry. It is encoded together with its charter, which a snapshot thus carries.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Checkpoint {
-    pub meta: SnapshotMeta,
-    pub ledger: Encoded,
-    pub charter: Option<Charter>,
-}
-
-impl Record {
-    pub fn empty(id: SeatId) -> Self {
-        Self { id, ..Self::default() }
-    }
-
-    /// Every seed begins with the same first entry, so it need not be synced before the first election.
-    pub fn founding(rank: Rank, seeds: &[Rank]) -> Self {
-        let voters = seeds.iter().map(|&seed| SeatId::founding(seed)).collect();
-        let nobody = SeatId::default();
-        let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
-        let first = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: nobody }, 0), payload };
-        Self { vote: Some(Vote::new(0, nobody)), log: vec![first], ..Self::empty(SeatId::founding(rank)) }
-    }
-
-    pub fn last_log(&self) -> Option<LogId> {
-        self.log.last().map(|entry| entry.log_id).or(self.purged)
-    }
-
-    pub fn last_checkpointed(&self) -> Option<LogId> {
-        self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id)
-    }
-
-    /// In the log or the checkpoint.
-    pub fn last_entry(&self) -> Option<LogId> {
-        self.last_log().max(self.last_checkpointed())
-    }
-
-    pub fn voted_for(&self) -> Option<LeaderId> {
-        self.vote.map(|vote| vote.leader_id)
-    }
-
-    fn voters(&self) -> Vec<BTreeSet<SeatId>> {
-        let checkpoint = self.checkpoint.as_ref().map(|checkpoint| &checkpoint.meta);
-        let later = self.log.iter().filter(|entry| Some(entry.log_id) > self.last_checkpointed());
-        let logged = later.rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some(membership),
-            _ => None,
-        });
-        let membership = logged.or(checkpoint.map(|meta| meta.last_membership.membership()));
-        membership.map(|membership| membership.get_joint_config().clone()).unwrap_or_default()
-    }
-
-    fn report(&self, running: bool) -> SeatReport {
-        let (vote, last_log) = (self.voted_for(), self.last_entry());
-        SeatReport { id: self.id, running, allegiance: self.allegiance(), vote, last_log, voters: self.voters() }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Disk {

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::charter::Charter;
-use crate::types::{LeaderId, LogId, SeatId};
+use crate::types::{Charter, LeaderId, LogId, SeatId};
 use crate::{Ledger, Rank, Standing};
 
 /// What one seat knows of the leadership.

@@ -8,39 +8,11 @@
 //! Like any entry, the first command may be overwritten until it is committed. From then on the charter is *settled*:
 //! every later leader has it, so a seat loses nothing by ignoring those that do not.
 
-use openraft::EntryPayload;
-use serde::{Deserialize, Serialize};
-
-use crate::archive::Record;
-use crate::types::LogId;
+use crate::record::Record;
+use crate::types::{Charter, LogId};
 use crate::wire::Message;
 
-/// The incarnation of the process that drew it.
-pub(crate) type Charter = u64;
-
-/// What a seat's log says of its council.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Allegiance {
-    /// `None` before the first command.
-    pub charter: Option<Charter>,
-    pub is_settled: bool,
-}
-
-impl Allegiance {
-    /// Whether a seat with the charter `theirs` may yet lead this one.
-    pub fn admits(self, theirs: Option<Charter>) -> bool {
-        !self.is_settled || theirs == self.charter
-    }
-}
-
 impl Record {
-    pub fn allegiance(&self) -> Allegiance {
-        let checkpointed = self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.charter).map(|it| (it, true));
-        let logged = || self.commands().next().map(|(id, charter)| (charter, Some(id) <= self.committed));
-        let (charter, is_settled) = checkpointed.or_else(logged).unzip();
-        Allegiance { charter, is_settled: is_settled.unwrap_or(false) }
-    }
-
     /// Whether a message from a seat with the charter `theirs` must be kept from Raft.
     pub fn shuns(&self, theirs: Option<Charter>, message: &Message) -> bool {
         let own = self.allegiance();
@@ -50,12 +22,5 @@ impl Record {
                 && self.log.iter().any(|entry| entry.log_id == id)
         };
         !own.admits(theirs) || theirs != own.charter && message.entries_named().into_iter().any(is_lookalike)
-    }
-
-    fn commands(&self) -> impl Iterator<Item = (LogId, Charter)> {
-        self.log.iter().filter_map(|entry| match &entry.payload {
-            EntryPayload::Normal(proposal) => Some((entry.log_id, proposal.charter)),
-            _ => None,
-        })
     }
 }

@@ -41,6 +41,7 @@ mod log;
 mod machine;
 mod member;
 mod node;
+mod record;
 mod recruit;
 mod revival;
 mod roster;

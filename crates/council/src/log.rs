@@ -8,9 +8,9 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 
-use crate::archive::{Archive, Record};
-use crate::charter::Charter;
-use crate::types::{Entry, LogId, SeatId, Types, Vote};
+use crate::archive::Archive;
+use crate::record::Record;
+use crate::types::{Charter, Entry, LogId, SeatId, Types, Vote};
 
 #[derive(Clone)]
 pub(crate) struct Log {

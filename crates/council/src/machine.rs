@@ -8,11 +8,10 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 
 use crate::Ledger;
-use crate::archive::Checkpoint;
 use crate::bulletin::Bulletin;
-use crate::charter::Charter;
 use crate::log::Log;
-use crate::types::{Encoded, LogId, Proposal, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::record::Checkpoint;
+use crate::types::{Charter, Encoded, LogId, Proposal, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 #[derive(Clone)]
 pub(crate) struct Machine<L> {

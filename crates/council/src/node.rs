@@ -10,13 +10,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::archive::{Archive, Disk, Record};
-use crate::charter::Charter;
+use crate::archive::{Archive, Disk};
 use crate::member::Chamber;
+use crate::record::Record;
 use crate::revival::{Revival, fetch_record};
 use crate::seat::Seat;
 use crate::survey::Survey;
-use crate::types::{Encoded, SeatId};
+use crate::types::{Charter, Encoded, SeatId};
 use crate::verdict::{Verdict, decide};
 use crate::wire::{Caller, Message, Reply, Report, Request, seal, unseal};
 use crate::{BoxFuture, Candidate, Config, Council, Ledger, NotLeader, Peers, Rank, Slate, Standing};

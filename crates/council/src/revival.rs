@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::archive::Record;
+use crate::record::{Record, SeatReport};
 use crate::types::{Encoded, LeaderId, LogId, SeatId, Vote};
-use crate::wire::{Caller, Message, Reply, Request, SeatReport};
+use crate::wire::{Caller, Message, Reply, Request};
 
 const COPY_LIMIT: Duration = Duration::from_secs(5);
 

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::archive::{Disk, Record};
-use crate::charter::Charter;
+use crate::archive::Disk;
 use crate::member::{Chamber, Member};
+use crate::record::Record;
 use crate::recruit::keep_members;
-use crate::types::{Encoded, Proposal, SeatId, Snapshot};
+use crate::types::{Charter, Encoded, Proposal, SeatId, Snapshot};
 use crate::vigil::{TICK, Vigil};
 use crate::wire::{Message, Reply};
 use crate::{Ledger, NotLeader};

@@ -6,7 +6,6 @@ use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::Rank;
-use crate::charter::Charter;
 
 /// A Raft identity. It is created empty once, and lives on one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +58,9 @@ impl fmt::Debug for Encoded {
         fmt::Display::fmt(self, formatter)
     }
 }
+
+/// Tells one council from another. It is the incarnation of the process that drew it.
+pub(crate) type Charter = u64;
 
 /// A command, as the log holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::record::SeatReport;
 use crate::revival::{Revival, leap};
 use crate::types::SeatId;
-use crate::wire::{NoReply, Report, SeatReport};
+use crate::wire::{NoReply, Report};
 use crate::{Config, Rank};
 
 /// How long founding waits for nodes that have not started. They may be seeds, or hold the last council's disks.
@@ -160,7 +161,7 @@ fn is_quorum(seat: &SeatReport, counts: impl Fn(SeatId) -> bool) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::charter::Allegiance;
+    use crate::record::Allegiance;
     use crate::types::{LeaderId, LogId};
 
     type Answer = Result<Report, NoReply>;

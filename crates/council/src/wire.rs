@@ -1,6 +1,5 @@
 //! What nodes say to each other, and the checksummed encoding of that and of the slate.
 
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::archive::Record;
-use crate::charter::{Allegiance, Charter};
-use crate::types::{Encoded, LeaderId, LogId, SeatId, SnapshotMeta, Types, Vote};
+use crate::record::{Record, SeatReport};
+use crate::types::{Charter, Encoded, LeaderId, LogId, SeatId, SnapshotMeta, Types, Vote};
 use crate::{Peers, Rank};
 
 const FORMAT_VERSION: u8 = 2;
@@ -98,18 +96,6 @@ pub(crate) struct Report {
     pub seats: Vec<SeatReport>,
     /// The incarnations that were waiting, as this one was, when it found that no quorum ran. They may sit down too.
     pub companions: Vec<u64>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SeatReport {
-    pub id: SeatId,
-    /// False while it is dormant.
-    pub running: bool,
-    pub allegiance: Allegiance,
-    pub vote: Option<LeaderId>,
-    pub last_log: Option<LogId>,
-    /// The latest voters in its log: two sets during a change, and none if the log is empty.
-    pub voters: Vec<BTreeSet<SeatId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

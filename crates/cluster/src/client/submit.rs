@@ -8,9 +8,8 @@ use futures_util::future::join_all;
 use thresh_reads::Batch;
 
 use super::{Client, ClientError, PROMPT};
-use crate::protocol::{Request, Response};
+use crate::protocol::{Request, Response, registrar};
 use crate::source::{BatchId, Extent, Source};
-use crate::store::desk::registrar;
 
 /// The first limit on saving a batch, which waits for two disks.
 const SAVING: Duration = Duration::from_secs(4);

@@ -14,9 +14,9 @@ use thresh_exchange::{Result, Team};
 
 use super::crew::Crew;
 use crate::config::Location;
+use crate::protocol::registrar;
 use crate::source::{BatchId, Extent, Pledge, SourceId};
 use crate::store::Held;
-use crate::store::desk::registrar;
 use crate::store::witnesses::Seating;
 
 /// What a member tells a registrar of one batch.

@@ -97,7 +97,7 @@ impl thresh_council::Ledger for Ledger {
             Command::Trust(epoch) if epoch == self.view.epoch => self.trusted = epoch,
             Command::RecallTrust(epoch) if epoch < self.view.epoch => self.trusted = self.trusted.max(epoch),
             Command::Regroup(..) | Command::Trust(_) | Command::RecallTrust(_) => {}
-            Command::End(outcome, witnesses) => drop(self.outcome.get_or_insert((outcome, witnesses))),
+            Command::End(outcome, incarnations) => drop(self.outcome.get_or_insert((outcome, incarnations))),
             Command::Restart => {
                 self.outcome = None;
                 self.faults.clear();

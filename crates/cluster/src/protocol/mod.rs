@@ -13,10 +13,15 @@ use serde::{Deserialize, Serialize};
 use self::directory::Directory;
 use self::messages::{Beat, Bulletin};
 use self::status::Status;
-use crate::source::{BatchId, Extent, Pledge, SourceId};
+use crate::source::{BatchId, Extent, Pledge, SourceId, hash_of};
 
 /// Names one scatter: the epoch, the manifest of the input, and k.
 pub(crate) type ScatterId = (u64, u64, usize);
+
+/// The rank that registers a batch, in a team of `size`.
+pub(crate) fn registrar(id: BatchId, size: usize) -> usize {
+    (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
+}
 
 /// What a connection is for. It is the dialler's second frame, after its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,13 +16,8 @@ use thresh_reads::Batch;
 
 use super::copier::Copier;
 use super::{Stamp, Store};
-use crate::protocol::{Care, Response};
-use crate::source::{BatchId, Source, SourceId, hash_of};
-
-/// The rank that registers a batch, in a team of `size`.
-pub(crate) fn registrar(id: BatchId, size: usize) -> usize {
-    (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
-}
+use crate::protocol::{Care, Response, registrar};
+use crate::source::{BatchId, Source, SourceId};
 
 /// One member's desk in one epoch.
 pub(crate) struct Desk {

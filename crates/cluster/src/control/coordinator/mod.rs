@@ -204,9 +204,10 @@ impl Coordinator {
         self.pause = pause;
 
         if let Some(outcome) = self.ending(now, regrouping.as_ref().and_then(|(_, faults)| faults.last())) {
-            let witnesses = self.followers.values().map(|follower| follower.incarnation);
+            let incarnations = self.followers.values().map(|follower| follower.incarnation);
             let members = self.ledger.view.members.values().copied();
-            commands.push(Command::End(outcome, witnesses.chain(members).chain([self.config.incarnation]).collect()));
+            commands
+                .push(Command::End(outcome, incarnations.chain(members).chain([self.config.incarnation]).collect()));
         } else if let Some((view, faults)) = regrouping {
             effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
             commands.push(Command::Regroup(view, faults));

@@ -99,7 +99,7 @@ impl Coordinator {
 
     /// How the run that this process belongs to has ended.
     pub fn outcome(&self) -> Option<&Outcome> {
-        let (outcome, witnesses) = self.ledger.outcome.as_ref()?;
-        witnesses.contains(&self.config.incarnation).then_some(outcome)
+        let (outcome, incarnations) = self.ledger.outcome.as_ref()?;
+        incarnations.contains(&self.config.incarnation).then_some(outcome)
     }
 }
