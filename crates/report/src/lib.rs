@@ -34,13 +34,14 @@ pub fn write(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> io::Result<()> {
         let path = out_dir.join(file);
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()));
-        write_synced(&path, &(text + "\n")).map_err(named)
+        write_synced(&path, text + "\n").map_err(named)
     })
 }
 
-fn write_synced(path: &Path, text: &str) -> io::Result<()> {
+/// Writes a file whose content outlasts a loss of power. Its name does so once the folder is synced.
+pub fn write_synced(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
     let mut file = File::create(path)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(content.as_ref())?;
     file.sync_data()
 }
 

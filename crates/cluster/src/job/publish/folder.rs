@@ -1,11 +1,12 @@
 //! The names in the output folder, and the order in which files take them.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 
 use thresh_dna::Spectrum;
 use thresh_exchange::Interrupted;
+use thresh_report::write_synced;
 use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
@@ -23,13 +24,13 @@ pub(super) fn part_name(crew: &Crew, file: &str, rank: usize, copy: usize) -> St
 
 /// Drafts the small files.
 pub(super) fn draft_summaries(crew: &Crew, spectrum: &Spectrum, manifest: &Manifest) -> io::Result<()> {
-    write_synced(&draft(crew, SPECTRUM), spectrum_tsv(spectrum).as_bytes())?;
+    write_synced(&draft(crew, SPECTRUM), spectrum_tsv(spectrum))?;
     if crew.config().terms.parts {
-        write_synced(&draft(crew, MANIFEST), &serde_json::to_vec_pretty(manifest)?)?;
+        write_synced(&draft(crew, MANIFEST), serde_json::to_vec_pretty(manifest)?)?;
     }
     if crew.config().terms.serve {
         let job = crew.station.bulletin.borrow().job;
-        write_synced(&draft(crew, MARK), out::mark(crew.config(), job).as_bytes())?;
+        write_synced(&draft(crew, MARK), out::mark(crew.config(), job))?;
     }
     Ok(())
 }
@@ -88,12 +89,6 @@ pub(super) fn clear_earlier(crew: &Crew, kind: &str) -> io::Result<()> {
 
 fn epoch_prefix(crew: &Crew, kind: &str) -> String {
     format!("{kind}{}-", crew.roster.epoch)
-}
-
-fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_data()
 }
 
 /// Every member would meet the same trouble with a shared folder, so it ends the job, which can then be resumed.

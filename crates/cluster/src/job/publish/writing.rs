@@ -1,4 +1,7 @@
-//! Gets each member's range of a file onto the disks that are to hold it, as synced drafts.
+//! Gets each member's range of a file onto the disks that are to hold it, as synced drafts that have been read back.
+//!
+//! Reading back finds what other programs, or the filesystem, have done to a draft. It is served from the cache where that
+//! still has the text, so it does not test the disk.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -6,10 +9,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use crc32fast::Hasher;
 use rustix::fs::{SeekFrom, seek};
 use thresh_exchange::{Interrupted, Result, Sink};
 
+use super::checksum::{self, combined};
 use super::folder::{self, cannot_write};
 use super::manifest::{Copy, Document, Part};
 use crate::job::crew::Crew;
@@ -31,34 +34,54 @@ impl Sink for Files {
     }
 }
 
+/// What a member has done for a file.
+struct Written {
+    /// Of its own range.
+    crc32: u32,
+    /// The ranges that it is to read back: whose each is, its file and its start.
+    to_read: Vec<(usize, Arc<File>, u64)>,
+    /// Those of every member's range.
+    copies: Vec<Vec<Copy>>,
+}
+
 /// The whole team must call this.
 pub(super) fn write(crew: &Crew, text: &Text) -> Result<Document> {
-    let (crc32, copies) = match crew.config().terms.parts {
-        true => write_parts(crew, text)?,
-        false => (write_whole(crew, text)?, vec![Vec::new(); crew.team.size()]),
-    };
+    let Written { crc32, to_read, copies } =
+        if crew.config().terms.parts { write_parts(crew, text)? } else { write_whole(crew, text)? };
     let ranges = crew.team.all_gather((crc32, text.sizes.iter().sum::<u64>()))?;
+    for (rank, file, start) in to_read {
+        let (crc32, bytes) = ranges[rank];
+        if checksum::of_range(&crew.team, &file, start..start + bytes).map_err(|it| blame_out(crew, it))? != crc32 {
+            return Err(cannot_write(crew, format!("a draft of {} does not hold what was written", text.name)));
+        }
+    }
     let parts = ranges.iter().zip(copies).map(|(&(crc32, bytes), copies)| Part { bytes, crc32, copies }).collect();
     Ok(Document { bytes: ranges.iter().map(|&(_, bytes)| bytes).sum(), crc32: combined(ranges.into_iter()), parts })
 }
 
-/// Into one draft, which rank 0 makes. Gives the checksum of this member's range.
-fn write_whole(crew: &Crew, text: &Text) -> Result<u32> {
+/// Into one draft, which rank 0 makes. Each range is read back by whoever put it there.
+fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
     let (team, config) = (&*crew.team, crew.config());
     let made = (team.rank() == 0).then(|| create(crew, text.name)).transpose()?;
     let own = (text.sizes.iter().sum::<u64>(), config.incarnation);
     let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
 
     let shares_host = crew.locations[0].host == config.location.host;
-    let open = || File::options().write(true).open(folder::draft_by(crew, incarnations[0], text.name)).ok();
-    let draft = shares_host.then(open).flatten();
+    let path = folder::draft_by(crew, incarnations[0], text.name);
+    let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
-    let start = sizes[..team.rank()].iter().sum();
-    let crc32 = deliver(crew, text, start, Files(files), draft.as_ref(), &[0])?;
-    sync(crew, Vec::from_iter(made.clone()))?;
-    made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
-        .map_err(|error| cannot_write(crew, error))?;
-    Ok(crc32)
+    let start_of = |rank: usize| sizes[..rank].iter().sum();
+    let crc32 = deliver(crew, text, start_of(team.rank()), Files(files), draft.as_deref(), &[0])?;
+    let has_draft = team.all_gather(draft.is_some())?;
+
+    let mut to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start_of(team.rank()))));
+    if let Some(made) = made {
+        sync(crew, vec![made.clone()])?;
+        ensure_filled(&made, sizes.iter().sum()).map_err(|error| cannot_write(crew, error))?;
+        let senders = (0..team.size()).filter(|&rank| !has_draft[rank]);
+        to_read.extend(senders.map(|rank| (rank, made.clone(), start_of(rank))));
+    }
+    Ok(Written { crc32, to_read, copies: vec![Vec::new(); team.size()] })
 }
 
 /// Other processes have written into the draft by its name, so this makes sure that their text went into this very file,
@@ -70,8 +93,8 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
     (filled == expected).then_some(()).ok_or_else(damage)
 }
 
-/// Into a part on each member, and a copy on its partner. Gives this member's checksum, and every member's copies.
-fn write_parts(crew: &Crew, text: &Text) -> Result<(u32, Vec<Vec<Copy>>)> {
+/// Into a part on each member, and a copy on its partner.
+fn write_parts(crew: &Crew, text: &Text) -> Result<Written> {
     let team = &*crew.team;
     let partner = crew.copier.partners.first().copied();
     let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
@@ -86,13 +109,20 @@ fn write_parts(crew: &Crew, text: &Text) -> Result<(u32, Vec<Vec<Copy>>)> {
         }
     }
     let made = files.values().cloned().collect();
+    let to_read = files.iter().map(|(&rank, file)| (rank, file.clone(), 0)).collect();
     let crc32 = deliver(crew, text, 0, Files(files), None, &own_holders)?;
     sync(crew, made)?;
-    Ok((crc32, copies))
+    Ok(Written { crc32, to_read, copies })
 }
 
 fn create(crew: &Crew, name: &str) -> Result<Arc<File>> {
-    File::create(folder::draft(crew, name)).map(Arc::new).map_err(|error| cannot_write(crew, error))
+    let made = File::options().read(true).write(true).create(true).truncate(true).open(folder::draft(crew, name));
+    made.map(Arc::new).map_err(|error| cannot_write(crew, error))
+}
+
+/// A member's own trouble is with the output folder here, and not with its disk.
+fn blame_out(crew: &Crew, cause: Interrupted) -> Interrupted {
+    if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause }
 }
 
 fn sync(crew: &Crew, files: Vec<Arc<File>>) -> Result<()> {
@@ -122,8 +152,7 @@ fn deliver(crew: &Crew, text: &Text, start: u64, files: Files, draft: Option<&Fi
             }
         })
     });
-    let delivered = delivered
-        .map_err(|cause| if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause })?;
+    let delivered = delivered.map_err(|cause| blame_out(crew, cause))?;
     let checksums: BTreeMap<usize, u32> = delivered.into_iter().flat_map(|(_, checksums)| checksums).collect();
     Ok(combined(checksums.into_values().zip(text.sizes.iter().copied())))
 }
@@ -136,11 +165,4 @@ pub(super) fn rendered<'a>(
     buffer.clear();
     write_piece(piece, buffer);
     buffer
-}
-
-/// The CRC-32 of a whole, from the CRC-32 and size of each of its pieces.
-fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
-    let mut whole = Hasher::new();
-    pieces.for_each(|(crc32, bytes)| whole.combine(&Hasher::new_with_initial_len(crc32, bytes)));
-    whole.finalize()
 }

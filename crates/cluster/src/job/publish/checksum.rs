@@ -1,0 +1,34 @@
+//! The CRC-32 of text that is written, and read back, in pieces.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use crc32fast::Hasher;
+use thresh_exchange::{Result, Team};
+
+/// What one thread reads at a time. It is still in the second-level cache when it is summed.
+const BLOCK_BYTES: u64 = 256 << 10;
+
+/// That of a whole, from the CRC-32 and size of each of its pieces.
+pub(super) fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
+    let mut whole = Hasher::new();
+    pieces.for_each(|(crc32, bytes)| whole.combine(&Hasher::new_with_initial_len(crc32, bytes)));
+    whole.finalize()
+}
+
+/// That of a range of a file, read on all of this node's threads.
+pub(super) fn of_range(team: &Team, file: &File, range: Range<u64>) -> Result<u32> {
+    let blocks = (range.end - range.start).div_ceil(BLOCK_BYTES) as usize;
+    let sums = team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {
+        let start = range.start + block as u64 * BLOCK_BYTES;
+        let bytes = BLOCK_BYTES.min(range.end - start);
+        buffer.resize(bytes as usize, 0);
+        file.read_exact_at(buffer, start)?;
+        sums.push((block, (crc32fast::hash(buffer), bytes)));
+        Ok(())
+    })?;
+    let mut sums: Vec<_> = sums.into_iter().flat_map(|(_, sums)| sums).collect();
+    sums.sort_unstable();
+    Ok(combined(sums.into_iter().map(|(_, sum)| sum)))
+}
