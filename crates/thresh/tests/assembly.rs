@@ -44,6 +44,26 @@ fn guessing_the_threshold_changes_nothing_whether_right_or_wrong() {
     }
 }
 
+/// Large batches of files that the cache lacks are read past it. The temporary folder may be in memory, so these are in
+/// the build's. Where the filesystem cannot tell that they are cold, they are read like any others.
+#[test]
+#[cfg(target_os = "linux")]
+fn cold_files_give_the_same_contigs() {
+    let (bench, on_disk) = (Bench::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    std::os::unix::fs::symlink(&on_disk, bench.path("reads")).unwrap();
+    let reads = bench.simulate("--genome-size 50k --coverage 300");
+    let assembly = format!("--unitigs -k 31 --min-count 2 -t 2 {}", reads.join(" "));
+    bench.run(&format!("reference {assembly} -o expected"));
+    for name in &reads {
+        let file = std::fs::File::open(bench.path(name)).unwrap();
+        file.sync_all().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    // No batch but the first begins on a block of the disk.
+    bench.run(&format!("assemble {assembly} --nodes 3 --batch-size 2500001 -o found"));
+    bench.assert_same("found", "expected", "on cold files");
+}
+
 #[test]
 fn formats_and_compression_are_told_by_content() {
     let bench = Bench::new();

@@ -11,7 +11,7 @@
 //! | 2. Each read counts once | [`clients`], [`messages`] |
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`] |
-//! | 5. Too great a loss is loud | [`losses`] |
+//! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
 
 #[macro_use]
 mod harness;
@@ -27,6 +27,7 @@ mod losses;
 mod messages;
 mod old_disks;
 mod partitions;
+mod publishing;
 mod rejoining;
 mod resuming;
 mod saving;

@@ -3,6 +3,7 @@
 //! These clients never send an acknowledged batch again, so the contigs are right only if none was lost.
 
 use crate::harness::{Job, SAMPLE, Setup, Stream};
+use crate::rig::Spot;
 
 #[test]
 fn each_batch_is_synced_on_two_nodes_by_the_time_it_is_acknowledged() {
@@ -32,6 +33,29 @@ fn acknowledged_batches_outlive_a_whole_host() {
     job.kill(3..6);
     stream.finish();
     job.survives_losing(&[3, 4, 5]);
+}
+
+/// Neighbouring hosts share a rack, so a copy that merely left its host would often stay in the rack.
+#[test]
+fn every_batch_is_in_two_racks_whether_read_streamed_or_restored() {
+    let racks = vec![0, 0, 0, 1, 1, 1];
+    let setup = Setup { racks: racks.clone(), ..Setup::nodes(6) };
+    for setup in [setup.clone().without_stream(), setup] {
+        let mut job = setup.start();
+        let assert_in_two_racks = |job: &Job| {
+            for (ordinal, batch) in SAMPLE.batches.iter().enumerate() {
+                let holders = job.holders(batch.bytes());
+                assert!(holders.iter().any(|&node| racks[node] != racks[holders[0]]), "{ordinal} is on {holders:?}");
+            }
+        };
+        let epoch = job.run_until([0], Spot::JOIN);
+        assert_in_two_racks(&job);
+        job.destroy(4);
+        job.run_until([0], Spot::JOIN.after_epoch(epoch));
+        assert_in_two_racks(&job);
+        job.release_all();
+        job.survives_losing(&[4]);
+    }
 }
 
 /// Nothing is acknowledged while `node` is away, and the job goes on once it is back, with an empty disk.

@@ -25,6 +25,8 @@ const FIRST_PORT: usize = 17_400;
 pub struct Setup {
     /// The host of each node.
     pub hosts: Vec<usize>,
+    /// The rack of each host, if there are racks.
+    pub racks: Vec<usize>,
     pub assembly: Assembly,
     pub threads: usize,
     pub pause_limit: u64,
@@ -36,7 +38,14 @@ impl Setup {
     /// Each on a host of its own. Half of the reads are in a file, and half are streamed.
     pub fn nodes(nodes: usize) -> Self {
         let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM]);
-        Self { hosts, assembly: Assembly::Contigs, threads: 1, pause_limit: PATIENCE.as_secs(), args }
+        Self {
+            hosts,
+            racks: Vec::new(),
+            assembly: Assembly::Contigs,
+            threads: 1,
+            pause_limit: PATIENCE.as_secs(),
+            args,
+        }
     }
 
     /// All reads are in files.
@@ -137,7 +146,7 @@ impl Job {
     // Processes
 
     pub fn start_node(&mut self, node: usize) {
-        let Setup { hosts, assembly, threads, pause_limit, args } = &self.setup;
+        let Setup { hosts, racks, assembly, threads, pause_limit, args } = &self.setup;
         // The send buffer is small so that parcels are under way in the middle of a phase.
         let common = format!(
             "thresh node --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
@@ -147,7 +156,8 @@ impl Job {
         );
         let out = self.out(hosts[node]);
         let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());
-        let args = common.split_whitespace().chain(rest).map(str::to_owned).collect();
+        let rack = racks.get(hosts[node]).map(|rack| format!("--rack=rack-{rack}"));
+        let args = common.split_whitespace().chain(rest).map(str::to_owned).chain(rack).collect();
         let rig = Rig { board: self.path(""), node, peers: self.peers.clone(), args };
         let log = self.path(&format!("node-{node}.{}.log", self.killed.len()));
         let earlier = self.nodes.insert(node, Process::start(rig.command().current_dir(&self.folder), &log));

@@ -89,7 +89,7 @@ impl Job {
     }
 
     fn segments(&self, node: usize) -> Vec<(PathBuf, File)> {
-        let entries = fs::read_dir(self.disk(node)).unwrap().flatten();
+        let entries = fs::read_dir(self.disk(node)).into_iter().flatten().flatten();
         let segments = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("batches-"));
         segments.map(|entry| (entry.path(), File::options().write(true).open(entry.path()).unwrap())).collect()
     }

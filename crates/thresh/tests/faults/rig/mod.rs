@@ -5,6 +5,8 @@
 
 mod disk;
 mod network;
+#[cfg(target_os = "linux")]
+mod out;
 mod script;
 mod stepper;
 
@@ -13,7 +15,7 @@ use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-pub use script::{Board, DiskFault, Event, Script, Spot};
+pub use script::{Board, DiskFault, Event, OutEvent, Script, Spot};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::Platform;
 

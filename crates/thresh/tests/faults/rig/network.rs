@@ -1,4 +1,4 @@
-//! A network that is cut, and that doubles, delays and reorders frames.
+//! A network that is cut, and that doubles, delays, reorders and alters frames.
 //!
 //! Every protocol is length-prefixed frames inside TLS, so a relay at the dialling end can meddle with both directions.
 //! A cut closes nothing: like a real one, it only keeps frames from arriving until it heals.
@@ -116,15 +116,23 @@ impl Route {
                         drop(write_frame(&mut writer, &[&frame]).await);
                     }
                 }
-                Some(frame) = frames.recv(), if in_flight.len() < FRAMES_IN_FLIGHT => {
+                Some(mut frame) = frames.recv(), if in_flight.len() < FRAMES_IN_FLIGHT => {
+                    let script = RIG.script();
+                    script.swaps.iter().for_each(|(right, wrong)| swap(&mut frame, right, wrong));
                     // The greeting is part of the handshake.
-                    let delays = if sent > 0 && RIG.script().is_garbling { garble(&mut chance) } else { vec![None] };
+                    let delays = if sent > 0 && script.is_garbling { garble(&mut chance) } else { vec![None] };
                     in_flight.extend(delays.into_iter().map(|delay| fly(delay, (sent, frame.clone()))));
                     sent += 1;
                 }
                 else => return,
             }
         }
+    }
+}
+
+fn swap(frame: &mut Vec<u8>, right: &[u8], wrong: &[u8]) {
+    if let Some(at) = frame.windows(right.len()).position(|bytes| bytes == right) {
+        frame.splice(at..at + right.len(), wrong.iter().copied());
     }
 }
 

@@ -81,6 +81,8 @@ pub struct Script {
     pub dying_silently: BTreeSet<usize>,
     /// Frames are doubled, delayed and reordered.
     pub is_garbling: bool,
+    /// Wherever a frame has the first bytes, the second arrive.
+    pub swaps: Vec<(Vec<u8>, Vec<u8>)>,
     pub disks: BTreeMap<usize, DiskFault>,
 }
 
@@ -103,6 +105,19 @@ pub enum Event {
         file: String,
         bytes: u64,
     },
+    /// In the output folder of this name.
+    Out(String, OutEvent),
+}
+
+/// A step towards durable results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutEvent {
+    /// A file with this digest has been synced.
+    ContentSynced(u64),
+    /// The folder has been synced with these names in it.
+    NamesSynced(BTreeSet<String>),
+    /// A file is about to get this name.
+    Naming(String),
 }
 
 /// The folder through which the script and the events pass.

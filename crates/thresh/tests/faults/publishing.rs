@@ -1,0 +1,120 @@
+//! Promise 5 at the last step: what has gone wrong unseen is not published, and what is published is durable.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use thresh_cluster::out::DRAFT_PREFIX;
+use thresh_cluster::{CONTIGS, MANIFEST};
+use thresh_dna::{LETTERS, Spectrum};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::harness::{Assembly, SAMPLE, Setup, eventually};
+use crate::rig::{Event, OutEvent, Spot};
+
+/// Longer than any read, so that no batch holds the like.
+const LONG_CONTIG: usize = 200;
+
+fn unitigs_answer(name: &'static str) -> &'static str {
+    str::from_utf8(SAMPLE.answer(Assembly::Unitigs, name)).unwrap()
+}
+
+/// As if by faulty memory: the damage is done inside TLS.
+fn fails_with_swaps(swaps: Vec<(Vec<u8>, Vec<u8>)>, complaint: &str) {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.start();
+    job.change(|script| script.swaps = swaps);
+    job.release_all();
+    job.fails_saying(&[complaint, "nothing is published"]);
+
+    job.change(|script| script.swaps.clear());
+    job.start_all();
+    job.succeeds();
+}
+
+#[test]
+fn counts_that_are_one_more_than_the_reads_hold_are_not_published() {
+    let mut spectrum = Spectrum::default();
+    for (count, kmers) in unitigs_answer("spectrum.tsv").lines().filter_map(|line| line.split_once('\t')) {
+        spectrum.add(count.parse().unwrap(), kmers.parse().unwrap());
+    }
+    let right = postcard::to_stdvec(&spectrum).unwrap();
+    spectrum.add(1, 1);
+    fails_with_swaps(vec![(right, postcard::to_stdvec(&spectrum).unwrap())], "the counts add up to");
+}
+
+/// They have the right number of k-mers, so only the checksum can tell.
+#[test]
+fn contigs_with_a_wrong_base_are_not_published() {
+    let contigs = unitigs_answer(CONTIGS).split('>').map(|record| record.lines().skip(1).collect::<String>());
+    let base = |letter| LETTERS.iter().position(|&it| it == letter).unwrap() as u8;
+    let mut swaps = Vec::new();
+    for contig in contigs.filter(|contig| contig.len() >= LONG_CONTIG) {
+        let forward: Vec<u8> = contig.bytes().map(base).collect();
+        let backward = forward.iter().rev().map(|base| base ^ 3).collect();
+        for strand in [forward, backward] {
+            let pack = |four: &[u8]| four.iter().rev().fold(0, |byte, base| byte << 2 | base);
+            let right: Vec<u8> = strand.chunks_exact(4).map(pack).collect();
+            let mut wrong = right.clone();
+            wrong[right.len() / 2] ^= 1;
+            swaps.push((right, wrong));
+        }
+    }
+    fails_with_swaps(swaps, "the k-mers in the contigs");
+}
+
+/// Rank 0 is held in the midst of writing, so nobody has read anything back.
+fn a_changed_byte_is_noticed(setup: Setup) {
+    let mut job = setup.start();
+    job.run_until([0], Spot::PUBLISH);
+    let is_begun = |file: &fs::DirEntry| {
+        file.file_name().to_string_lossy().ends_with(CONTIGS) && file.metadata().is_ok_and(|it| it.len() > 0)
+    };
+    let draft = eventually("a node has written", || fs::read_dir(job.out(1)).unwrap().flatten().find(is_begun));
+    let draft = File::options().write(true).open(draft.path()).unwrap();
+    draft.write_all_at(b"?", draft.metadata().unwrap().len() - 1).unwrap();
+    job.release_all();
+    job.fails_saying(&["does not hold what was written", "run the same command again"]);
+}
+
+#[test]
+fn a_draft_with_a_changed_byte_is_not_published_if_hosts_send_their_text() {
+    a_changed_byte_is_noticed(Setup::nodes(3));
+}
+
+#[test]
+fn a_draft_with_a_changed_byte_is_not_published_if_nodes_write_their_own() {
+    a_changed_byte_is_noticed(Setup { hosts: vec![0; 3], ..Setup::nodes(3) });
+}
+
+#[test]
+fn a_draft_with_a_changed_byte_is_not_published_in_parts() {
+    a_changed_byte_is_noticed(Setup::nodes(3).with("--parts"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn every_result_is_synced_before_the_last_one_gets_its_name() {
+    for (setup, last) in [(Setup::nodes(3), CONTIGS), (Setup::nodes(3).with("--parts"), MANIFEST)] {
+        let mut job = setup.run();
+        job.supply_stream();
+        job.ends_well();
+        let out = job.out(0);
+        let in_out = |(_, event)| match event {
+            Event::Out(folder, event) if out.ends_with(&folder) => Some(event),
+            _ => None,
+        };
+        let events: Vec<_> = job.events().into_iter().filter_map(in_out).collect();
+        let naming = events.iter().rposition(|event| *event == OutEvent::Naming(last.to_owned())).unwrap();
+        let (before, after) = events.split_at(naming);
+
+        let names = fs::read_dir(&out).unwrap().map(|entry| entry.unwrap().file_name().display().to_string());
+        let names: Vec<_> = names.filter(|name| !name.starts_with(DRAFT_PREFIX)).collect();
+        assert!(["run.json", "report.html", "spectrum.tsv"].iter().all(|name| names.iter().any(|it| it == name)));
+        for name in names {
+            let content = OutEvent::ContentSynced(xxh3_64(&fs::read(out.join(&name)).unwrap()));
+            assert!(before.contains(&content), "{name} is not synced before {last} appears");
+            let has_name = |event: &OutEvent| matches!(event, OutEvent::NamesSynced(names) if names.contains(&name));
+            let in_time = if name == last { after } else { before };
+            assert!(in_time.iter().any(has_name), "the name {name} is not synced in time");
+        }
+    }
+}
