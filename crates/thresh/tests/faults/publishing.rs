@@ -76,12 +76,7 @@ fn a_changed_byte_is_noticed(setup: Setup) {
 }
 
 #[test]
-fn a_draft_with_a_changed_byte_is_not_published_if_hosts_send_their_text() {
-    a_changed_byte_is_noticed(Setup::nodes(3));
-}
-
-#[test]
-fn a_draft_with_a_changed_byte_is_not_published_if_nodes_write_their_own() {
+fn a_draft_with_a_changed_byte_is_not_published_on_one_host() {
     a_changed_byte_is_noticed(Setup { hosts: vec![0; 3], ..Setup::nodes(3) });
 }
 

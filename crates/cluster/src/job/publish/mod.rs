@@ -3,7 +3,7 @@
 //! Each member holds a contiguous range of each file's text. Either all write their ranges into one draft on the host
 //! of rank 0, or each writes a part of its own and a partner a copy of it. Drafts and parts are named for their
 //! epoch, so a stale member can harm none but its own. `contigs.fa`, or the manifest of the parts, appears last, by
-//! rename, when everything else is synced and the text has been read back.
+//! rename, when everything else is synced.
 
 mod checksum;
 mod folder;

@@ -1,7 +1,7 @@
-//! Gets each member's range of a file onto the disks that are to hold it, as synced drafts that have been read back.
+//! Gets each member's range of a file onto the disks that are to hold it, as synced drafts.
 //!
-//! Reading back finds what other programs, or the filesystem, have done to a draft. It is served from the cache where that
-//! still has the text, so it does not test the disk.
+//! Text is then read back, to find what other programs or the filesystem have done to it. That is served from the cache
+//! where it can be, so it does not test the disk.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -59,7 +59,8 @@ pub(super) fn write(crew: &Crew, text: &Text) -> Result<Document> {
     Ok(Document { bytes: ranges.iter().map(|&(_, bytes)| bytes).sum(), crc32: combined(ranges.into_iter()), parts })
 }
 
-/// Into one draft, which rank 0 makes. Each range is read back by whoever put it there.
+/// Into one draft, which rank 0 makes. What other hosts send is not read back: one host would have to read the whole
+/// output, which may be larger than its cache.
 fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
     let (team, config) = (&*crew.team, crew.config());
     let made = (team.rank() == 0).then(|| create(crew, text.name)).transpose()?;
@@ -70,17 +71,12 @@ fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
     let path = folder::draft_by(crew, incarnations[0], text.name);
     let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
-    let start_of = |rank: usize| sizes[..rank].iter().sum();
-    let crc32 = deliver(crew, text, start_of(team.rank()), Files(files), draft.as_deref(), &[0])?;
-    let has_draft = team.all_gather(draft.is_some())?;
-
-    let mut to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start_of(team.rank()))));
-    if let Some(made) = made {
-        sync(crew, vec![made.clone()])?;
-        ensure_filled(&made, sizes.iter().sum()).map_err(|error| cannot_write(crew, error))?;
-        let senders = (0..team.size()).filter(|&rank| !has_draft[rank]);
-        to_read.extend(senders.map(|rank| (rank, made.clone(), start_of(rank))));
-    }
+    let start = sizes[..team.rank()].iter().sum();
+    let crc32 = deliver(crew, text, start, Files(files), draft.as_deref(), &[0])?;
+    sync(crew, Vec::from_iter(made.clone()))?;
+    made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
+        .map_err(|error| cannot_write(crew, error))?;
+    let to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start)));
     Ok(Written { crc32, to_read, copies: vec![Vec::new(); team.size()] })
 }
 
