@@ -25,8 +25,8 @@ takes over from *another*, and damage to files other than saved batches.
 | Lookups waited for ever on a damaged spill | Only the client heard of it | The node counts its shards again. `a_served_table_is_counted_again_…`, `audit rotting` |
 | A node given 128 MB reported 544 MB | `getrusage` inherits the peak of the parent | `VmHWM`. `the_memory_of_the_program_…` |
 
-Reading the draft back would catch more than the check for holes, but on one host and for the whole output; it was not
-built. The guide promised that a dying pipe is never assembled in part, and that `--force` always starts afresh with
+Reading the draft back would catch more than the check for holes, but on one host and for the whole output; it was
+[built later, in part](checks-before-publishing.md). The guide promised that a dying pipe is never assembled in part, and that `--force` always starts afresh with
 `--peers`. Neither holds, and it now says so.
 
 ## Tests that were changed after they failed
@@ -121,7 +121,7 @@ promise was broken.
 | Change | Verdict |
 |---|---|
 | `spilling` and `rotting` have 96M (f4a47e8) | As strict as they once were. They damaged 3, 6, 5 and 6 files, and 640, 638, 640 and 640. The logs of the last three seeds were read: a checksum failed in two runs of `spilling`, and in all of `rotting` |
-| The reports are synced (1f0b09e) | Right by reading: the files, then the folder, then the contigs' name. No test would notice if it were undone |
+| The reports are synced (1f0b09e) | Right by reading: the files, then the folder, then the contigs' name. No test noticed if it was undone; [one does now](checks-before-publishing.md) |
 | A successor with another OUT is refused (8563a8d, 7577be5) | Right, but for `--serve`. By reading, OUTs are also free once every node has been restarted, which passes for resuming |
 | A node stuck amid join, and files that change early (da58263) | They only add: no older test's spot, limit or assertion changed, and they pass |
 | The balance tests' control, 2.0 for 2.5 (45c2380) | The reason is true: with that commit the unremedied inserts of `skew` fell from 2.84 to 2.39. It is looser, but still far above the 1.25 demanded of the remedies, which give at most 1.09 |
