@@ -19,7 +19,7 @@ of 93 at the end), so the difference of two jobs' times would have said nothing,
 
 The first is 0.2 to 0.4% of the time, and does not grow with the team. It is kept, also for both copies of each part under
 `--parts`, which was not timed. The second is 0.8 to 1.3% with only 8 hosts, and one host's work grows with the whole
-output, which at full size would not fit its cache. It was built (LOSER) and removed: text that other hosts send to the one
+output, which at full size would not fit its cache. It was built (`340aecf`) and removed: text that other hosts send to the one
 draft is still checked only for gaps.
 
 ## Tests, and the bugs that were planted to try them
