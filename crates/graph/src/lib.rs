@@ -21,6 +21,7 @@ mod glue;
 mod join;
 mod junction;
 mod mail;
+mod mates;
 mod overlaps;
 mod piece;
 mod printer;
