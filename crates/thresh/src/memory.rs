@@ -88,3 +88,13 @@ pub fn check(config: &Config) -> Result<()> {
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    /// With large pages, this size would be rounded up to its class of 448 KiB.
+    #[test]
+    fn the_allocator_was_built_with_the_flags_in_the_cargo_configuration() {
+        // SAFETY: this only computes a size.
+        assert!(unsafe { libmimalloc_sys::mi_good_size(400_000) } < 448 << 10);
+    }
+}
