@@ -5,7 +5,8 @@
 //! | The process, its links and its send buffers | They are fixed. |
 //! | Each thread's batch, or its hash tables | Tables stay small, and count a large shard in several parts. |
 //! | Super-k-mers, kept shards and spares | They spill to disk. |
-//! | Fragments, and the graph phases with their inboxes | Nothing helps: they set the minimum. |
+//! | A large shard's distinct super-k-mers, and a large partition's solid k-mers | They evict the row above. |
+//! | Fragments, rescued k-mers, and the graph phases with their inboxes | Nothing helps: they set the minimum. |
 //!
 //! What the first two rows are sure to take is the *overhead*. The rest of a node's memory, less some slack for the
 //! allocator, is the table's [`Budget`], in which the other rows take turns. The size of the graph is guessed until
@@ -13,7 +14,7 @@
 
 use thresh_exchange::Grid;
 use thresh_rules::Options;
-use thresh_table::{Budget, shard_bytes, stashed_bytes, table_bytes, wire_bytes};
+use thresh_table::{Budget, Shortage, shard_bytes, stashed_bytes, table_bytes, wire_bytes};
 
 use crate::config::Config;
 
@@ -50,6 +51,9 @@ const MOST_SEND_BYTES: usize = 16 << 20;
 
 /// The peak of the graph phases for each byte of fragments: for unitigs alone, and when their ends meet at junctions.
 const GRAPH_PER_FRAGMENT_BYTE: [f64; 2] = [3.5, 9.0];
+/// The peak when rescue finds much, for each byte of fragments and each byte of what it finds.
+const RESCUE_PER_FRAGMENT_BYTE: f64 = 5.0;
+const RESCUE_PER_RESCUED_BYTE: f64 = 3.5;
 /// Bytes of super-k-mers for each byte of fragments, in a repetitive genome at 40x.
 const WIRE_PER_FRAGMENT_BYTE: u64 = 18;
 /// Kept shards take a byte for each base of the reads at this k. Fewer super-k-mers repeat as k grows, so their size
@@ -130,10 +134,18 @@ impl Workload {
         self.overhead() + self.graph_bytes(fragment_bytes).max(LEAST_BUDGET)
     }
 
+    /// The minimum of a node that was short of room to count, and will have fragments of this size. Each of its
+    /// threads may come upon as large a partition.
+    pub(crate) fn minimum_after(&self, shortage: Shortage, fragment_bytes: u64) -> u64 {
+        let counting = shortage.charged_bytes + fragment_bytes + self.threads as u64 * shortage.bytes;
+        self.minimum_for(fragment_bytes).max(self.overhead() + counting)
+    }
+
     /// What is left of `memory` for the table and the graph.
     pub(crate) fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
         let bytes = self.without_slack(memory.saturating_sub(self.overhead()));
-        Budget::new(bytes, spill_dir).with_tables_of(TABLE_BYTES as usize)
+        let charged_max = memory.saturating_sub(self.overhead()).max(LEAST_BUDGET);
+        Budget::new(bytes, spill_dir).with_tables_of(TABLE_BYTES as usize).with_charges_up_to(charged_max)
     }
 
     /// The threads that may inflate compressed files in parallel, which they do before the table needs any memory.
@@ -163,9 +175,21 @@ impl Workload {
         (fragment_bytes as f64 * GRAPH_PER_FRAGMENT_BYTE[usize::from(ends_meet)]) as u64
     }
 
+    /// The size of fragments whose graph would be as large as that of these, once rescue has added to them. What threads
+    /// have for counting long k-mers is idle by then.
+    pub(crate) fn with_rescued(&self, fragment_bytes: u64, rescued_bytes: u64) -> u64 {
+        let peak = fragment_bytes as f64 * RESCUE_PER_FRAGMENT_BYTE + rescued_bytes as f64 * RESCUE_PER_RESCUED_BYTE;
+        let idle = self.threads as u64 * self.long_kmer_bytes();
+        fragment_bytes.max(((peak - idle as f64) / GRAPH_PER_FRAGMENT_BYTE[1]) as u64)
+    }
+
+    fn long_kmer_bytes(&self) -> u64 {
+        (self.greatest_k() as u64 - 1) / 32 * BYTES_PER_THREAD_AND_WORD
+    }
+
     fn overhead(&self) -> u64 {
         let (nodes, links, threads) = (self.nodes as u64, self.links as u64, self.threads as u64);
-        let per_thread = BYTES_PER_THREAD + (self.greatest_k() as u64 - 1) / 32 * BYTES_PER_THREAD_AND_WORD;
+        let per_thread = BYTES_PER_THREAD + self.long_kmer_bytes();
         let sending = self.send_budget as u64;
         PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * per_thread
     }

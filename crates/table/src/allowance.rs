@@ -1,8 +1,12 @@
-//! How large one of a thread's hash tables may grow.
+//! How large one of a thread's hash tables may grow, and the room for what comes out of it.
 //!
 //! Each table has some memory of its own, so that no thread can starve another. It leases the rest from the node's
 //! budget, and keeps it, as the table keeps its size. A table that is refused has to do its work in several parts.
+//!
+//! What comes out, a shard's distinct records or a partition's solid k-mers, is needed all at once. It too has some
+//! memory of its own, and claims the rest.
 
+use std::io;
 use std::sync::Arc;
 
 use crate::budget::{Budget, Lease, Purpose};
@@ -28,6 +32,11 @@ impl Allowance {
         self.keys.saturating_sub(STAGE)
     }
 
+    /// Whether it has leased what the budget now lacks.
+    pub fn is_wanted_back(&self, budget: &Budget) -> bool {
+        !self.leases.is_empty() && budget.is_overdrawn()
+    }
+
     #[cold]
     fn raise(&mut self, keys: usize, key_bytes: usize, budget: &Arc<Budget>) -> bool {
         self.keys = self.keys.max(1 << (budget.table_bytes() / key_bytes).max(2 * STAGE).ilog2());
@@ -37,5 +46,25 @@ impl Allowance {
             self.keys *= 2;
         }
         true
+    }
+}
+
+/// The room for what has come out of a table.
+#[derive(Default)]
+pub struct Claim {
+    /// Beyond its own.
+    bytes: usize,
+    _lease: Option<Lease>,
+}
+
+impl Claim {
+    /// Makes sure of room for so many bytes in all.
+    pub fn cover(&mut self, bytes: usize, budget: &Arc<Budget>) -> io::Result<()> {
+        let bytes = bytes.saturating_sub(budget.table_bytes());
+        if bytes > self.bytes {
+            *self = Self::default();
+            *self = Self { bytes, _lease: Some(budget.claim(bytes)?) };
+        }
+        Ok(())
     }
 }

@@ -22,6 +22,19 @@ const CROWD: usize = 64;
 
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
+/// A number below the high half of its hash, which is all of it that [`Buckets`] use.
+pub struct Filed(u64);
+
+impl Filed {
+    pub fn new(hash: u64, value: u32) -> Self {
+        Self(hash >> 32 << 32 | u64::from(value))
+    }
+
+    fn unpack(&self) -> (u64, u32) {
+        (self.0, self.0 as u32)
+    }
+}
+
 /// Numbers filed by a hash, in buckets that lie end to end.
 pub struct Buckets {
     starts: Vec<u32>,
@@ -31,15 +44,15 @@ pub struct Buckets {
 }
 
 impl Buckets {
-    pub fn new(entries: &[(u64, u32)]) -> Self {
+    pub fn new(entries: &[Filed]) -> Self {
         let starts = vec![0; entries.len() / 4 + 2];
         let mut buckets = Self { starts, values: vec![0; entries.len()], tags: vec![0; entries.len()] };
-        for &(hash, _) in entries {
+        for (hash, _) in entries.iter().map(Filed::unpack) {
             let bucket = buckets.bucket(hash);
             buckets.starts[bucket] += 1;
         }
         (1..buckets.starts.len()).for_each(|bucket| buckets.starts[bucket] += buckets.starts[bucket - 1]);
-        for &(hash, value) in entries {
+        for (hash, value) in entries.iter().map(Filed::unpack) {
             let bucket = buckets.bucket(hash);
             buckets.starts[bucket] -= 1;
             let at = buckets.starts[bucket] as usize;
@@ -93,11 +106,15 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
     if records.len() > u32::MAX as usize / STRIDE {
         return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
     }
-    let mut entries = Vec::new();
+    // Enough for nearly any partition, since growing would take half as much again.
+    let mut entries = Vec::with_capacity(records.len() / 4);
     for (offset, entry) in records.entries() {
         for number in 0..=entry.header.kmers() / STRIDE {
             let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
-            entries.push((anchor_hash::<W>(records.padded, first, records.k), (offset * STRIDE + number) as u32));
+            entries.push(Filed::new(
+                anchor_hash::<W>(records.padded, first, records.k),
+                (offset * STRIDE + number) as u32,
+            ));
         }
     }
     Ok(Buckets::new(&entries))

@@ -1,12 +1,16 @@
 //! A node's allowance of memory for the table, and the file that takes what does not fit.
+//!
+//! What could do without memory asks for a *lease*, and is refused when there is none. What cannot do without is
+//! *charged*, and piles and stashes, the budget's [`Tenant`]s, are then evicted to disk to make room.
 
-use std::borrow::Cow;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
 
 /// Extents start on a block of the file system, so that each can be given back whole.
 const DISK_BLOCK: u64 = 4096;
@@ -18,6 +22,24 @@ pub(crate) enum Purpose {
     Table,
     /// Whatever outlasts counting, which piles and hash tables do not.
     Keeping,
+    /// What has to be in memory.
+    Charge,
+}
+
+/// What holds leases that it can give up.
+pub(crate) trait Tenant: Send + Sync {
+    /// Moves to disk what it has in memory. It loses nothing if that fails.
+    fn evict(&self, budget: &Arc<Budget>) -> io::Result<()>;
+}
+
+/// The error inside an [`io::Error`] when work does not fit, though all else may go to disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[error("counting a large partition takes {bytes} bytes, which a node does not have; raise --memory")]
+pub struct Shortage {
+    /// What one thread asked for.
+    pub bytes: u64,
+    /// All that was charged, with that.
+    pub charged_bytes: u64,
 }
 
 /// The memory that the piles, kept shards and hash tables of a node share.
@@ -26,7 +48,10 @@ pub struct Budget {
     bytes_max: u64,
     held: AtomicU64,
     /// The same, by [`Purpose`].
-    held_for: [AtomicU64; 3],
+    held_for: [AtomicU64; 4],
+    charged_max: u64,
+    /// The latest is evicted first. A pile is older than all stashes, and is evicted only if they are not enough.
+    tenants: Mutex<Vec<Weak<dyn Tenant>>>,
     /// What can go to disk leaves this much to hash tables.
     kept_free: AtomicU64,
     /// What outlasts counting leaves this much for what follows it.
@@ -47,6 +72,8 @@ impl Budget {
             bytes_max: bytes,
             held: AtomicU64::new(0),
             held_for: Default::default(),
+            charged_max: u64::MAX,
+            tenants: Mutex::default(),
             kept_free: AtomicU64::new(0),
             kept_for_later: AtomicU64::new(0),
             tables_max: AtomicU64::new(u64::MAX),
@@ -58,9 +85,14 @@ impl Budget {
         }
     }
 
-    /// Allows each hash table of each thread `table_bytes` besides.
+    /// Allows each thread `table_bytes` besides, for each of its two hash tables and as much for what each produces.
     pub fn with_tables_of(self, table_bytes: usize) -> Self {
         Self { table_bytes, ..self }
+    }
+
+    /// Makes counting fail with a [`Shortage`] rather than have more than `bytes` in memory that cannot go to disk.
+    pub fn with_charges_up_to(self, bytes: u64) -> Self {
+        Self { charged_max: bytes, ..self }
     }
 
     /// From now on, what can go to disk does so rather than leave hash tables less than `bytes`.
@@ -80,8 +112,42 @@ impl Budget {
 
     /// Counts bytes that cannot be refused. If that overdraws the budget, hash tables give back what they have leased.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Lease {
-        self.held.fetch_add(bytes as u64, Relaxed);
-        self.book(Purpose::Keeping, bytes as u64)
+        self.lease(Purpose::Charge, bytes).expect("a charge has no limit")
+    }
+
+    /// Evicts until what is kept for later is free. It may be more than it was when the tenants were let in.
+    pub fn clear_for_later(self: &Arc<Self>) -> io::Result<()> {
+        self.evict_down_to(self.bytes_max.saturating_sub(self.kept_for_later.load(Relaxed)))
+    }
+
+    /// Charges bytes that are about to be used, and makes room for them.
+    pub(crate) fn claim(self: &Arc<Self>, bytes: usize) -> io::Result<Lease> {
+        let lease = self.charge(bytes);
+        let charged_bytes = self.held_for[Purpose::Charge as usize].load(Relaxed);
+        if charged_bytes > self.charged_max {
+            return Err(io::Error::new(io::ErrorKind::OutOfMemory, Shortage { bytes: lease.bytes, charged_bytes }));
+        }
+        self.evict_down_to(self.bytes_max)?;
+        Ok(lease)
+    }
+
+    /// Notes a tenant, until it is dropped or evicted.
+    pub(crate) fn admit(&self, tenant: &Arc<impl Tenant + 'static>) {
+        let mut tenants = self.tenants.lock();
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|tenant| tenant.strong_count() > 0);
+            let living = tenants.len();
+            tenants.reserve(living);
+        }
+        tenants.push(Arc::downgrade(tenant) as _);
+    }
+
+    fn evict_down_to(self: &Arc<Self>, bytes: u64) -> io::Result<()> {
+        while self.held_bytes() > bytes {
+            let Some(tenant) = self.tenants.lock().pop() else { break };
+            tenant.upgrade().map_or(Ok(()), |tenant| tenant.evict(self))?;
+        }
+        Ok(())
     }
 
     /// Bytes in memory now.
@@ -116,26 +182,23 @@ impl Budget {
     pub(crate) fn lease(self: &Arc<Self>, purpose: Purpose, bytes: usize) -> Option<Lease> {
         let (limit, bytes) = (self.limit(purpose, bytes as u64)?, bytes as u64);
         self.held.fetch_update(Relaxed, Relaxed, |held| Some(held + bytes).filter(|&sum| sum <= limit)).ok()?;
-        Some(self.book(purpose, bytes))
+        self.held_for[purpose as usize].fetch_add(bytes, Relaxed);
+        Some(Lease { budget: self.clone(), purpose, bytes })
     }
 
     /// The most that may be held in all once so many bytes are granted, if they may be at all.
     fn limit(&self, purpose: Purpose, bytes: u64) -> Option<u64> {
-        let [piles, tables, _] = self.held_for.each_ref().map(|held| held.load(Relaxed));
+        let [piles, tables, ..] = self.held_for.each_ref().map(|held| held.load(Relaxed));
         let leaving = |free: u64| self.bytes_max.checked_sub(free);
         match purpose {
             Purpose::Pile => Some(self.storage_max()),
             Purpose::Table => (tables + bytes <= self.tables_max.load(Relaxed)).then_some(self.bytes_max),
+            Purpose::Charge => Some(u64::MAX),
             Purpose::Keeping => {
                 let for_tables = self.kept_free.load(Relaxed).saturating_sub(tables);
                 leaving(for_tables.max(self.kept_for_later.load(Relaxed).saturating_sub(piles + tables)))
             }
         }
-    }
-
-    fn book(self: &Arc<Self>, purpose: Purpose, bytes: u64) -> Lease {
-        self.held_for[purpose as usize].fetch_add(bytes, Relaxed);
-        Lease { budget: self.clone(), purpose, bytes }
     }
 
     /// Writes bytes to disk.
@@ -176,47 +239,6 @@ impl Drop for Lease {
     }
 }
 
-/// What a [`Stash`] of so many bytes asks of the budget. Stashes are many, and last long among buffers that do not, so
-/// the allocator is left with pages that are only partly in use.
-pub fn stashed_bytes(bytes: u64) -> u64 {
-    bytes + bytes / 4
-}
-
-/// Bytes in memory if the budget allows, and on disk if not.
-pub struct Stash(Content);
-
-enum Content {
-    Memory { bytes: Vec<u8>, _lease: Lease },
-    Disk(Extent),
-}
-
-impl Stash {
-    /// Fails only if the disk does.
-    pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        let lease = if bytes.is_empty() {
-            Some(budget.charge(0))
-        } else {
-            budget.lease(Purpose::Keeping, stashed_bytes(bytes.len() as u64) as usize)
-        };
-        Ok(Self(match lease {
-            Some(lease) => Content::Memory { bytes: bytes.into_owned(), _lease: lease },
-            None => Content::Disk(budget.spill(&bytes)?),
-        }))
-    }
-
-    /// What was stashed.
-    pub fn bytes(&self) -> io::Result<Cow<'_, [u8]>> {
-        match &self.0 {
-            Content::Memory { bytes, .. } => Ok(bytes.into()),
-            Content::Disk(extent) => {
-                let mut bytes = Vec::new();
-                extent.read(&mut bytes)?;
-                Ok(bytes.into())
-            }
-        }
-    }
-}
-
 /// Bytes on disk until this is dropped.
 pub struct Extent {
     budget: Arc<Budget>,
@@ -226,6 +248,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     /// Replaces the content of `bytes` with what was spilled, or fails if the disk has changed it.
     pub fn read(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
         bytes.resize(self.len, 0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use thresh_dna::{Solid, with_width};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, Claim};
 use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
 use crate::instructions::Instructions;
@@ -45,6 +45,8 @@ pub struct Counter<const W: usize> {
     allowance: Allowance,
     /// The shard's distinct records, by partition.
     partitions: Vec<Vec<u8>>,
+    /// The room for those.
+    claim: Claim,
     unroller: Unroller<W>,
 }
 
@@ -52,12 +54,9 @@ impl<const W: usize> Counter<W> {
     /// The tables start empty and grow to fit.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        Self::empty(plan.k(), plan.partitions())
-    }
-
-    fn empty(k: usize, partitions: usize) -> Self {
-        let partitions = vec![Vec::new(); partitions];
-        Self { k, records: Counts::default(), allowance: Allowance::default(), partitions, unroller: Unroller::new() }
+        let (records, allowance, claim) = Default::default();
+        let partitions = vec![Vec::new(); plan.partitions()];
+        Self { k: plan.k(), records, allowance, partitions, claim, unroller: Unroller::new() }
     }
 
     /// Counts a shard whose parcels have all been added, and hands over the solid k-mers of each partition that has any.
@@ -75,19 +74,23 @@ impl<const W: usize> Counter<W> {
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<Counted> {
         let (mut tallier, budget) = (Tallier::new(), pile.budget());
-        if budget.is_overdrawn() {
-            *self = Self::empty(self.k, self.partitions.len());
-        }
+        self.shed_table(budget);
         self.clear_partitions();
         let heap = pile.take(shard)?;
         tallier.add_inserts(heap.inserts);
-        let drained = heap.drain(|padded| tallier.add_inserts(self.add_records(padded, budget)));
+        let heap_bytes = heap.bytes();
+        let drained = heap.drain(|padded| {
+            tallier.add_inserts(self.add_records(padded, budget));
+            self.cover_partitions(budget, heap_bytes)
+        });
         self.sort_by_partition();
         self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
-        drained?;
+        drained.and_then(|()| self.cover_partitions(budget, heap_bytes))?;
+        self.shed_table(budget);
         let mut kept = Shard::new(self.k, shard, min_count, keep, budget);
         for records in &self.partitions {
-            let solids = self.unroller.solids(Stream { padded: records, k: self.k }, min_count, budget, &mut tallier);
+            let solids =
+                self.unroller.solids(Stream { padded: records, k: self.k }, min_count, budget, &mut tallier)?;
             if let Some(kept) = &mut kept {
                 kept.push(records, solids)?;
             }
@@ -95,6 +98,7 @@ impl<const W: usize> Counter<W> {
                 on_partition(solids);
             }
         }
+        self.unroller.give_back(budget);
         Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
@@ -111,8 +115,24 @@ impl<const W: usize> Counter<W> {
         }
     }
 
+    fn shed_table(&mut self, budget: &Budget) {
+        if self.allowance.is_wanted_back(budget) {
+            (self.records, self.allowance) = Default::default();
+        }
+    }
+
+    /// A shortage names the most that they may grow to, or it would only lead to the next.
+    fn cover_partitions(&mut self, budget: &Arc<Budget>, bytes_max: usize) -> io::Result<()> {
+        let bytes = self.partitions.iter().map(Vec::len).sum();
+        self.claim.cover(bytes, budget).or_else(|error| match error.kind() {
+            io::ErrorKind::OutOfMemory => self.claim.cover(bytes_max.max(bytes), budget),
+            _ => Err(error),
+        })
+    }
+
     /// Every partition is in turn the heavy one of some shard. The room for that is not kept.
     fn clear_partitions(&mut self) {
+        self.claim = Claim::default();
         let usual = self.partitions.iter().map(Vec::len).sum::<usize>() / self.partitions.len();
         for stream in &mut self.partitions {
             stream.clear();

@@ -19,7 +19,7 @@
 //! | Cut, at the sender | `scan` finds the runs, and `cut` makes a `record` of each and a `parcel` of those |
 //! | Receive | `pile`, within the `budget` |
 //! | Count | `count` merges equal records, `unroll` counts their k-mers, and `tally` adds up |
-//! | Look up | `shard`, by its `anchors` |
+//! | Look up | `shard`, from a `stash`, by its `anchors` |
 //! | Beneath them | `hash_table`, `pages`, `instructions` |
 
 mod allowance;
@@ -40,10 +40,11 @@ mod sample;
 mod scan;
 mod shard;
 mod split;
+mod stash;
 mod tally;
 mod unroll;
 
-pub use budget::{Budget, Lease, Stash, stashed_bytes};
+pub use budget::{Budget, Lease, Shortage};
 pub use count::{Counted, Counter, table_bytes};
 pub use cut::{Cutter, Origin, Routes};
 pub use layout::{shard_bytes, wire_bytes};
@@ -51,4 +52,5 @@ pub use pile::Pile;
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};
+pub use stash::{Stash, stashed_bytes};
 pub use tally::Tally;

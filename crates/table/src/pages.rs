@@ -9,6 +9,7 @@ const SMALL_PAGE: usize = 4 << 10;
 pub const HUGE_PAGE: usize = 2 << 20;
 /// Arrays of this size or more are mapped, so that dropping one gives its memory back to the system at once.
 pub const MAPPED_MIN: usize = 128 << 10;
+const APART_MIN: usize = 16 << 10;
 
 /// An array that starts as zeros. One of a huge page or more lies on huge pages, where the system has them.
 pub enum Pages<T> {
@@ -18,23 +19,36 @@ pub enum Pages<T> {
 
 impl<T: Pod> Pages<T> {
     pub fn zeroed(len: usize) -> Self {
+        Self::mapped_from(MAPPED_MIN, len)
+    }
+
+    fn mapped_from(bytes_min: usize, len: usize) -> Self {
         let bytes = len * size_of::<T>();
-        let mapped = (bytes >= MAPPED_MIN).then(|| Self::mapped(bytes).ok()).flatten();
+        let mapped = (bytes >= bytes_min).then(|| Self::mapped(bytes).ok()).flatten();
         mapped.unwrap_or_else(|| Self::Allocated(vec![T::zeroed(); len]))
     }
 
     /// For an array that will be used throughout. One call for all its pages costs less than a fault for each, above all
     /// if they are read first: replacing the system's shared page of zeros interrupts every other thread of the process.
     pub fn touched(len: usize) -> Self {
-        let mut pages = Self::zeroed(len);
-        if let Self::Mapped { map, start, bytes } = &mut pages {
+        Self::zeroed(len).touch()
+    }
+
+    /// The same for one of many that are freed in no order, and whose room is then promised to others. On the heap, it
+    /// would stay resident until its neighbours were freed too.
+    pub fn touched_apart(len: usize) -> Self {
+        Self::mapped_from(APART_MIN, len).touch()
+    }
+
+    fn touch(mut self) -> Self {
+        if let Self::Mapped { map, start, bytes } = &mut self {
             #[cfg(target_os = "linux")]
             if map.advise_range(memmap2::Advice::PopulateWrite, *start, *bytes).is_ok() {
-                return pages;
+                return self;
             }
             map[*start..][..*bytes].iter_mut().step_by(SMALL_PAGE).for_each(|byte| *byte = 0);
         }
-        pages
+        self
     }
 
     fn mapped(bytes: usize) -> std::io::Result<Self> {

@@ -28,7 +28,7 @@ impl Payoff {
     }
 
     pub fn note_chunk(&mut self, bytes: usize, took: Duration) {
-        // A small one comes from the allocator, whose time says nothing of the system's.
+        // The time for a small one is that of the call, and says nothing of its pages.
         if bytes >= MAPPED_MIN {
             self.dearness += if took.as_nanos() > DEAR_NANOS_PER_BYTE * bytes as u128 { 1 } else { -1 };
         }

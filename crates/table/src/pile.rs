@@ -14,7 +14,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::budget::{Budget, Extent, Lease, Purpose};
+use crate::budget::{Budget, Extent, Lease, Purpose, Tenant};
 use crate::pages::{HUGE_PAGE, Pages};
 use crate::parcel;
 use crate::payoff::Payoff;
@@ -29,7 +29,7 @@ const PERIODS: u64 = 3;
 /// The records that one lane has received.
 pub struct Pile {
     /// Ascending by shard. A heap is taken when its shard is counted.
-    heaps: Vec<(u32, Mutex<Option<Heap>>)>,
+    heaps: Vec<(u32, Arc<Mutex<Option<Heap>>>)>,
     budget: Arc<Budget>,
     chunk_bytes: usize,
     bytes: AtomicU64,
@@ -65,7 +65,9 @@ impl Pile {
         // Shards grow in step. If they also ripened together, the pile would be as large as all are at their largest.
         let heap = |(turn, &shard): (usize, &u32)| {
             let bytes_until_ripe = period.div_ceil(2) + period * turn / shards.len();
-            (shard, Mutex::new(Some(Heap { bytes_until_ripe, ..Heap::default() })))
+            let heap = Arc::new(Mutex::new(Some(Heap { bytes_until_ripe, ..Heap::default() })));
+            budget.admit(&heap);
+            (shard, heap)
         };
         let mut heaps: Vec<_> = shards.iter().enumerate().map(heap).collect();
         heaps.sort_by_key(|heap| heap.0);
@@ -182,13 +184,30 @@ fn already_counted(shard: u32) -> io::Error {
 }
 
 impl Heap {
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.len).chain(self.spilled.iter().map(Extent::len)).sum()
+    }
+
     /// Visits all records, in pieces followed by [`SLACK`] bytes, and frees each piece after its visit.
-    pub fn drain(self, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-        self.chunks.into_iter().filter(|chunk| chunk.len > 0).for_each(|chunk| visit(chunk.padded()));
+    pub fn drain(self, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        self.chunks.into_iter().filter(|chunk| chunk.len > 0).try_for_each(|chunk| visit(chunk.padded()))?;
         let mut buffer = Vec::new();
         for extent in self.spilled {
             extent.read(&mut buffer)?;
-            visit(&buffer);
+            visit(&buffer)?;
+        }
+        Ok(())
+    }
+}
+
+impl Tenant for Mutex<Option<Heap>> {
+    fn evict(&self, budget: &Arc<Budget>) -> io::Result<()> {
+        let Some(heap) = &mut *self.lock() else { return Ok(()) };
+        while let Some(chunk) = heap.chunks.last() {
+            if chunk.len > 0 {
+                heap.spilled.push(budget.spill(chunk.padded())?);
+            }
+            heap.chunks.pop();
         }
         Ok(())
     }
@@ -202,7 +221,7 @@ struct Chunk {
 
 impl Chunk {
     fn new(capacity: usize, lease: Option<Lease>) -> Self {
-        Self { bytes: Pages::touched(capacity), len: 0, lease }
+        Self { bytes: Pages::touched_apart(capacity), len: 0, lease }
     }
 
     /// Appends all the records, or none if they do not fit.

@@ -11,13 +11,15 @@ use std::sync::{Arc, OnceLock};
 use thresh_dna::{Kmer, Solid};
 use thresh_rules::Around;
 
-use crate::anchors::{self, Buckets, Finder};
-use crate::budget::{Budget, Lease, Purpose, Stash};
+use crate::allowance::Claim;
+use crate::anchors::{self, Buckets, Filed, Finder};
+use crate::budget::{Budget, Lease, Purpose};
 use crate::hash_table::{FLAG_BITS, State, hash};
 use crate::plan::Place;
 use crate::record::{Stream, word_at};
+use crate::stash::Stash;
 use crate::tally::Tallier;
-use crate::unroll::{Unroller, solid_of, state_of_solid};
+use crate::unroll::{Unroller, solid_of, solids_bytes, state_of_solid};
 
 /// What stays of a shard once it has been counted, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,19 +84,21 @@ impl Shard {
         min_count: u64,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<(u64, u64)> {
-        let (mut tallier, mut unroller, mut filtered) = (Tallier::new(), Unroller::new(), Vec::new());
+        let (mut tallier, mut unroller) = (Tallier::new(), Unroller::new());
         for partition in &self.partitions {
+            let (mut claim, mut filtered) = (Claim::default(), Vec::new());
             let solids = if self.kept_min.is_none_or(|kept_min| min_count < kept_min) {
                 unroller.solids(
                     Stream { padded: &partition.records.bytes()?, k: self.k },
                     min_count,
                     &self.budget,
                     &mut tallier,
-                )
+                )?
             } else {
                 let rows = partition.solids.bytes()?;
                 let all = rows.chunks_exact(row_bytes::<W>()).map(row).map(|(kmer, state)| solid_of(kmer, state));
-                filtered.clear();
+                claim.cover(solids_bytes::<W>(all.len()), &self.budget)?;
+                filtered.reserve_exact(all.len());
                 filtered.extend(all.filter(|solid| solid.count >= min_count || solid.carried));
                 tallier.add_solids(&filtered);
                 &filtered
@@ -192,7 +196,7 @@ fn row<const W: usize>(bytes: &[u8]) -> (Kmer<W>, State) {
 
 fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<Buckets> {
     let hashes = rows.chunks_exact(row_bytes::<W>()).map(|bytes| hash(&row::<W>(bytes).0));
-    Ok(Buckets::new(&hashes.zip(0..).collect::<Vec<_>>()))
+    Ok(Buckets::new(&hashes.zip(0..).map(|(hash, row)| Filed::new(hash, row)).collect::<Vec<_>>()))
 }
 
 /// Bytes under the budget, and their index once there is one.
@@ -206,7 +210,7 @@ impl Stored {
         Ok(Self { content: Stash::new(bytes, budget)?, index: OnceLock::new() })
     }
 
-    fn bytes(&self) -> io::Result<Cow<'_, [u8]>> {
+    fn bytes(&self) -> io::Result<Arc<Vec<u8>>> {
         self.content.bytes()
     }
 

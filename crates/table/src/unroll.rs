@@ -1,10 +1,11 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
 
+use std::io;
 use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, Claim};
 use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::instructions::Instructions;
@@ -27,18 +28,27 @@ pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
 /// A larger table is sized by growing, since a partition with so many k-mers may have few distinct ones.
 const EXPECTED_MAX: usize = 1 << 17;
 
+/// What whoever is handed solid k-mers may take for each, to compact or to copy them.
+const HANDLING_BYTES: usize = 20;
+
+/// The room for so many solid k-mers.
+pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
+    solids * (size_of::<Solid<W>>() + HANDLING_BYTES)
+}
+
 /// One thread's table of k-mers.
 pub struct Unroller<const W: usize> {
     instructions: Instructions,
     kmers: Counts<Kmer<W>>,
     allowance: Allowance,
     solids: Vec<Solid<W>>,
+    claim: Claim,
 }
 
 impl<const W: usize> Unroller<W> {
     pub fn new() -> Self {
-        let (kmers, allowance) = Default::default();
-        Self { instructions: Instructions::best(), kmers, allowance, solids: Vec::new() }
+        let (kmers, allowance, claim) = Default::default();
+        Self { instructions: Instructions::best(), kmers, allowance, solids: Vec::new(), claim }
     }
 
     /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
@@ -48,7 +58,8 @@ impl<const W: usize> Unroller<W> {
         min_count: u64,
         budget: &Arc<Budget>,
         tallier: &mut Tallier<W>,
-    ) -> &[Solid<W>] {
+    ) -> io::Result<&[Solid<W>]> {
+        self.give_back(budget);
         let counted = self.instructions.run(
             #[inline(always)]
             || self.count(records, budget),
@@ -61,9 +72,28 @@ impl<const W: usize> Unroller<W> {
                     || self.sift(0, min_count, tallier),
                 )
             }
-            Err(Overflow { offset }) => self.count_in_passes(records, records.len() / offset + 2, min_count, tallier),
+            Err(Overflow { offset }) => {
+                self.count_in_passes(records, records.len() / offset + 2, min_count, budget, tallier)?
+            }
         };
-        &self.solids[..solid]
+        self.claim.cover(solids_bytes::<W>(solid), budget)?;
+        self.shed_table(budget);
+        Ok(&self.solids[..solid])
+    }
+
+    /// Gives up the room that the last partition's solid k-mers claimed, and the table if others need its room.
+    pub fn give_back(&mut self, budget: &Budget) {
+        self.shed_table(budget);
+        if self.solids.len() > self.allowance.keys() + STAGE {
+            self.solids = Vec::new();
+        }
+        self.claim = Claim::default();
+    }
+
+    fn shed_table(&mut self, budget: &Budget) {
+        if self.allowance.is_wanted_back(budget) {
+            (self.kmers, self.allowance) = Default::default();
+        }
     }
 
     /// Returns the number of inserts.
@@ -85,7 +115,14 @@ impl<const W: usize> Unroller<W> {
 
     /// Goes over the records several times, and counts the k-mers of one range of hashes each time.
     #[cold]
-    fn count_in_passes(&mut self, records: Stream, passes: usize, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+    fn count_in_passes(
+        &mut self,
+        records: Stream,
+        passes: usize,
+        min_count: u64,
+        budget: &Arc<Budget>,
+        tallier: &mut Tallier<W>,
+    ) -> io::Result<usize> {
         self.kmers.drain(|_, _| ());
         let (mut of_record, mut solid) = (Counts::default(), 0);
         of_record.expect(4 * STAGE);
@@ -99,8 +136,14 @@ impl<const W: usize> Unroller<W> {
                 });
             }
             solid = self.sift(solid, min_count, tallier);
+            if pass == 0 {
+                // All passes are alike, so the room for the others can be made before it is used, and in one piece.
+                let foreseen = solid * passes + solid * passes / 16;
+                self.claim.cover(solids_bytes::<W>(foreseen), budget)?;
+                self.solids.reserve_exact(foreseen);
+            }
         }
-        solid
+        Ok(solid)
     }
 
     /// Empties the table into `solids` from `first` on, and returns where they end.

@@ -6,6 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use common::Bench;
+use rustix::process::{Pid, Signal, kill_process};
 
 const UNITIGS: &str = "--unitigs -k 31 --min-count 2";
 const TEAM: &str = "--nodes 3 --threads 1";
@@ -50,6 +51,41 @@ fn a_graph_that_is_larger_than_guessed_stops_the_count_and_the_job_resumes_with_
     let complaint = bench.fail(&format!("assemble -o out {TEAM} --memory {guess}M {job}"));
     assert!(complaint.contains("graph") && !bench.path("out/contigs.fa").exists(), "{complaint}");
     assert_fits(&bench, &job, needed(&complaint));
+}
+
+#[test]
+fn rescue_that_finds_more_than_the_graph_had_is_held_to_the_limit_too() {
+    let bench = Bench::new();
+    // Few k-mers this long are seen three times, so most of the genome has to be rescued.
+    let reads = bench.simulate("--profile noisy --genome-size 4M").join(" ");
+    let job = format!("-k 127 --min-count 3 {reads}");
+    let refusal = |mebibytes| needed(&bench.fail(&format!("assemble -o out {TEAM} --memory {mebibytes}M {job}")));
+    let to_count = refusal(refusal(8));
+    assert_fits(&bench, &job, refusal(to_count));
+}
+
+/// A job that serves lookups stays up, so the fault needs no timing: the survivors count the lost shards beside their own.
+#[test]
+fn the_limit_is_kept_by_those_that_take_on_the_shards_of_a_killed_node() {
+    let bench = Bench::new();
+    let reads = bench.simulate("--profile skew --genome-size 2M");
+    let job = format!("assemble -o out --threads 1 {UNITIGS} --serve {}", reads.join(" "));
+    let mebibytes = needed(&bench.fail(&format!("{job} --nodes 2 --memory 8M")));
+    let mut job = bench.start(&format!("{job} --nodes 3 --memory {mebibytes}M"));
+    bench.wait_for("out/contigs.fa", &mut job);
+    bench.write("probes.fq", bench.read(&reads[0]).split_inclusive('\n').take(400).collect::<String>());
+    let look_up = || bench.run("query -o out --fasta probes.fq");
+    let before = look_up();
+
+    let pid = |node| bench.read(&format!("out/state/node-{node}/pid"));
+    kill_process(Pid::from_raw(pid(1).parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    bench.wait_for_members("-o out", 2);
+    assert!(look_up() == before);
+    for node in [0, 2] {
+        let status = fs::read_to_string(format!("/proc/{}/status", pid(node))).unwrap();
+        let peak: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+        assert!(peak <= mebibytes << 10, "node {node} had {peak} KiB resident, of {mebibytes}M");
+    }
 }
 
 #[test]

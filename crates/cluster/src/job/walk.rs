@@ -20,7 +20,7 @@ pub(super) fn walk<const W: usize>(
     counted: &Counted,
     is_last: bool,
 ) -> Result<(Contigs, Round)> {
-    let (team, Counted { rules, tally, owners }) = (&*crew.team, counted);
+    let (team, Counted { rules, tally, .. }) = (&*crew.team, counted);
     crew.enter(rules.k, Phase::Link);
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
     crew.enter(rules.k, Phase::Join);
@@ -29,7 +29,7 @@ pub(super) fn walk<const W: usize>(
     let mut changes = Changes::default();
     if !crew.config().terms.options.unitigs {
         crew.enter(rules.k, Phase::Clean);
-        let resident = Resident { table, plan: table.plan(), owners };
+        let resident = Resident { table, plan: table.plan(), counted };
         (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
     }
 
@@ -53,7 +53,7 @@ pub(super) fn walk<const W: usize>(
 struct Resident<'a> {
     table: &'a Table,
     plan: &'a Plan,
-    owners: &'a [usize],
+    counted: &'a Counted<'a>,
 }
 
 impl<const W: usize> Counts<W> for Resident<'_> {
@@ -63,11 +63,15 @@ impl<const W: usize> Counts<W> for Resident<'_> {
     }
 
     fn holder_of(&self, partition: u64) -> usize {
-        self.owners[(partition >> 32) as usize]
+        self.counted.owners[(partition >> 32) as usize]
     }
 
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()> {
         let place = Place { shard: (partition >> 32) as u32, partition: partition as u32 };
         self.table.resident(place.shard).open(place, visit)
+    }
+
+    fn make_room(&self, fragment_bytes: u64) -> Result<()> {
+        self.counted.room.admit_rescued(fragment_bytes)
     }
 }

@@ -25,6 +25,10 @@ pub trait Counts<const W: usize>: Sync {
 
     /// Calls `visit` with a way to look around the junctions of one of this node's partitions.
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()>;
+
+    /// Called on every node when the walks are over, with a node's share of the k-mers that they found, as bytes of
+    /// fragments. In patchy coverage those can outweigh the graph that they join. It may stop the round.
+    fn make_room(&self, fragment_bytes: u64) -> Result<()>;
 }
 
 /// Walks from each junction of `starts`. Gives the k-mers of the bridges, as pieces in canonical form, by bucket.
@@ -53,10 +57,17 @@ pub(super) fn bridges<const W: usize>(
         found.extend(lists);
         arrived = next;
     }
-    let words = mail::total(team, found.iter().map(Vec::len).sum())?;
+    let steps: usize = found.iter().flat_map(|list| Walk::<W>::take_all(list)).map(|walk| walk.steps.len()).sum();
+    let words = mail::total(team, steps * (1 + W))?;
+    counts.make_room(words * size_of::<Word>() as u64 / team.size() as u64)?;
     let (_, kmers) = mail::shuffle(team, routes.carrying(team, words), found, |list, outbox| {
         let hash = |piece: &Piece| piece.inward::<W>(0, rules.k).digest();
-        Piece::read_all(&list).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
+        let mut kmers = Vec::new();
+        Walk::<W>::take_all(&list).try_for_each(|bridge| {
+            kmers.clear();
+            write_kmers(bridge.start, bridge.steps, rules.k, &mut kmers);
+            Piece::read_all(&kmers).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
+        })
     })?;
     Ok(kmers)
 }
@@ -83,6 +94,10 @@ impl<'a, const W: usize> Walk<'a, W> {
         out.extend(self.steps.iter().chain(further));
     }
 
+    fn take_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Self::take(&mut words))
+    }
+
     /// Takes the next record off `words`.
     fn take(words: &mut &'a [Word]) -> Option<Self> {
         let mut next = || words.split_off_first().map(|&word| u64::from_le_bytes(word));
@@ -102,7 +117,7 @@ struct Walker<'a, C, const W: usize> {
 /// What the walks of one hop leave behind.
 #[derive(Default)]
 struct Trails {
-    /// The k-mers of bridges, as pieces.
+    /// The walks that became bridges.
     found: Vec<Word>,
     /// The walks that go on in other partitions.
     onward: Vec<Word>,
@@ -125,10 +140,9 @@ impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
         Ok(())
     }
 
-    /// Advances the walks that came to one bucket. Gives the k-mers of those that became bridges.
+    /// Advances the walks that came to one bucket. Gives those that became bridges.
     fn hop(&self, runs: &[&[Word]], outbox: &mut Outbox) -> Result<Vec<Word>> {
-        let mut walks: Vec<_> =
-            runs.iter().flat_map(|&(mut run)| std::iter::from_fn(move || Walk::<W>::take(&mut run))).collect();
+        let mut walks: Vec<_> = runs.iter().flat_map(|run| Walk::<W>::take_all(run)).collect();
         walks.sort_unstable_by_key(|walk| walk.partition);
         let mut trails = Trails::default();
         for walks in walks.chunk_by(|left, right| left.partition == right.partition) {
@@ -152,9 +166,7 @@ impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
                     walk.junction = extended(walk.junction, base, k).suffix();
                     walk.partition = self.counts.partition_of(walk.junction);
                 }
-                Step::Bridge => {
-                    return write_kmers(walk.start, walk.steps.iter().chain(&trails.steps), k, &mut trails.found);
-                }
+                Step::Bridge => return walk.write(&trails.steps, &mut trails.found),
                 Step::Stop => return,
             }
         }
@@ -168,13 +180,8 @@ fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
 }
 
 /// Appends each k-mer of a walk as a whole piece, on the strand that a unitig of that k-mer alone is written on.
-fn write_kmers<'a, const W: usize>(
-    mut junction: Kmer<W>,
-    steps: impl Iterator<Item = &'a Word>,
-    k: usize,
-    out: &mut Vec<Word>,
-) {
-    for step in steps.map(|&step| u64::from_le_bytes(step)) {
+fn write_kmers<const W: usize>(mut junction: Kmer<W>, steps: &[Word], k: usize, out: &mut Vec<Word>) {
+    for step in steps.iter().map(|&step| u64::from_le_bytes(step)) {
         let kmer = extended(junction, step as u8 & 3, k);
         let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| thresh_rules::rank(strand));
         piece::write(out, [false; 2], step >> 2, k, written.0.into_iter());

@@ -69,6 +69,10 @@ impl<const W: usize> Counts<W> for Holder<'_, W> {
         });
         Ok(())
     }
+
+    fn make_room(&self, _: u64) -> thresh_exchange::Result<()> {
+        Ok(())
+    }
 }
 
 pub struct Assembly {

@@ -43,16 +43,17 @@ pub(super) struct Table {
 }
 
 /// What the whole table holds.
-pub(super) struct Counted {
+pub(super) struct Counted<'a> {
     pub rules: Rules,
     pub tally: Tally,
     /// The rank that owns each shard.
     pub owners: Vec<usize>,
+    pub room: Room<'a>,
 }
 
 impl Table {
     /// Counts whatever the team does not hold yet. It ends with the barrier after which lookups are answered.
-    pub fn count<const W: usize>(&mut self, crew: &Crew, reads: &Reads, k: usize) -> Result<Counted> {
+    pub fn count<'a, const W: usize>(&mut self, crew: &'a Crew, reads: &Reads, k: usize) -> Result<Counted<'a>> {
         let (terms, options) = (&crew.config().terms, &crew.config().terms.options);
         crew.enter(k, Phase::Scatter);
         let (plan, owners, room) = self.fill::<W>(crew, reads, k)?;
@@ -64,14 +65,15 @@ impl Table {
         if terms.spare_shards && sealer.keeps_nothing() {
             self.send_spares(crew)?;
         }
-        let mut tally = self.add_up(crew)?;
+        let mut tally = self.add_up(crew, &room)?;
         crew.verify("the counts", tally.spectrum.occurrences(), reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(crew, &room, &sealer, &rules)?;
-            tally = self.add_up(crew)?;
+            tally = self.add_up(crew, &room)?;
         }
-        let counted = Counted { rules, tally, owners };
+        crew.station.budget.clear_for_later()?;
+        let counted = Counted { rules, tally, owners, room };
         if is_served {
             self.shelve(crew, plan, &counted);
         }
@@ -182,10 +184,10 @@ impl Table {
             let intake = Intake::new(plan, &new, reads.batches, &crew.station.budget);
             self.intakes.push((new, Arc::new(intake)));
         }
-        room.check()
+        Ok(())
     }
 
-    /// Counts the shards of all intakes, the heaviest first.
+    /// Counts the shards of all intakes, the heaviest first, or as many as there is memory for.
     fn seal<const W: usize>(&mut self, crew: &Crew, room: &Room, plan: &Plan, sealer: &Sealer) -> Result<()> {
         let mut work: Vec<(u32, Arc<Intake>)> = Vec::new();
         for (shards, intake) in &self.intakes {
@@ -198,13 +200,16 @@ impl Table {
         let table = Mutex::new(&mut *self);
         let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
         crew.team.for_each(work.len(), tools, |tools, index| {
+            if room.lack().is_some() {
+                return Ok(());
+            }
             let (shard, intake) = &work[index];
             // Counting takes the shard out of its pile, even if it fails.
             table.lock().intakes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
-            let sealed = sealer.seal(tools, &intake.pile, *shard)?;
-            table.lock().sealed.insert(*shard, sealed);
+            let sealed = room.unless_short(sealer.seal(tools, &intake.pile, *shard))?;
+            table.lock().sealed.extend(sealed.map(|sealed| (*shard, sealed)));
             crew.reporter.advance();
-            room.check()
+            Ok(())
         })?;
         self.intakes.clear();
         crew.station.logbook.lock().note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
@@ -217,19 +222,23 @@ impl Table {
         work.iter_mut().for_each(|sealed| sealer.retract(sealed, rules));
         let work: Vec<_> = work.into_iter().map(Mutex::new).collect();
         let settle = |compactor: &mut _, index: usize| {
-            sealer.settle(compactor, &mut work[index].lock(), rules)?;
-            room.check()
+            if room.lack().is_none() {
+                room.unless_short(sealer.settle(compactor, &mut work[index].lock(), rules))?;
+            }
+            Ok(())
         };
         crew.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
     }
 
-    fn add_up(&self, crew: &Crew) -> Result<Tally> {
+    /// Ends the job if some member has stopped for lack of memory.
+    fn add_up(&self, crew: &Crew, room: &Room) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
-        crew.team.all_reduce(own, |mut all, more| {
+        let (tally, lack) = crew.team.all_reduce((own, room.lack()), |(mut all, lack), (more, other)| {
             all.merge(&more);
-            all
-        })
+            (all, lack.max(other))
+        })?;
+        lack.map_or(Ok(tally), |lack| Err(crew.fail(lack.outcome())))
     }
 
     /// Gives a partner a copy of each sealed shard that has none, so that losing this node costs no rescan.

@@ -1,27 +1,54 @@
-//! Keeps room in the table's budget for what comes next, and ends a job whose graph cannot fit.
+//! Keeps room in the table's budget for what comes next, and tells when a job cannot fit.
 //!
 //! Fragments are made shard by shard, so the first few foretell the size of all. Until there are any, the size of the
 //! input has to. Whatever can go to disk gives way.
 
+use std::io;
+
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_table::{Lease, Plan};
+use thresh_table::{Lease, Plan, Shortage};
 
 use crate::job::crew::Crew;
 use crate::memory::{Workload, mebibytes};
 use crate::protocol::ledger::Outcome;
 
-/// A node that is short of memory asks for this much more than it has worked out, since others may have more to hold.
+/// A node that is short of memory asks for this much more than it has worked out, since that is an estimate.
 const MARGIN_PERCENT: u64 = 10;
 
 /// The memory of one member in one round.
-pub(super) struct Room<'a> {
+pub(in crate::job) struct Room<'a> {
     crew: &'a Crew,
     workload: Workload,
     own_shards: u64,
     /// The number of shards that have their fragments, and the size of those.
     made: Mutex<(u64, u64)>,
+    shortage: Mutex<Option<Shortage>>,
+}
+
+/// A node that has too little memory. The job names the greatest, since any other's figure would not do for it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Lack {
+    needed: u64,
+    node: usize,
+    memory: u64,
+    /// If not, it is for the graph.
+    is_for_counting: bool,
+}
+
+impl Lack {
+    pub fn outcome(self) -> Outcome {
+        let purpose = if self.is_for_counting { "its largest partitions of k-mers" } else { "its share of the graph" };
+        Outcome::Failed(format!(
+            "node {} needs at least {} of memory for {purpose}, and has {}; run the same command again with a greater \
+             --memory, or start afresh with more nodes or a greater --min-count",
+            self.node,
+            mebibytes(self.needed),
+            mebibytes(self.memory),
+        ))
+    }
 }
 
 impl<'a> Room<'a> {
@@ -35,7 +62,7 @@ impl<'a> Room<'a> {
         budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4));
         budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()));
         budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
-        Self { crew, workload, own_shards: own_shards as u64, made: Mutex::default() }
+        Self { crew, workload, own_shards: own_shards as u64, made: Mutex::default(), shortage: Mutex::default() }
     }
 
     /// Takes note of a shard's fragments.
@@ -56,7 +83,7 @@ impl<'a> Room<'a> {
         self.charge(fragments)
     }
 
-    /// Like [`Room::hold`], but drops fragments with which [`Room::check`] would fail.
+    /// Like [`Room::hold`], but drops fragments that would make a [`Room::lack`].
     pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Lease)> {
         fragments.shrink_to_fit();
         let mut made = self.made.lock();
@@ -66,20 +93,44 @@ impl<'a> Room<'a> {
         })
     }
 
-    /// Ends the job if the fragments that there are already make too large a graph.
-    pub fn check(&self) -> Result<()> {
-        let (made, config) = (*self.made.lock(), self.crew.config());
-        if self.fits(made.1) {
-            return Ok(());
+    /// What this member lacks, if the fragments that there are already make too large a graph, or a shard could not be
+    /// counted. It need count no further.
+    pub(super) fn lack(&self) -> Option<Lack> {
+        let (made, shortage) = (*self.made.lock(), *self.shortage.lock());
+        let fragment_bytes = with_margin(self.foreseen(made));
+        let needed = match shortage {
+            None if self.fits(made.1) => return None,
+            None => self.workload.minimum_for(fragment_bytes),
+            Some(shortage) => self.workload.minimum_after(shortage, fragment_bytes.max(self.workload.fragment_bytes())),
+        };
+        Some(self.lacking(needed, shortage.is_some()))
+    }
+
+    /// Evicts what is in the way of the graph, now that rescue has added to it, or ends the job. The whole team must
+    /// call this.
+    pub fn admit_rescued(&self, rescued_bytes: u64) -> Result<()> {
+        let own_bytes = self.made.lock().1;
+        let bytes = self.workload.with_rescued(own_bytes, rescued_bytes);
+        let lack = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes)), false));
+        if let Some(lack) = self.crew.team.all_reduce(lack, Option::max)? {
+            return Err(self.crew.fail(lack.outcome()));
         }
-        let needed = self.workload.minimum_for(self.foreseen(made) * (100 + MARGIN_PERCENT) / 100);
-        Err(self.crew.fail(Outcome::Failed(format!(
-            "node {} needs at least {} of memory for its share of the graph, and has {}; run the same command again \
-             with a greater --memory, or start afresh with more nodes or a greater --min-count",
-            config.node,
-            mebibytes(needed),
-            mebibytes(config.memory),
-        ))))
+        let budget = &self.crew.station.budget;
+        budget.keep_for_later(self.workload.graph_bytes(bytes).saturating_sub(own_bytes));
+        Ok(budget.clear_for_later()?)
+    }
+
+    /// Gives `None` for work that has failed for want of memory, and takes note of that.
+    pub fn unless_short<T>(&self, work: io::Result<T>) -> io::Result<Option<T>> {
+        let shortage = work.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref::<Shortage>());
+        let Some(&shortage) = shortage else { return work.map(Some) };
+        let mut greatest = self.shortage.lock();
+        *greatest = greatest.max(Some(shortage));
+        Ok(None)
+    }
+
+    fn lacking(&self, needed: u64, is_for_counting: bool) -> Lack {
+        Lack { needed, node: self.crew.config().node, memory: self.crew.config().memory, is_for_counting }
     }
 
     fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
@@ -100,4 +151,8 @@ impl<'a> Room<'a> {
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {
         bytes * self.own_shards.max(shards) / shards.max(1)
     }
+}
+
+fn with_margin(bytes: u64) -> u64 {
+    bytes * (100 + MARGIN_PERCENT) / 100
 }

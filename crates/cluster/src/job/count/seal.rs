@@ -4,11 +4,11 @@
 //! kept, and at low coverage they outweigh everything else. But just there the threshold is the least, as the first few
 //! shards show, so the others are compacted on that guess. A wrong guess costs a second count, from the kept records.
 
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_dna::{Solid, Spectrum};
-use thresh_exchange::Result;
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
 use thresh_table::{Counter, Keep, Lease, Pile, Shard, Tally};
@@ -59,7 +59,7 @@ impl<'a> Sealer<'a> {
         (counter, compactor): &mut (Counter<W>, Compactor<W>),
         pile: &Pile,
         shard: u32,
-    ) -> Result<Sealed> {
+    ) -> io::Result<Sealed> {
         let is_settled = self.options.min_count.is_some();
         let (keep, mut fragments) = match is_settled {
             true => (self.keep, Some(Fragments::default())),
@@ -67,7 +67,8 @@ impl<'a> Sealer<'a> {
             false => (Keep::RecordsAndSolids, None),
         };
         let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
-        let counted = counter.count(pile, shard, self.options.min_count.unwrap_or(LEAST_MIN_COUNT), keep, compact)?;
+        let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
+        let counted = counter.count(pile, shard, min_count, keep, compact)?;
         let fragments = if is_settled {
             fragments.map(|fragments| self.room.hold(fragments))
         } else {
@@ -91,7 +92,7 @@ impl<'a> Sealer<'a> {
         compactor: &mut Compactor<W>,
         sealed: &mut Sealed,
         rules: &Rules,
-    ) -> Result<()> {
+    ) -> io::Result<()> {
         let shard = sealed.resident.as_mut().expect("it was kept for this");
         if sealed.fragments.is_none() {
             let mut fragments = Fragments::default();
