@@ -1,5 +1,6 @@
 """Inputs, and runs of `thresh assemble` on them that are checked against the reference."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -20,7 +21,7 @@ def digest(out):
     sha = hashlib.sha256()
     for name in ["contigs.fa", "spectrum.tsv"]:
         with open(out / name, "rb") as file:
-            while block := file.read(16 * MIB):
+            while block := file.read(MIB):
                 sha.update(block)
     return sha.hexdigest()[:32]
 
@@ -126,4 +127,6 @@ def kill_in_turn(state: Path, victims, gap, ended):
         while not (pid.exists() and pid.read_text()):
             if ended.wait(0.05):
                 return
-        os.kill(int(pid.read_text()), signal.SIGKILL)
+        # The job may have ended meanwhile.
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            os.kill(int(pid.read_text()), signal.SIGKILL)
