@@ -62,12 +62,35 @@ order of minimizers also changed before the last column.
 | 20 Mb, two rounds, 125M | | 116 in 2; 1 refused | 114 in 2; 1 refused |
 | 20 Mb, unitigs, 80M | | 65 in 1; 3 refused | **91** in 3; 1 refused |
 
-The last row is a miss. One node of each such job takes 8 to 17 MiB more than the others while it counts, with or without a
-fault, and so near the minimum the slack is less than that. It looks like the giant partition below, but I did not confirm it.
+The last row was a miss: one node of each such job took 8 to 17 MiB more than the others while it counted. The next
+section is about that.
 
-There is no test of this. One on 4 Mb passed without the fix as well, with 82 MiB of 92, so it was not kept.
+## Near the minimum
+
+I printed each node's peak resident size and peak live heap at every change of phase, and the size of every large
+partition. The node that stood out had a partition of 115,619 solid k-mers, and 34 MiB on its heap where the others had 17.
+So the guess was right. But a sweep of limits, and the same probe, then found four more causes.
+
+| Cause | What was seen | Remedy |
+|---|---|---|
+| A giant partition | Compaction took over 100 bytes a k-mer, and kept them. On `skew` at 10 Mb one node took 62 MiB, and the others 40 to 46. | A large partition is compacted in 19 bytes a k-mer. That and its solid k-mers are charged to the budget, which evicts piles and kept shards to make room. The node took 47. |
+| The allocator's large pages | After a fault a node had 33 MiB of anonymous memory for 10 live, which I had put down to faults. mimalloc gives each size from 64 to 512 KiB pages of 4 MiB. | It is built without them: 21 MiB for 9 live. |
+| Small chunks of piles | They came from the heap, where a counted shard's chunks stayed resident among the others, while hash tables leased their room. | Chunks are mapped from 16 KiB up. `noisy` at 56M fell from 52 MiB to 45. |
+| Rescue | At k=127 it can find six times what the graph had. A job given 74M took 94. | Bridges stay packed until they are counted. The team then evicts for them, or stops. |
+| The figure in a refusal | It was that of the first node to stop, and `skew` was refused again with it. | A node that is short stops counting, and the team names the greatest need. |
+
+Splitting a giant by its junctions would bound its memory outright. I did not build that: by arithmetic, the pieces that it
+cuts would cost the graph more than the partition costs now. Frugal compaction leaves the fragments as they were. It is
+slower: from 16,384 k-mers on, at k=127, it added about 1% to the job, so long k-mers keep the quick way to twice that size.
 
 ## What is still only a model
 
-A giant partition's solid k-mers and their compaction are not leased, nor is a batch larger than the default. A node that
-does exceed its limit says so in the log.
+- The graph's peak is a multiple of its fragments and of what rescue finds. The multiples were measured on simulated reads.
+- The index with which rescue or a lookup opens a partition is not charged while it is built, nor are the walks under way.
+  They have the room of a thread's hash tables, which a partition of several megabytes of super-k-mers could outgrow.
+- A batch larger than the default is not allowed for.
+- When a thread's charge overdraws the budget, the others give up their hash tables only at the end of a partition.
+- A build from outside the checkout, such as `cargo install --git`, has the allocator's large pages.
+- A figure is for the step that was reached, and for the present team. Rescue, a later k or a lost node can ask again.
+
+A node that does exceed its limit says so in the log.
