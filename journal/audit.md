@@ -141,3 +141,38 @@ times of four, though it may not have met the race again.
 Of 80 further schedules on a debug build, 79 passed. In seed 999038 five of six nodes came back on old disks, and the one
 that had stayed up tripped a debug assertion of `openraft`, since committed entries had been undone. The others failed
 loudly, asking for their streams to be closed again. Both have since been [mended](old-disks.md).
+
+## Compressed input, old disks and serving jobs
+
+A fifth reviewer, who wrote none of the code, on `f31846c` and then `f992fb5`, with release builds on a busy machine. No run
+gave a wrong count or contig, and none panicked. Slow files were played by a preloaded library that delays reads and writes.
+
+| Tried | Seen |
+|---|---|
+| 100 Mb in two files of 1 GB (gzip, many members, bgzf, zstd) on 4 to 24 nodes. Readers were killed, wiped, stopped or cut off, a file touched, and whole jobs resumed | 6 of 6 right, and no node was taken for a laggard |
+| Batches of 512 MB to 1.5 GB; a gzip file of 2.2 GB that is cut at its end | 3 of 3 right; the file was named |
+| 25 s to sync the draft; saved batches read back at 3 MB/s after a restart; spills written at 10 MB/s | 3 of 3 right |
+| The default assembly with two or three faults after its first round: 24 jobs on 20 Mb, and 2 on 100 Mb | All right, the latter two by an undisturbed run. In 4, a node that was stopped or cut off missed the end and failed |
+| 48 loops of 3 serving jobs with one secret, with and without `--force` and `--parts`. Nodes restarted or were wiped after publishing, all at once too | All 144 right. Each job had ended before the next began |
+| 70 jobs of 3 to 9 nodes in which most or all voters got old disks, once or twice, while a node stayed up, was cut off or stopped, or came late | 69 finished, given their streams again where they asked. One found no leader, and said so |
+| 60 more, with clients that forged all along | 28 finished. 29 took a forgery and failed loudly, one found no leader, and two were spoilt by a SIGHUP from the harness |
+| **A gzip file read at 1.2 MB/s, and no fault** | **3 of 3 jobs on 4 or 8 nodes failed, or were given up after 300 s.** On 2 nodes the smaller file took 38 s |
+| **OUT written at 0.5 to 1.5 MB/s for other hosts, and no fault** | **3 of 3 failed, or were given up after 200 s.** At 3 to 20 MB/s, 3 of 5 lost a publisher or two, and all finished |
+
+**The slow reader** counts as advancing only in a beat in which it has finished a batch. If a batch takes over six beats, it is
+left out, and the next one starts the file again. **The slow publisher** writes what others send on the threads that also
+carry its beats, so it falls silent.
+
+**Forgeries** were taken in 35 jobs, each time with at least two disks old. In the six where the node that knew stayed within
+reach, it was no witness of that batch. But once a forgery is acknowledged in a later epoch, it outranks the true batch on a
+node that comes back, and the job must start afresh. The two jobs without a leader had a voter put back to before it had a
+seat, which is as good as an empty disk.
+
+`checker/audit` has two more scenarios. `relapse` passed with seeds 3301 to 3305. `inflating` passed with 3301, and fails with
+5c4e089 undone. Its first form did not slow the second reader, which then caught up too soon to show that bug.
+
+| Change to a test since `292e5c5` | As strict? |
+|---|---|
+| The council's world fails on panics and on a refusal in office; its garbage has the present version | Stricter. Only the new tests end its audit |
+| The intruder with another OUT is also tried with `--serve` | Wider, but **looser** in one point: any failure passes for its refusal, where the exit code had to be 1 or 2 |
+| `segments` gives nothing for a folder that is missing | No assertion changed. But `corrupt` and `tear` would now do nothing there, where they panicked |

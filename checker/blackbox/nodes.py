@@ -105,9 +105,9 @@ class Nodes:
             for rank in set(ranks) & set(self._processes):
                 self._processes[rank].send_signal(number)
 
-    def keep_old_disks(self):
+    def keep_old_disks(self, ranks=None):
         """Copies each folder as a backup would, while its node runs."""
-        for rank in self.ranks:
+        for rank in ranks or self.ranks:
             shutil.rmtree(self._old_disk(rank), ignore_errors=True)
             copy = ["cp", "-a", self._disk(rank), self._old_disk(rank)]
             subprocess.run(copy, capture_output=True)

@@ -54,7 +54,8 @@ def _play(scenario, arguments, truth):
     print(f"{name}: {outcome}; {_tally(history.events)}", flush=True)
     for promise, seen in broken[:4]:
         print(f"    promise {promise}: {seen}", flush=True)
-    all_but_the_logs = [*folder.glob("state-*"), *folder.glob("out*")]
+    all_but_the_logs = [*folder.glob("state-*"), *folder.glob("old-*"), *folder.glob("out*")]
+    (folder / "reads.fq.gz").unlink(missing_ok=True)
     for unwanted in all_but_the_logs if broken else [folder]:
         shutil.rmtree(unwanted)
     return not broken

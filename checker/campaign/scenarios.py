@@ -217,5 +217,54 @@ def intruders(stage):
     stage.finish()
 
 
+def inflating(stage):
+    """All reads are in one gzip file, whose reader is lost near the end. Whoever takes over is
+    slowed, so that on any machine it takes long to get past what is saved. Then it is lost too."""
+
+    def is_near_the_end(status):
+        return status["phase"] == "ingest" and status["done"] > 0.8 * status["total"] > 0
+
+    def crawl_to_scatter():
+        slowed = stage.readers()
+        for _ in range(10):
+            stage.nodes.pause(slowed)
+            stage.nodes.resume(slowed)
+            time.sleep(0.05)
+        readers.extend(slowed)
+        return (stage.job.status() or {}).get("phase") not in (None, "start", "ingest")
+
+    stage.compress()
+    stage.start(serve=True)
+    stage.await_status("most of the file", is_near_the_end)
+    readers = stage.wait("a reader", stage.readers)
+    stage.kill(list(readers), "gone")
+    stage.wait("the rest of the file", crawl_to_scatter)
+    stage.kill(readers[-1:], "gone")
+    stage.finish()
+
+
+def relapse(stage):
+    """Voters return on old disks. First all but one, from before the streams were closed, and those
+    are submitted again. Then all, from before the last team, and nothing is."""
+    stage.start(streams=2, serve=True)
+    status = stage.await_status("voters", lambda it: it["epoch"] and it["is_council_whole"])
+    for spared in [1, 0]:
+        voters = status["voters"]
+        stage.nodes.keep_old_disks(voters)
+        status = stage.settle(0)
+        bystander = [stage.dice.choice([rank for rank in stage.nodes.ranks if rank not in voters])]
+        stage.kill(bystander)
+        stage.nodes.start(bystander)
+        status = stage.settle(status["epoch"])
+        victims = stage.dice.sample(voters, len(voters) - spared)
+        stage.kill(victims, "old")
+        stage.linger(2)
+        stage.nodes.start(victims)
+        if spared:
+            stage.submit(streams=2)
+        status = stage.settle(status["epoch"])
+    stage.finish()
+
+
 ALL = [cascade, voters, flapping, spilling, rotting, hosts, helpers, blackouts, sleepers, vandal]
-ALL += [swapped, intruders, partitions, sniper]
+ALL += [swapped, intruders, partitions, sniper, inflating, relapse]

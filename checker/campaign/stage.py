@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -67,6 +68,16 @@ class Stage:
         for link, file in zip(self.links, truth.files):
             link.symlink_to(file)
 
+    def compress(self):
+        """Puts one gzip file, with a member for each of the files, in their place."""
+
+        def member(file):
+            return subprocess.check_output(["gzip", "-1", "--stdout", file])
+
+        self.links = [self.folder / "reads.fq.gz"]
+        with ThreadPoolExecutor(8) as pool, open(self.links[0], "wb") as whole:
+            whole.writelines(pool.map(member, self.truth.files))
+
     def start(self, streams=0, serve=False, memory="400M", batch_size="8M", partitions=False):
         """The first `streams` files are submitted once, and cannot be had again."""
         self.network = network = (Hosts if partitions else Loopback)(self.size)
@@ -84,10 +95,13 @@ class Stage:
         self.job = Job(client, peers, self.secret, self.truth, self.history)
         self.serve = serve
         self.nodes.start(self.nodes.ranks)
-        for stream in range(streams):
-            self.job.background(self._submit, stream)
+        self.submit(streams)
         if serve:
             self.job.background(self.job.keep_looking_up)
+
+    def submit(self, streams):
+        for stream in range(streams):
+            self.job.background(self._submit, stream)
 
     def _submit(self, stream):
         while not self.job.closing.is_set():
@@ -134,6 +148,20 @@ class Stage:
 
         return self.await_status("a settled team", is_settled)
 
+    def readers(self):
+        """The nodes that have the first file open."""
+        return list(filter(self._reads, self.nodes.running()))
+
+    def _reads(self, rank):
+        try:
+            return str(self.links[0]) in map(os.readlink, self._descriptors(rank))
+        except OSError:
+            return False
+
+    def _descriptors(self, rank):
+        pid = (self.folder / f"state-{rank}/node-{rank}/pid").read_text()
+        return Path("/proc", pid, "fd").iterdir()
+
     def pick(self, number):
         running = self.nodes.running()
         return self.dice.sample(running, min(number, len(running)))
@@ -153,8 +181,7 @@ class Stage:
     def corrupt_spill(self, rank):
         """Flips bits in the files that a node has open in its folder under no name."""
         try:
-            process = Path("/proc", (self.folder / f"state-{rank}/node-{rank}/pid").read_text())
-            for descriptor in (process / "fd").iterdir():
+            for descriptor in self._descriptors(rank):
                 is_spill = os.readlink(descriptor).endswith("(deleted)")
                 if is_spill and (size := descriptor.stat().st_size):
                     _flip_bits(descriptor, self.dice.choices(range(size), k=20))

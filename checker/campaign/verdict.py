@@ -6,8 +6,9 @@ from blackbox.workload import canonical
 
 
 def check(events, truth):
-    """Returns a list of (promise, what was seen). Scenarios never offer a closed stream again, so
-    a lost batch shows as a job that does not finish, and one counted twice in the digest."""
+    """Returns a list of (promise, what was seen). A closed stream is offered again only if both
+    copies of a batch may be gone. So a lost batch shows as a job that does not finish, and one
+    counted twice in the digest."""
     checks = [(2, streams_add_up), (3, lookups_are_exact), (4, outputs_are_right), (5, ends_well)]
     return [(promise, seen) for promise, each in checks for seen in each(events, truth)]
 
