@@ -3,6 +3,7 @@
 //! A shard goes from an intake, through counting, to a [`Sealed`] result. All of these outlast their epoch, tagged with
 //! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
 
+mod pace;
 mod placement;
 mod relief;
 mod room;
@@ -102,7 +103,7 @@ impl Table {
     ) -> Result<(Arc<Plan>, Vec<usize>, Room<'a>)> {
         let (plan, stocks) = self.take_stock(crew, reads, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
-        let placement = placement::place(&stocks, &weights);
+        let placement = placement::place(&stocks, &weights, &pace::shares(crew, reads, &plan)?);
         let own_shards = placement.iter().filter(|&&(owner, _)| owner == crew.team.rank()).count();
         let room = Room::new(crew, reads.summary.bases, &plan, own_shards);
         self.take_on(crew, &room, reads, &plan, &placement)?;

@@ -45,7 +45,7 @@ pub(super) enum Means {
 }
 
 /// The owner of each shard, and its means.
-pub(super) fn place(stocks: &[Stock], weights: &[u64]) -> Vec<(usize, Means)> {
+pub(super) fn place(stocks: &[Stock], weights: &[u64], shares: &[u64]) -> Vec<(usize, Means)> {
     let mut placed: Vec<Option<(usize, Means)>> = vec![None; weights.len()];
     for (rank, stock) in stocks.iter().enumerate() {
         let mut offer = |shards: &[u32], means| {
@@ -63,7 +63,7 @@ pub(super) fn place(stocks: &[Stock], weights: &[u64]) -> Vec<(usize, Means)> {
     let mut loads = vec![0; stocks.len()];
     for (place, weight) in placed.iter().zip(weights) {
         if let Some((rank, Means::Complete(_) | Means::Incomplete(_))) = place {
-            loads[*rank] += weight;
+            loads[*rank] += weight * 1000 / shares[*rank];
         }
     }
     let mut by_load: BTreeSet<(u64, Reverse<usize>)> = loads.into_iter().zip((0..).map(Reverse)).collect();
@@ -72,7 +72,7 @@ pub(super) fn place(stocks: &[Stock], weights: &[u64]) -> Vec<(usize, Means)> {
     for shard in unplaced {
         let (load, Reverse(rank)) = by_load.pop_first().expect("a team has members");
         placed[shard] = Some((rank, Means::Incomplete(stocks[rank].intakes.len())));
-        by_load.insert((load + weights[shard].max(1), Reverse(rank)));
+        by_load.insert((load + (weights[shard] * 1000 / shares[rank]).max(1), Reverse(rank)));
     }
     placed.into_iter().flatten().collect()
 }
@@ -92,6 +92,6 @@ mod tests {
         let new = Means::Incomplete(0);
         let expected =
             [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (1, new), (2, new)];
-        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5]), expected);
+        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5], &[1000; 3]), expected);
     }
 }
