@@ -28,7 +28,8 @@ pub struct Terms {
     pub routing: Routing,
     /// What is done about hot k-mers.
     pub remedies: Remedies,
-    /// Given this many batches for each member, those that are done cut batches for those that are not.
+    /// Given this many batches for each member, those that are done cut batches for those that are not. Given as
+    /// many for each thread, slow members also get fewer shards.
     pub relief_from: Option<usize>,
     /// Keep a copy of each counted shard on another node.
     pub spare_shards: bool,

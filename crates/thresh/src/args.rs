@@ -156,7 +156,7 @@ pub enum Mechanism {
     DirectSending,
     /// Large teams send in two hops
     Relaying,
-    /// Nodes that are done cut batches for slower ones
+    /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table
     Relief,
     /// Counted shards are copied to a second node
     Spares,

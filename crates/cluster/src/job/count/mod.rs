@@ -103,7 +103,7 @@ impl Table {
     ) -> Result<(Arc<Plan>, Vec<usize>, Room<'a>)> {
         let (plan, stocks) = self.take_stock(crew, reads, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
-        let placement = placement::place(&stocks, &weights, &pace::shares(crew, reads, &plan)?);
+        let placement = placement::place(&stocks, &weights, &pace::shares(crew, reads, &plan, &stocks)?);
         let own_shards = placement.iter().filter(|&&(owner, _)| owner == crew.team.rank()).count();
         let room = Room::new(crew, reads.summary.bases, &plan, own_shards);
         self.take_on(crew, &room, reads, &plan, &placement)?;

@@ -1,37 +1,84 @@
-use std::time::Duration;
+//! Gives a smaller share of the table to members that are much slower than the rest.
+//!
+//! Others can cut a slow member's batches for it, but all that it owns must pass through it, and every sender waits.
+//! So before shards are placed, each member times a little cutting. A wrong verdict costs only time, and not much: no
+//! share grows by more than it would if one member in nine were lost.
 
 use thresh_exchange::Result;
-use thresh_table::{Cutter, Origin, Plan, Routes};
+use thresh_table::{Cutter, Plan, Routes};
 use tokio::time::Instant;
 
+use super::placement::{FULL_SHARE, Stock};
+use crate::config::Location;
 use crate::job::crew::Crew;
 use crate::job::ingest::Reads;
+use crate::memory::Workload;
 
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+/// The trial cuts one batch in this many, which is about a hundredth of the round's work.
+const TRIAL_ONE_IN: usize = 8;
+/// This many take about a tenth of a second, which is enough to show a shared processor.
+const TRIAL_BATCHES_PER_THREAD_MAX: usize = 24;
+/// Trials of equal hosts differ by a quarter, and acting on that gains nothing.
+const SLOW_BELOW: f64 = 0.75;
+const SHED_MAX: f64 = 1.0 / 9.0;
+
+/// Each member's share, out of [`FULL_SHARE`]. The whole team must call this.
+pub(super) fn shares(crew: &Crew, reads: &Reads, plan: &Plan, stocks: &[Stock]) -> Result<Vec<u64>> {
+    let even = vec![FULL_SHARE; crew.team.size()];
+    let is_placed = stocks.iter().map(Stock::shards).sum::<usize>() >= plan.shards();
+    let may_help = !is_placed && Location::span_hosts(&crew.locations);
+    let Some(least) = crew.config().terms.relief_from.filter(|_| may_help) else { return Ok(even) };
+    let (config, own_batches) = (crew.config(), reads.batches / crew.team.size());
+    let has_room = config.memory >= Workload::of(config, reads.summary.bases).liked();
+    let is_willing = has_room && own_batches >= least * config.threads && !reads.to_scan.is_empty();
+    if !crew.team.all_reduce(is_willing, |a, b| a && b)? {
+        return Ok(even);
+    }
+    let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * config.threads);
+    let shares = shares_at(&crew.team.all_gather(trial(crew, reads, plan, batches)?)?);
+    let own = shares[crew.team.rank()];
+    if own < FULL_SHARE {
+        let percent = 100 * own / FULL_SHARE;
+        tracing::info!("node {} is slower than most, and gets {percent}% of the usual share", config.node);
+    }
+    Ok(shares)
 }
 
-pub(super) fn shares(crew: &Crew, reads: &Reads, plan: &Plan) -> Result<Vec<u64>> {
-    let trial = Duration::from_millis(knob("PACE_MS", 200.0) as u64);
-    let routes = Routes::new(plan, &vec![Some(0); plan.shards()], 1);
-    let tools = || (0.0, Cutter::new(plan), Vec::new());
-    let paces = crew.team.for_each(crew.config().threads, tools, |(pace, cutter, spans), index| {
-        let batch = crew.station.store.get(reads.to_scan[index].1)?;
-        let mut cut = || cutter.cut(batch.stretches(spans), Origin::Reads, &routes, |_, _| Result::<()>::Ok(()));
-        cut()?;
-        let (began, mut bases) = (Instant::now(), 0);
-        while began.elapsed() < trial {
-            cut()?;
-            bases += batch.summary().bases;
-        }
-        *pace += bases as f64 / began.elapsed().as_secs_f64();
-        Ok(())
+/// Cuts so many batches to no purpose, and gives the bases a microsecond.
+fn trial(crew: &Crew, reads: &Reads, plan: &Plan, batches: usize) -> Result<f64> {
+    let (routes, began) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Instant::now());
+    let tools = || (0, Cutter::new(plan), Vec::new());
+    let workers = crew.team.for_each(batches, tools, |(bases, cutter, spans), index| {
+        let id = reads.to_scan[index % reads.to_scan.len()].1;
+        let batch = crew.station.store.get(id)?;
+        *bases += batch.summary().bases;
+        cutter.cut(batch.stretches(spans), reads.origin(id), &routes, |_, _| Ok(()))
     })?;
-    let pace: f64 = paces.iter().map(|it| it.0).sum();
-    let ingest = crew.station.logbook.lock().load.busy_seconds["ingest"];
-    crew.station.logbook.lock().load.busy_seconds.insert("pace".into(), pace);
-    let speed = pace.powf(knob("PACE_A", 0.0)) / ingest.powf(knob("PACE_B", 0.0));
-    let all = crew.team.all_gather(speed)?;
-    let mean = all.iter().sum::<f64>() / all.len() as f64;
-    Ok(all.iter().map(|it| (1000.0 * (it / mean).clamp(0.2, knob("PACE_CAP", 1.5))) as u64).collect())
+    let bases: u64 = workers.iter().map(|worker| worker.0).sum();
+    Ok((1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64)
+}
+
+fn shares_at(paces: &[f64]) -> Vec<u64> {
+    let mut sorted = paces.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    let usual = sorted[sorted.len() / 2];
+    let lag = |pace: &f64| if *pace < SLOW_BELOW * usual { 1.0 - pace / usual } else { 0.0 };
+    let granted = (SHED_MAX * paces.len() as f64 / paces.iter().map(lag).sum::<f64>()).min(1.0);
+    paces.iter().map(|pace| (FULL_SHARE - (FULL_SHARE as f64 * lag(pace) * granted) as u64).max(1)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_much_slower_shed_work_and_the_rest_gain_an_eighth_at_most() {
+        assert_eq!(shares_at(&[8.0, 10.0, 30.0]), [FULL_SHARE; 3]);
+        let mut paces = [10.0; 20];
+        paces[3] = 2.5;
+        assert_eq!(shares_at(&paces)[2..5], [FULL_SHARE, FULL_SHARE / 4, FULL_SHARE]);
+        paces[..9].fill(1e-9);
+        let shares = shares_at(&paces);
+        assert!(shares[0] < FULL_SHARE && 9 * shares.iter().sum::<u64>() >= 8 * 20 * FULL_SHARE);
+    }
 }

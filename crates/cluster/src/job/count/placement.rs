@@ -1,13 +1,16 @@
 //! Which member owns each shard. Every member works this out alike, from what all of them hold.
 //!
 //! A shard stays wherever the most of its work is already done. The rest go, heaviest first, to whoever has the least
-//! left to count. Ties go to the last rank: the heaviest shard takes the most memory to count, and the first ranks spend
-//! theirs on reductions and on leading.
+//! left to count for its share. Ties go to the greatest share, and then to the last rank: the heaviest shard takes the
+//! most memory to count, and the first ranks spend theirs on reductions and on leading.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+
+/// The share of a member that is as fast as most.
+pub(super) const FULL_SHARE: u64 = 1000;
 
 /// What one member holds of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +47,7 @@ pub(super) enum Means {
     Incomplete(usize),
 }
 
-/// The owner of each shard, and its means.
+/// The owner of each shard, and its means. Each member has a share, out of [`FULL_SHARE`].
 pub(super) fn place(stocks: &[Stock], weights: &[u64], shares: &[u64]) -> Vec<(usize, Means)> {
     let mut placed: Vec<Option<(usize, Means)>> = vec![None; weights.len()];
     for (rank, stock) in stocks.iter().enumerate() {
@@ -60,19 +63,20 @@ pub(super) fn place(stocks: &[Stock], weights: &[u64], shares: &[u64]) -> Vec<(u
             offer(&intake.shards, if intake.is_complete { Means::Complete(index) } else { Means::Incomplete(index) });
         }
     }
+    let burden = |rank: usize, weight: u64| weight * FULL_SHARE / shares[rank];
     let mut loads = vec![0; stocks.len()];
     for (place, weight) in placed.iter().zip(weights) {
         if let Some((rank, Means::Complete(_) | Means::Incomplete(_))) = place {
-            loads[*rank] += weight * 1000 / shares[*rank];
+            loads[*rank] += burden(*rank, *weight);
         }
     }
-    let mut by_load: BTreeSet<(u64, Reverse<usize>)> = loads.into_iter().zip((0..).map(Reverse)).collect();
+    let mut by_load: BTreeSet<_> = (0..).zip(loads).map(|(rank, load)| (load, Reverse((shares[rank], rank)))).collect();
     let mut unplaced: Vec<usize> = (0..weights.len()).filter(|&shard| placed[shard].is_none()).collect();
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
     for shard in unplaced {
-        let (load, Reverse(rank)) = by_load.pop_first().expect("a team has members");
+        let (load, Reverse((share, rank))) = by_load.pop_first().expect("a team has members");
         placed[shard] = Some((rank, Means::Incomplete(stocks[rank].intakes.len())));
-        by_load.insert((load + (weights[shard] * 1000 / shares[rank]).max(1), Reverse(rank)));
+        by_load.insert((load + burden(rank, weights[shard].max(1)), Reverse((share, rank))));
     }
     placed.into_iter().flatten().collect()
 }
@@ -92,6 +96,14 @@ mod tests {
         let new = Means::Incomplete(0);
         let expected =
             [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (1, new), (2, new)];
-        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5], &[1000; 3]), expected);
+        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3]), expected);
+    }
+
+    #[test]
+    fn a_slow_member_gets_its_share_and_not_the_heaviest_shard() {
+        let weights = [[20].as_slice(), &[10; 88]].concat();
+        let placement = place(&vec![Stock::default(); 3], &weights, &[FULL_SHARE, FULL_SHARE, FULL_SHARE / 4]);
+        assert_ne!(placement[0].0, 2);
+        assert_eq!(placement.iter().filter(|place| place.0 == 2).count(), 10);
     }
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink, Team};
-use thresh_table::{Budget, Counter, Cutter, Origin, Pile, Plan, Routes};
+use thresh_table::{Budget, Counter, Cutter, Pile, Plan, Routes};
 
 use super::placement::{Means, Stock};
 use super::relief::Offers;
@@ -150,8 +150,7 @@ pub(super) fn scatter<const W: usize>(
                    (number, id): (usize, BatchId)|
          -> Result<()> {
             let (batch, lanes) = (crew.station.store.get(id)?, itinerary.lanes_for(number));
-            let origin = if reads.carried == Some(id.source) { Origin::Carried } else { Origin::Reads };
-            cutter.cut(batch.stretches(spans), origin, &lanes.routes, |lane, parcel| {
+            cutter.cut(batch.stretches(spans), reads.origin(id), &lanes.routes, |lane, parcel| {
                 let (owner, intake) = lanes.ends[lane as usize];
                 post.send(owner, (intake as u64) << BATCH_BITS | number as u64, parcel)
             })?;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_reads::Summary;
+use thresh_table::Origin;
 
 use self::census::Census;
 use crate::job::copies::Copies;
@@ -47,6 +48,12 @@ pub(super) struct Reads {
     pub to_assist: Vec<(usize, usize, BatchId)>,
     /// The source whose batches are not reads, but the contigs of the round before.
     pub carried: Option<SourceId>,
+}
+
+impl Reads {
+    pub fn origin(&self, id: BatchId) -> Origin {
+        if self.carried == Some(id.source) { Origin::Carried } else { Origin::Reads }
+    }
 }
 
 /// Files whose time of modification is new, each with the digest of the saved batches that it has turned out to match.
