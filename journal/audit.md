@@ -163,6 +163,12 @@ gave a wrong count or contig, and none panicked. Slow files were played by a pre
 left out, and the next one starts the file again. **The slow publisher** writes what others send on the threads that also
 carry its beats, so it falls silent.
 
+Both are mended. Any progress in ingest now clears a node's lag, and the publisher's writes step off those threads; the two
+reproductions then took 38 s and 28 s. They share a cause with the gzip bugs of [the code review](code-review.md): the leader
+blamed a node for work that is slow on any node. So it now also doubles its patience for each further node that lags at the
+same point. My first form of that doubled half the epoch's age too, so a second node that was stuck for good would never
+have been left out. The test that should have shown this passed with no doubling at all, and now demands the exact epoch.
+
 **Forgeries** were taken in 35 jobs, each time with at least two disks old. In the six where the node that knew stayed within
 reach, it was no witness of that batch. But once a forgery is acknowledged in a later epoch, it outranks the true batch on a
 node that comes back, and the job must start afresh. The two jobs without a leader had a voter put back to before it had a

@@ -12,6 +12,11 @@ pub trait Scheduler: Send + Sync {
 
     /// The calling program has stopped waiting for other nodes, and goes back to work.
     fn carry_on(&self) {}
+
+    /// Does work that may block for long in the midst of a task, without holding up the other tasks.
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        work();
+    }
 }
 
 impl dyn Scheduler {
@@ -43,5 +48,27 @@ impl Scheduler for Threads {
 
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
         pollster::block_on(future);
+    }
+
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        tokio::task::block_in_place(work);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_steps_aside_lets_others_use_the_only_worker() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let blocked = runtime.spawn(async {
+            let (beat, beats) = std::sync::mpsc::channel();
+            tokio::spawn(async move { beat.send(()) });
+            Threads.step_aside(&mut || beats.recv_timeout(Duration::from_secs(60)).unwrap());
+        });
+        runtime.block_on(blocked).unwrap();
     }
 }

@@ -153,7 +153,9 @@ fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_o
         bench.wait_for_members(&contact, 2);
         let mut intruder = bench.start_logged(&node(0, "next"), "next.log");
         until("the intruder's refusal", || intruder.0.try_wait().unwrap().is_some());
-        assert!(!intruder.0.wait().unwrap().success() && bench.read("next.log").contains("another OUT"));
+        assert!(
+            matches!(intruder.0.wait().unwrap().code(), Some(1 | 2)) && bench.read("next.log").contains("another OUT")
+        );
 
         job.push(bench.start(&node(0, "this")));
         bench.wait_for_members(&contact, 3);
@@ -179,7 +181,10 @@ fn a_serving_job_resumes_over_its_own_finished_assembly_and_no_other() {
     let is_refused = |command: &str| {
         let mut job = bench.start_logged(command, "refused.log");
         until("the refusal", || job.0.try_wait().unwrap().is_some());
-        assert!(!job.0.wait().unwrap().success() && bench.read("refused.log").contains("holds a finished assembly"));
+        assert!(
+            matches!(job.0.wait().unwrap().code(), Some(1 | 2))
+                && bench.read("refused.log").contains("holds a finished assembly")
+        );
         bench.assert_same("out", "expected", command);
     };
     is_refused(&own.replace("--serve", ""));

@@ -240,7 +240,8 @@ impl Follower {
         };
         format!(
             "node {} has found no leader for {} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and within reach, \
-             with their state folders; start them, or run the same command again on all",
+             with their state folders; start them, or run the same command again on all; if those folders are lost or \
+             too old, start afresh with --force",
             self.config.node,
             seconds,
             self.leaderless_limit(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Coordinator, Effect, Follower, Unheard};
 use crate::protocol::ledger::{Command, Outcome};
-use crate::protocol::messages::{Beat, Hello, Report};
+use crate::protocol::messages::{Beat, Hello, Phase, Report};
 use crate::source::{Declared, Supply, hash_of};
 
 impl Coordinator {
@@ -33,7 +33,11 @@ impl Coordinator {
             return Ok(Vec::new());
         }
         let is_news = follower.report.state != beat.report.state;
-        follower.advancing = (follower.report.done, follower.report.total) != (beat.report.done, beat.report.total);
+        let has_advanced = (follower.report.done, follower.report.total) != (beat.report.done, beat.report.total);
+        if has_advanced && beat.report.phase == Phase::Ingest {
+            // One node may rightly spend minutes on a compressed file, which any other would have to begin again.
+            self.strikes.forget_lag(node);
+        }
         (follower.beat_number, follower.report) = (beat.number, beat.report);
         self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
 
@@ -69,8 +73,7 @@ impl Coordinator {
         self.last_arrival = now;
         self.recalled.merge(&hello.milestones);
         let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
-        self.followers
-            .insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report, advancing: true });
+        self.followers.insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report });
         Ok(())
     }
 

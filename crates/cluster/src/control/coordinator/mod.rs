@@ -74,8 +74,6 @@ struct Follower {
     inputs: Option<Vec<Declared>>,
     beat_number: u64,
     report: Report,
-    /// Whether its last beat showed more work done than the one before.
-    advancing: bool,
 }
 
 pub(crate) struct Coordinator {
@@ -163,7 +161,7 @@ impl Coordinator {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
         self.strikes.note_lag(&self.holding_up(), passed);
-        for node in self.strikes.laggards(now - self.epoch_began) {
+        for node in self.strikes.take_laggards(now - self.epoch_began, self.reached) {
             self.bench(now, node, "it held up all the others");
         }
         let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
@@ -177,13 +175,11 @@ impl Coordinator {
     /// The members that are still at work, if they are so few that nearly all must be waiting for them.
     fn holding_up(&self) -> Vec<usize> {
         let members = self.ledger.view.members.len();
-        let mut busy: Vec<_> =
+        let busy: Vec<_> =
             self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
         if members <= 2 || busy.len() > (members / 16).max(1) || self.reports().count() < members {
             return Vec::new();
         }
-        // One node may rightly spend minutes on a compressed file that only it can read.
-        busy.retain(|(node, report)| report.phase != Phase::Ingest || !self.followers[node].advancing);
         busy.into_iter().map(|(node, _)| node).collect()
     }
 

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::protocol::messages::Phase;
+
 /// A link or node that breaks again within this time is taken to be at fault, and not just unlucky.
 const REMEMBERED: Duration = Duration::from_secs(120);
 /// A node's first time on the bench. Each further one is twice as long, so that in the end any job has the time to finish.
@@ -32,6 +34,8 @@ pub(super) struct Strikes {
     /// How often each node has been benched, and since when it last was.
     benched: BTreeMap<usize, (u32, Duration)>,
     lag: BTreeMap<usize, Duration>,
+    /// How far the team had come when laggards were last named, and the first of them each time that it was there.
+    sticking_point: ((usize, Phase), BTreeSet<usize>),
 }
 
 impl Strikes {
@@ -62,9 +66,24 @@ impl Strikes {
         });
     }
 
+    pub fn forget_lag(&mut self, node: usize) {
+        self.lag.remove(&node);
+    }
+
     /// The nodes that have by now cost more than it would to do the epoch's work again without them.
-    pub fn laggards(&self, epoch_age: Duration) -> Vec<usize> {
-        self.lagging_by(LEAST_LAG.max(epoch_age / 2))
+    ///
+    /// If one node after another lags at the same `point`, it is the work that is slow, and whoever takes it over would
+    /// be left out too. So each gets twice as long as the last.
+    pub fn take_laggards(&mut self, epoch_age: Duration, point: (usize, Phase)) -> Vec<usize> {
+        let earlier = if self.sticking_point.0 == point { self.sticking_point.1.len() as u32 } else { 0 };
+        let laggards = self.lagging_by(LEAST_LAG.saturating_mul(2u32.saturating_pow(earlier)).max(epoch_age / 2));
+        if let Some(&first) = laggards.first() {
+            if earlier == 0 {
+                self.sticking_point = (point, BTreeSet::new());
+            }
+            self.sticking_point.1.insert(first);
+        }
+        laggards
     }
 
     pub fn waited_for(&self) -> Vec<usize> {

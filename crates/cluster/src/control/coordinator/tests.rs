@@ -153,3 +153,41 @@ fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_and_trust_from_any_node(
         assert_eq!((coordinator.ledger().view.epoch, coordinator.ledger().trusted), (epoch + 1, trusted));
     }
 }
+
+/// One piece of work falls to the first member, while the others wait. It shows progress at each `step`, takes `length`
+/// in all, and begins again in each epoch. Gives the epoch in which it is done, if that is within ten minutes.
+fn epoch_that_finishes(phase: Phase, step: u64, length: u64) -> Option<u64> {
+    let mut coordinator = in_first_epoch();
+    let (mut epoch, mut began) = (1, Duration::ZERO);
+    for now in (1..2400).map(|quarter| Duration::from_millis(250 * quarter)) {
+        let view = coordinator.ledger().view.clone();
+        if view.epoch != epoch {
+            (epoch, began) = (view.epoch, now);
+        }
+        let (worker, seconds) = (*view.members.keys().next().unwrap(), (now - began).as_secs());
+        if seconds >= length {
+            return Some(epoch).filter(|_| coordinator.outcome().is_none());
+        }
+        for node in 0..NODES {
+            let done = if node == worker { seconds / step } else { 0 };
+            let own = Report { epoch, phase, done, waiting: node != worker, ..Report::default() };
+            let proposals = report(&mut coordinator, now, node, own);
+            commit(&mut coordinator, now, proposals);
+        }
+        tick(&mut coordinator, now);
+    }
+    None
+}
+
+#[test]
+fn the_reader_of_a_slow_source_is_not_left_out() {
+    assert_eq!(epoch_that_finishes(Phase::Ingest, 7, 200), Some(1));
+}
+
+#[test]
+fn work_that_is_slow_wherever_it_is_done_gets_its_time_in_the_end() {
+    // Members are left out after 10 s and after 20, and the third has 40.
+    for phase in [Phase::Ingest, Phase::Count, Phase::Publish] {
+        assert_eq!(epoch_that_finishes(phase, 35, 35), Some(3), "in {phase}");
+    }
+}

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use rustix::fs::{SeekFrom, seek};
-use thresh_exchange::{Interrupted, Result, Sink};
+use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
 
 use super::checksum::{self, combined};
 use super::folder::{self, cannot_write};
@@ -25,12 +25,24 @@ pub(super) struct Text<'a> {
     pub write_piece: &'a (dyn Fn(usize, &mut Vec<u8>) + Sync),
 }
 
-/// The files that a member writes into, by the rank whose text goes there.
-struct Files(BTreeMap<usize, Arc<File>>);
+/// The files that a member writes into.
+struct Files {
+    by_sender: BTreeMap<usize, Arc<File>>,
+    scheduler: Arc<dyn Scheduler>,
+}
+
+impl Files {
+    fn new(crew: &Crew, by_sender: BTreeMap<usize, Arc<File>>) -> Self {
+        Self { by_sender, scheduler: crew.station.scheduler.clone() }
+    }
+}
 
 impl Sink for Files {
     fn accept(&self, from: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0[&from].write_all_at(bytes, offset)
+        // OUT may be on a slow file server, and the threads that serve links also send this node's beats.
+        let mut written = Ok(());
+        self.scheduler.step_aside(&mut || written = self.by_sender[&from].write_all_at(bytes, offset));
+        written
     }
 }
 
@@ -72,7 +84,7 @@ fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
     let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
-    let crc32 = deliver(crew, text, start, Files(files), draft.as_deref(), &[0])?;
+    let crc32 = deliver(crew, text, start, Files::new(crew, files), draft.as_deref(), &[0])?;
     sync(crew, Vec::from_iter(made.clone()))?;
     made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
         .map_err(|error| cannot_write(crew, error))?;
@@ -106,7 +118,7 @@ fn write_parts(crew: &Crew, text: &Text) -> Result<Written> {
     }
     let made = files.values().cloned().collect();
     let to_read = files.iter().map(|(&rank, file)| (rank, file.clone(), 0)).collect();
-    let crc32 = deliver(crew, text, 0, Files(files), None, &own_holders)?;
+    let crc32 = deliver(crew, text, 0, Files::new(crew, files), None, &own_holders)?;
     sync(crew, made)?;
     Ok(Written { crc32, to_read, copies })
 }

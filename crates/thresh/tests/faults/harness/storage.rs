@@ -61,7 +61,7 @@ impl Job {
     /// The nodes that have written these bytes.
     pub fn holders(&self, bytes: &[u8]) -> Vec<usize> {
         let holds = |(path, _): &(PathBuf, File)| fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes);
-        self.all().filter(|&node| self.segments(node).iter().any(holds)).collect()
+        self.all().filter(|&node| self.disk(node).exists() && self.segments(node).iter().any(holds)).collect()
     }
 
     fn synced_sizes(&self) -> BTreeMap<PathBuf, u64> {
@@ -89,7 +89,7 @@ impl Job {
     }
 
     fn segments(&self, node: usize) -> Vec<(PathBuf, File)> {
-        let entries = fs::read_dir(self.disk(node)).into_iter().flatten().flatten();
+        let entries = fs::read_dir(self.disk(node)).unwrap().flatten();
         let segments = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("batches-"));
         segments.map(|entry| (entry.path(), File::options().write(true).open(entry.path()).unwrap())).collect()
     }

@@ -54,6 +54,10 @@ impl Scheduler for Stepper {
         self.scheduler.spawn(program);
     }
 
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        self.scheduler.step_aside(work);
+    }
+
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
         self.scheduler.park_until(future);
         if is_all_waits(phase()) {
