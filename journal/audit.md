@@ -182,3 +182,5 @@ seat, which is as good as an empty disk.
 | The council's world fails on panics and on a refusal in office; its garbage has the present version | Stricter. Only the new tests end its audit |
 | The intruder with another OUT is also tried with `--serve` | Wider, but **looser** in one point: any failure passes for its refusal, where the exit code had to be 1 or 2 |
 | `segments` gives nothing for a folder that is missing | No assertion changed. But `corrupt` and `tear` would now do nothing there, where they panicked |
+
+The last two are as strict again as they were.

@@ -136,7 +136,7 @@ to ingest against a median of 3.9, and 9.3 s to count against 3.0.
 | `0e17843` | 80.0 | The same |
 
 So a host three or four times slower than the rest costs more than a dead one: relief takes its batches, but it keeps its
-shards. Between these runs, one more never began. Our script started it while the last one's voters were still up, at the
+shards ([since remedied](slow-hosts.md)). Between these runs, one more never began. Our script started it while the last one's voters were still up, at the
 same addresses with the same secret. Most nodes did not join, and the one we looked at had said that it was left over from
 an earlier job.
 
