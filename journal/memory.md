@@ -83,6 +83,48 @@ Splitting a giant by its junctions would bound its memory outright. I did not bu
 cuts would cost the graph more than the partition costs now. Frugal compaction leaves the fragments as they were. It is
 slower: from 16,384 k-mers on, at k=127, it added about 1% to the job, so long k-mers keep the quick way to twice that size.
 
+### The sweep
+
+    bench/scale/limits.py --inputs I --scratch S --seed 77 --jobs unitigs-31,unitigs-127,contigs-127,default
+
+Five nodes and 10 Mb, on a seed that no remedy was made on, with a load of 50 to 150 on 32 cores. All but `motif` came from
+the yardstick's generator. About a third of the runs have a node killed. Every job that finished matched the reference.
+
+| Input | Job | Least accepted with 1, 2 and 4 threads, MiB | Runs | Fullest, MiB of MiB |
+|---|---|---|---|---|
+| `wheat` | unitigs-31 | 46, 58, 83 | 73 | 37 of 43 |
+| `wheat` | unitigs-127 | 54, 78, 127 | 61 | 40 of 51 |
+| `wheat` | contigs-127 | 68, 91, 140 | 73 | 51 of 68 |
+| `wheat` | default | 65, 90, 137 | 78 | 63 of 75 |
+| `skew` | unitigs-31 | 46, 58, 81 | 73 | 43 of 48 |
+| `skew` | unitigs-127 | 59, 83, 130 | 67 | 53 of 69 |
+| `skew` | contigs-127 | 79, 102, 150 | 77 | 63 of 81 |
+| `skew` | default | 76, 100, 150 | 78 | 67 of 78 |
+| `noisy` | unitigs-31 | 53, 64, 89 | 72 | 53 of 60 |
+| `noisy` | unitigs-127 | 56, 80, 129 | 69 | 48 of 63 |
+| `noisy` | contigs-127 | 74, 99, 147 | 79 | 78 of 94 |
+| `noisy` | default | 74, 98, 146 | 73 | 76 of 87 |
+| `motif` | unitigs-31 | 48, 60, 84 | 74 | 33 of 37 |
+| `motif` | unitigs-127 | 72, 96, 145 | 73 | 56 of 72 |
+| `motif` | contigs-127 | 113, 137, 186 | 79 | 97 of 123 |
+| `motif` | default | 112, 136, 184 | 86 | **144 of 136** |
+
+Before, on another seed and with two threads, `skew` unitigs at k=31 exceeded most limits from 56M to 68M, by up to 20%.
+`wheat` was accepted from 60, 78 and 92 MiB for the first three jobs, so no more is refused now.
+
+The sweep does not pass yet:
+
+- **One run took 144 MiB of 136,** on `motif` with one thread and a node killed. Sixteen more with kills in chosen phases
+  took at most 108, and the cause is not known. I suspect a new sample that left the motif's minimizer unsplit.
+- Twice, on `noisy` with a kill, a job was refused three times in a row, each time with a greater figure.
+
+With `--without splitting`, `motif` has partitions of millions of k-mers. On four nodes the jobs kept their limits or
+named a figure, but at k=63 and 136M one was still counting after ten minutes, in so many passes over a small table.
+
+The main job took 40.5 to 42.8 CPU seconds in six runs, against 43.8 to 46.9 before, with other changes in between. At
+1,000 nodes and 500 Mb, in one run on a busy machine and from zstd files, the median node took 47 MiB and the largest 90.
+The seven largest were all among nodes 0 to 10, so their cause is not a giant partition.
+
 ## What is still only a model
 
 - The graph's peak is a multiple of its fragments and of what rescue finds. The multiples were measured on simulated reads.
