@@ -36,6 +36,7 @@ mod payoff;
 mod pile;
 mod plan;
 mod record;
+mod ribbons;
 mod sample;
 mod scan;
 mod shard;

@@ -1,4 +1,7 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
+//!
+//! K-mers of one word go into a hash table one by one. Longer ones cost too much for that, and are counted on
+//! [`Ribbons`], unless memory is so short that they have to be done in passes.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::instructions::Instructions;
 use crate::record::{Entry, HEADER_BASES, Stream, bases_at};
+use crate::ribbons::Ribbons;
 use crate::tally::Tallier;
 
 /// The sighting that a canonical k-mer and its state stand for.
@@ -39,16 +43,20 @@ pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
 /// One thread's table of k-mers.
 pub struct Unroller<const W: usize> {
     instructions: Instructions,
+    /// At most one of the two holds memory, under the one allowance.
     kmers: Counts<Kmer<W>>,
+    ribbons: Ribbons<W>,
     allowance: Allowance,
     solids: Vec<Solid<W>>,
     claim: Claim,
 }
 
 impl<const W: usize> Unroller<W> {
+    const USES_RIBBONS: bool = W > 1;
+
     pub fn new() -> Self {
-        let (kmers, allowance, claim) = Default::default();
-        Self { instructions: Instructions::best(), kmers, allowance, solids: Vec::new(), claim }
+        let (kmers, ribbons, allowance, claim) = Default::default();
+        Self { instructions: Instructions::best(), kmers, ribbons, allowance, solids: Vec::new(), claim }
     }
 
     /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
@@ -69,7 +77,13 @@ impl<const W: usize> Unroller<W> {
                 tallier.add_inserts(inserts);
                 self.instructions.run(
                     #[inline(always)]
-                    || self.sift(0, min_count, tallier),
+                    || {
+                        if Self::USES_RIBBONS {
+                            self.sift_ribbons(records, min_count, tallier)
+                        } else {
+                            self.sift(0, min_count, tallier)
+                        }
+                    },
                 )
             }
             Err(Overflow { offset }) => {
@@ -92,7 +106,7 @@ impl<const W: usize> Unroller<W> {
 
     fn shed_table(&mut self, budget: &Budget) {
         if self.allowance.is_wanted_back(budget) {
-            (self.kmers, self.allowance) = Default::default();
+            (self.kmers, self.ribbons, self.allowance) = Default::default();
         }
     }
 
@@ -102,13 +116,24 @@ impl<const W: usize> Unroller<W> {
         // Two or three times too many, which keeps collisions rare.
         let expected = (records.len() / W).min(EXPECTED_MAX);
         let is_admitted = self.allowance.admits::<Kmer<W>>(expected, budget);
-        self.kmers.expect(if is_admitted { expected } else { self.allowance.keys() });
+        let expected = if is_admitted { expected } else { self.allowance.keys() };
+        if Self::USES_RIBBONS {
+            self.ribbons.expect(expected)
+        } else {
+            self.kmers.expect(expected)
+        }
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
-            if !self.allowance.admits::<Kmer<W>>(self.kmers.len_bound(), budget) {
+            let held = if Self::USES_RIBBONS { self.ribbons.len } else { self.kmers.len_bound() };
+            if !self.allowance.admits::<Kmer<W>>(held, budget) || Self::USES_RIBBONS && !self.ribbons.can_take(entry) {
                 return Err(Overflow { offset });
             }
-            inserts += add_kmers(records, entry, &mut self.kmers);
+            if Self::USES_RIBBONS {
+                self.ribbons.add(records, entry)
+            } else {
+                add_kmers(records, entry, &mut self.kmers)
+            }
+            inserts += entry.header.kmers();
         }
         Ok(inserts)
     }
@@ -124,11 +149,13 @@ impl<const W: usize> Unroller<W> {
         tallier: &mut Tallier<W>,
     ) -> io::Result<usize> {
         self.kmers.drain(|_, _| ());
+        self.ribbons = Ribbons::default();
         let (mut of_record, mut solid) = (Counts::default(), 0);
         of_record.expect(4 * STAGE);
         for pass in 0..passes as u64 {
             for (_, entry) in records.entries() {
-                tallier.add_inserts(add_kmers(records, entry, &mut of_record));
+                add_kmers(records, entry, &mut of_record);
+                tallier.add_inserts(entry.header.kmers());
                 of_record.drain(|kmer: Kmer<W>, state| {
                     if ((kmer.digest() >> 32) * passes as u64) >> 32 == pass {
                         self.kmers.add(kmer, state);
@@ -143,7 +170,19 @@ impl<const W: usize> Unroller<W> {
                 self.solids.reserve_exact(foreseen);
             }
         }
+        if Self::USES_RIBBONS {
+            self.kmers = Counts::default();
+        }
         Ok(solid)
+    }
+
+    /// Empties the ribbons into `solids`, and returns where they end.
+    #[inline(always)]
+    fn sift_ribbons(&mut self, records: Stream, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+        self.solids.clear();
+        self.ribbons.sift(records, min_count, tallier, &mut self.solids);
+        tallier.add_solids(&self.solids);
+        self.solids.len()
     }
 
     /// Empties the table into `solids` from `first` on, and returns where they end.
@@ -172,9 +211,9 @@ struct Overflow {
     offset: usize,
 }
 
-/// Adds the canonical k-mers of a record, and returns how many it has.
+/// Adds the canonical k-mers of a record.
 #[inline(always)]
-fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<Kmer<W>>) -> usize {
+fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<Kmer<W>>) {
     let (k, state, first) = (records.k, state_of(entry.weight), 4 * entry.start + HEADER_BASES);
     let mut forward = bases_at::<W>(records.padded, first, k);
     let mut reverse = forward.reverse_complement(k);
@@ -197,7 +236,6 @@ fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<
     let foreign = entry.header.foreign().map(u64::from);
     counts.flag(kmers - 1, foreign[0] << u32::from(first_flipped));
     counts.flag(0, foreign[1] << u32::from(!flipped));
-    kmers
 }
 
 /// `a < b`, without a branch.
