@@ -13,8 +13,9 @@ use thresh_dna::Kmer;
 use thresh_rules::Around;
 
 use crate::hash_table::hash;
+use crate::instructions::Instructions;
 use crate::pages::prefetch;
-use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at};
+use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at, word_at};
 
 const STRIDE: usize = 8;
 /// An anchor whose bucket has this many entries is crowded.
@@ -39,14 +40,15 @@ impl Filed {
 pub struct Buckets {
     starts: Vec<u32>,
     values: Vec<u32>,
-    /// A byte of each value's hash, which spares most looks at what the value points to.
+    /// A byte of each value's hash, which spares most looks at what the value points to. Eight more follow, since they
+    /// are read a word at a time.
     tags: Vec<u8>,
 }
 
 impl Buckets {
     pub fn new(entries: &[Filed]) -> Self {
         let starts = vec![0; entries.len() / 4 + 2];
-        let mut buckets = Self { starts, values: vec![0; entries.len()], tags: vec![0; entries.len()] };
+        let mut buckets = Self { starts, values: vec![0; entries.len()], tags: vec![0; entries.len() + 8] };
         for (hash, _) in entries.iter().map(Filed::unpack) {
             let bucket = buckets.bucket(hash);
             buckets.starts[bucket] += 1;
@@ -74,11 +76,27 @@ impl Buckets {
     }
 
     /// Every value filed under a hash, and a few others.
-    #[inline]
+    #[inline(always)]
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = usize> {
         let bucket = self.bucket(hash);
-        let range = self.starts[bucket] as usize..self.starts[bucket + 1] as usize;
-        range.filter(move |&at| self.tags[at] == tag(hash)).map(|at| self.values[at] as usize)
+        let (mut first, end) = (self.starts[bucket] as usize, self.starts[bucket + 1] as usize);
+        let matches_from = move |first: usize| {
+            let within = !u64::MAX.unbounded_shl(8 * (end - first).min(8) as u32);
+            bytes_equal_to(tag(hash), word_at(&self.tags, first)) & within
+        };
+        let mut matches = matches_from(first);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while matches == 0 {
+                    first = Some(first + 8).filter(|&next| next < end)?;
+                    matches = matches_from(first);
+                }
+                let at = first + matches.trailing_zeros() as usize / 8;
+                matches &= matches - 1;
+                Some(self.values[at] as usize)
+            },
+        )
     }
 
     #[inline]
@@ -97,6 +115,15 @@ fn tag(hash: u64) -> u8 {
     (hash >> 32) as u8
 }
 
+/// The top bit of each byte of a word that equals `byte`. Testing them in turn would mispredict at every bucket's end.
+#[inline(always)]
+fn bytes_equal_to(byte: u8, word: u64) -> u64 {
+    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
+    let difference = word ^ u64::from_le_bytes([byte; 8]);
+    !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS)
+}
+
+#[inline(always)]
 fn anchor_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
     hash(&bases_at::<W>(packed, first, k - STRIDE))
 }
@@ -108,15 +135,20 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
     }
     // Enough for nearly any partition, since growing would take half as much again.
     let mut entries = Vec::with_capacity(records.len() / 4);
-    for (offset, entry) in records.entries() {
-        for number in 0..=entry.header.kmers() / STRIDE {
-            let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
-            entries.push(Filed::new(
-                anchor_hash::<W>(records.padded, first, records.k),
-                (offset * STRIDE + number) as u32,
-            ));
-        }
-    }
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            for (offset, entry) in records.entries() {
+                for number in 0..=entry.header.kmers() / STRIDE {
+                    let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
+                    entries.push(Filed::new(
+                        anchor_hash::<W>(records.padded, first, records.k),
+                        (offset * STRIDE + number) as u32,
+                    ));
+                }
+            }
+        },
+    );
     Ok(Buckets::new(&entries))
 }
 
@@ -135,10 +167,18 @@ impl<'a, const W: usize> Finder<'a, W> {
 
     /// The k-mers that touch a junction, on the strand given.
     pub fn around(&mut self, junction: Kmer<W>) -> Around {
-        let strands = [junction, junction.reverse_complement(self.records.k - 1)];
-        let hashes = strands.map(|strand| anchor_hashes(strand, self.records.k));
+        Instructions::best().run(
+            #[inline(always)]
+            || self.around_both_strands(junction),
+        )
+    }
+
+    #[inline(always)]
+    fn around_both_strands(&mut self, junction: Kmer<W>) -> Around {
+        let (k, other) = (self.records.k, junction.reverse_complement(self.records.k - 1));
+        let hashes = [anchor_hashes(junction, k), anchor_hashes(other, k)];
         self.index.prefetch(hashes.as_flattened());
-        let [forward, reverse] = [0, 1].map(|side| self.around_strand(strands[side], hashes[side]));
+        let [forward, reverse] = [self.around_strand(junction, hashes[0]), self.around_strand(other, hashes[1])];
         // What enters one strand leaves the other, with the complementary base.
         Around {
             counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
@@ -146,33 +186,44 @@ impl<'a, const W: usize> Finder<'a, W> {
         }
     }
 
+    #[inline(always)]
     fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
         let (records, index) = (self.records, self.index);
         let mut around = Around::default();
         for (skipped, anchor) in hashes.into_iter().enumerate() {
-            let sightings = index.candidates(anchor).filter_map(|filed| Sighting::at(records, filed, skipped));
             if index.bucket_len(anchor) < CROWD {
-                sightings.filter(|seen| seen.junction == junction).for_each(|seen| seen.add_to(&mut around));
-                continue;
-            }
-            let crowd = self.crowds.entry((anchor, skipped)).or_insert_with(|| {
-                let mut crowd = HashMap::default();
-                sightings.for_each(|seen| seen.add_to(crowd.entry(seen.junction).or_default()));
-                crowd
-            });
-            if let Some(found) = crowd.get(&junction) {
+                for filed in index.candidates(anchor) {
+                    if let Some(seen) = Sighting::at(records, filed, skipped).filter(|seen| seen.junction == junction) {
+                        seen.add_to(&mut around);
+                    }
+                }
+            } else if let Some(found) = self.crowd(anchor, skipped).get(&junction) {
                 around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
                 around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
             }
         }
         around
     }
+
+    fn crowd(&mut self, anchor: u64, skipped: usize) -> &HashMap<Kmer<W>, Around> {
+        self.crowds.entry((anchor, skipped)).or_insert_with(|| {
+            let mut crowd = HashMap::default();
+            let sightings =
+                self.index.candidates(anchor).filter_map(|filed| Sighting::at(self.records, filed, skipped));
+            sightings.for_each(|seen| seen.add_to(crowd.entry(seen.junction).or_default()));
+            crowd
+        })
+    }
 }
 
+#[inline(always)]
 fn anchor_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
     let mut packed = [0; SLACK];
     packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
-    std::array::from_fn(|skipped| anchor_hash::<W>(&packed, skipped, k))
+    std::array::from_fn(
+        #[inline(always)]
+        |skipped| anchor_hash::<W>(&packed, skipped, k),
+    )
 }
 
 /// A junction within one record.
@@ -185,16 +236,19 @@ struct Sighting<const W: usize> {
 
 impl<const W: usize> Sighting<W> {
     /// The junction that starts `skipped` bases before an indexed anchor, if the record reaches that far.
-    #[inline]
+    #[inline(always)]
     fn at(records: Stream, filed: usize, skipped: usize) -> Option<Self> {
         let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
         let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE + STRIDE - 1 - skipped);
         let (first, kmers) = (4 * entry.start + HEADER_BASES + at, entry.header.kmers());
-        (at <= kmers).then(|| Self {
-            junction: bases_at(records.padded, first, records.k - 1),
-            touching: [(at > 0).then(|| base(first - 1)), (at < kmers).then(|| 4 + base(first + records.k - 1))],
-            weight: entry.weight,
-        })
+        (at <= kmers).then(
+            #[inline(always)]
+            || Self {
+                junction: bases_at(records.padded, first, records.k - 1),
+                touching: [(at > 0).then(|| base(first - 1)), (at < kmers).then(|| 4 + base(first + records.k - 1))],
+                weight: entry.weight,
+            },
+        )
     }
 
     #[inline]

@@ -1,5 +1,7 @@
 //! Chooses the instruction set at run time, so that one build is fast on every host.
 
+use std::sync::OnceLock;
+
 /// An instruction set that this processor has. Only detection makes one, which is what lets it be used safely.
 #[derive(Clone, Copy, Debug)]
 pub struct Instructions(Set);
@@ -28,7 +30,8 @@ impl Instructions {
     }
 
     pub fn best() -> Self {
-        Self::available().pop().expect("the portable set is always there")
+        static BEST: OnceLock<Instructions> = OnceLock::new();
+        *BEST.get_or_init(|| Self::available().pop().expect("the portable set is always there"))
     }
 
     #[cfg(target_arch = "x86_64")]

@@ -4,7 +4,9 @@
 //! per *slot*, a prefix of the home, so that the sample stays small however many partitions there are.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Kmer;
+use thresh_dna::{Kmer, reverse_complement_word};
+
+use crate::instructions::Instructions;
 
 /// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;
@@ -113,7 +115,29 @@ impl Layout {
 
     /// The home of a junction, on either strand.
     pub fn home<const W: usize>(&self, junction: Kmer<W>) -> u32 {
-        self.home_of_rank(self.ranks(|at| junction.base(at), self.window()).fold(u32::MAX, u32::min))
+        self.home_of_rank(Instructions::best().run(
+            #[inline(always)]
+            || self.least_rank(junction),
+        ))
+    }
+
+    /// The least of [`Layout::ranks`], sixteen at a time in a loop that vectorises. Rescue asks for one at every step.
+    #[inline(always)]
+    fn least_rank<const W: usize>(&self, junction: Kmer<W>) -> u32 {
+        let half = |at: usize| junction.0.get(at / 2).map_or(0, |word| (word >> (at % 2 * 32)) as u32);
+        let mut least = u32::MAX;
+        for first in (0..self.window()).step_by(16) {
+            let (low, high) = (half(first / 16), half(first / 16 + 1));
+            let other = reverse_complement_word(u64::from(low) | u64::from(high) << 32);
+            let (other_low, other_high) = (other as u32, (other >> 32) as u32);
+            let rank_at = |at: u32| {
+                let forward = (low >> (2 * at) | high << 1 << (31 - 2 * at)) & self.mmer_mask();
+                let reverse = (other_high << (2 * at) | other_low >> 1 >> (31 - 2 * at)) >> (32 - 2 * self.m);
+                if at < (self.window() - first) as u32 { rank(forward, reverse) } else { u32::MAX }
+            };
+            least = (0..16).map(rank_at).fold(least, u32::min);
+        }
+        least
     }
 
     /// The ranks of the first m-mers of a sequence, without the bit that depends on the strand.
