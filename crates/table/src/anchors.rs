@@ -6,6 +6,7 @@
 //!
 //! In a satellite, though, thousands of records differ only by errors elsewhere and do share one. Such a *crowded*
 //! anchor is scanned once for all the questions of a [`Finder`], which thus never cost more than unrolling the partition.
+//! The scan leaves its few [`Variant`]s, since a walk asks for each of its eight junctions in turn.
 
 use std::io;
 
@@ -156,13 +157,15 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
 pub struct Finder<'a, const W: usize> {
     records: Stream<'a>,
     index: &'a Buckets,
+    /// Of crowded anchors, by hash.
+    variants: HashMap<u64, Vec<Variant>>,
     /// What was found at crowded anchors, by the anchor's hash and its place in the junction.
     crowds: HashMap<(u64, usize), HashMap<Kmer<W>, Around>>,
 }
 
 impl<'a, const W: usize> Finder<'a, W> {
     pub fn new(records: Stream<'a>, index: &'a Buckets) -> Self {
-        Self { records, index, crowds: HashMap::default() }
+        Self { records, index, variants: HashMap::default(), crowds: HashMap::default() }
     }
 
     /// The k-mers that touch a junction, on the strand given.
@@ -206,13 +209,41 @@ impl<'a, const W: usize> Finder<'a, W> {
     }
 
     fn crowd(&mut self, anchor: u64, skipped: usize) -> &HashMap<Kmer<W>, Around> {
-        self.crowds.entry((anchor, skipped)).or_insert_with(|| {
-            let mut crowd = HashMap::default();
-            let sightings =
-                self.index.candidates(anchor).filter_map(|filed| Sighting::at(self.records, filed, skipped));
-            sightings.for_each(|seen| seen.add_to(crowd.entry(seen.junction).or_default()));
+        let Self { records, index, variants, crowds } = self;
+        crowds.entry((anchor, skipped)).or_insert_with(|| {
+            let mut crowd = HashMap::<_, Around>::default();
+            for &Variant { filed, weight } in
+                &*variants.entry(anchor).or_insert_with(|| Variant::all::<W>(*records, index, anchor))
+            {
+                if let Some(seen) = Sighting::at(*records, filed, skipped) {
+                    Sighting { weight, ..seen }.add_to(crowd.entry(seen.junction).or_default());
+                }
+            }
             crowd
         })
+    }
+}
+
+/// Stands for all the records that agree in the junctions of an anchor, and in the k-mers that touch those.
+struct Variant {
+    /// The anchor in one of them.
+    filed: usize,
+    /// Of them all.
+    weight: u64,
+}
+
+impl Variant {
+    fn all<const W: usize>(records: Stream, index: &Buckets, anchor: u64) -> Vec<Self> {
+        let mut variants = HashMap::default();
+        for filed in index.candidates(anchor) {
+            let first = Sighting::<W>::at(records, filed, STRIDE - 1).expect("an indexed anchor has a first junction");
+            let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE);
+            let further = (entry.header.kmers() - at).min(STRIDE);
+            let after = bases_at::<1>(records.padded, 4 * entry.start + HEADER_BASES + at + records.k - 1, further);
+            let key = (first.touching[0], first.junction, after, further, entry.weight == CARRIED);
+            variants.entry(key).or_insert(Self { filed, weight: 0 }).weight += entry.weight;
+        }
+        variants.into_values().collect()
     }
 }
 

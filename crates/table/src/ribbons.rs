@@ -17,6 +17,9 @@ const RIBBON_KMERS: usize = 32;
 /// With no more k-mers than this, a slot can name any ribbon and a place on it.
 const KMERS_MAX: usize = 1 << 25;
 const SLOTS_PER_KMER: usize = 3;
+/// Growing hashes every k-mer again, so it is done seldom. Even just afterwards, a k-mer takes no more than it would in
+/// a table of k-mers.
+const GROWTH: usize = 4;
 
 /// Consecutive k-mers of one record.
 #[derive(Clone, Copy)]
@@ -64,7 +67,7 @@ impl<const W: usize> Ribbons<W> {
     pub fn expect(&mut self, kmers: usize) {
         self.capacity = kmers.max(STAGE);
         if self.slots.len() < SLOTS_PER_KMER * self.capacity {
-            self.slots = Pages::touched(SLOTS_PER_KMER * self.capacity.next_power_of_two());
+            self.slots = Pages::touched(SLOTS_PER_KMER * self.capacity);
         }
         self.rises.resize(self.rises.len().max(self.capacity + 1), 0);
     }
@@ -151,7 +154,7 @@ impl<const W: usize> Ribbons<W> {
     #[cold]
     fn grow(&mut self, records: Stream) {
         self.slots[..SLOTS_PER_KMER * self.capacity].fill(0);
-        self.expect(2 * self.capacity);
+        self.expect(GROWTH * self.capacity);
         let (tag_bits, slots) = (self.tag_bits(), &mut self.slots[..SLOTS_PER_KMER * self.capacity]);
         for (number, ribbon) in self.ribbons.iter().enumerate() {
             let mut halves = Halves::<W>::at(records, ribbon.first_base as usize);
