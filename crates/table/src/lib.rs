@@ -18,7 +18,7 @@
 //! | Decide where things go | `layout`, `sample`, `plan`, `split` |
 //! | Cut, at the sender | `scan` finds the runs, and `cut` makes a `record` of each and a `parcel` of those |
 //! | Receive | `pile`, within the `budget` |
-//! | Count | `count` merges equal records, `unroll` counts their k-mers, and `tally` adds up |
+//! | Count | `count` merges equal records, `unroll` counts their k-mers, long ones on `ribbons`, and `tally` adds up |
 //! | Look up | `shard`, from a `stash`, by its `anchors` |
 //! | Beneath them | `hash_table`, `pages`, `instructions` |
 

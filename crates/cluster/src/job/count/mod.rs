@@ -61,7 +61,7 @@ impl Table {
 
         crew.enter(k, Phase::Count);
         let is_served = terms.serve && reads.carried.is_none();
-        let sealer = Sealer::new(options, k, &room, is_served);
+        let sealer = Sealer::new(options, k, &room, is_served, reads.carried.is_some());
         self.seal::<W>(crew, &room, &plan, &sealer)?;
         if terms.spare_shards && sealer.keeps_nothing() {
             self.send_spares(crew)?;

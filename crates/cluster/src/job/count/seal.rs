@@ -3,6 +3,8 @@
 //! A threshold that is not given follows from the spectrum of all shards. Until then a shard's solid k-mers have to be
 //! kept, and at low coverage they outweigh everything else. But just there the threshold is the least, as the first few
 //! shards show, so the others are compacted on that guess. A wrong guess costs a second count, from the kept records.
+//! The first few are the heaviest, and would keep the team waiting at the end. So in later rounds, whose coverage is mostly
+//! low, they are compacted at once as well as kept.
 
 use std::io;
 use std::sync::Arc;
@@ -35,18 +37,19 @@ pub(super) struct Sealer<'a> {
     room: &'a Room<'a>,
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
+    is_later_round: bool,
     /// Of the shards sealed so far, if there are any.
     seen: Mutex<Option<Spectrum>>,
 }
 
 impl<'a> Sealer<'a> {
-    pub fn new(options: &'a Options, k: usize, room: &'a Room, is_served: bool) -> Self {
+    pub fn new(options: &'a Options, k: usize, room: &'a Room, is_served: bool, is_later_round: bool) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
             (false, false) => Keep::Records,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, room, keep, seen: Mutex::default() }
+        Self { options, k, room, keep, is_later_round, seen: Mutex::default() }
     }
 
     /// Whether a sealed shard is no more than its tally and its fragments.
@@ -61,11 +64,13 @@ impl<'a> Sealer<'a> {
         shard: u32,
     ) -> io::Result<Sealed> {
         let is_settled = self.options.min_count.is_some();
-        let (keep, mut fragments) = match is_settled {
-            true => (self.keep, Some(Fragments::default())),
-            false if self.expects_least_threshold() => (self.keep.max(Keep::Records), Some(Fragments::default())),
-            false => (Keep::RecordsAndSolids, None),
+        let (keep, compacts) = match self.expects_least_threshold() {
+            _ if is_settled => (self.keep, true),
+            Some(true) => (self.keep.max(Keep::Records), true),
+            Some(false) => (Keep::RecordsAndSolids, false),
+            None => (Keep::RecordsAndSolids, self.is_later_round),
         };
+        let mut fragments = compacts.then(Fragments::default);
         let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
         let counted = counter.count(pile, shard, min_count, keep, compact)?;
@@ -109,10 +114,8 @@ impl<'a> Sealer<'a> {
         Ok(())
     }
 
-    fn expects_least_threshold(&self) -> bool {
-        self.seen
-            .lock()
-            .as_ref()
-            .is_some_and(|seen| Rules::new(self.options, self.k, seen).min_count == LEAST_MIN_COUNT)
+    /// Nothing is expected until a shard has been seen.
+    fn expects_least_threshold(&self) -> Option<bool> {
+        self.seen.lock().as_ref().map(|seen| Rules::new(self.options, self.k, seen).min_count == LEAST_MIN_COUNT)
     }
 }
