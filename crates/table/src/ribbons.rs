@@ -292,3 +292,23 @@ impl<const W: usize> Halves<W> {
         self.reverse = [d << 2, e << 2 | d >> 62, f << 2 | e >> 62];
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::SLACK;
+
+    /// The ends of a hairpin are the same on both strands, so only its loop tells which is the lesser.
+    #[test]
+    fn the_strand_of_a_hairpin_is_the_canonical_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for k in (65..=95).step_by(2).cycle().take(200) {
+            let mut words = [0; SLACK / 8].map(|_| rng.u64(..));
+            words[0] =
+                reverse_complement_word(bases_at::<1>(words.map(u64::to_le_bytes).as_flattened(), k - 32, 32).0[0]);
+            let bytes = words.map(u64::to_le_bytes);
+            let kmer = bases_at::<3>(bytes.as_flattened(), 0, k);
+            assert_eq!(is_flipped::<3>(Stream { padded: bytes.as_flattened(), k }, 0), kmer.canonical(k) != kmer);
+        }
+    }
+}
