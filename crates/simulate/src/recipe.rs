@@ -3,9 +3,9 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Holds, for every m from 9 to 16, an m-mer that the table ranks before nearly all others. It was found by trying
-/// random sequences. Under another ranking it would be the minimizer of fewer of the k-mers that hold it.
-const WINNING_MOTIF: &str = "TGGCTTAAGCTCAAAAAAAA";
+/// Holds, for every usual m, an m-mer that the table ranks before nearly all others. It was found by trying random
+/// sequences. Under another ranking it would be the minimizer of fewer of the k-mers that hold it.
+const WINNING_MOTIF: &str = "AAACCAGTTCCATTGCGGCT";
 
 /// A named starting point for a [`Recipe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

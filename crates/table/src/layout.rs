@@ -28,16 +28,20 @@ const SHARD_BITS_MAX: u32 = 16;
 /// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
 const PARTITION_BITS_MAX: u32 = 7;
 
+/// Longer k-mers gain nothing by grades, and would lose by the longer minimizers that an even length can mean.
+const GRADED_K_MAX: usize = 31;
+
 pub const RANK_SALT: u32 = 0x5bd1_e995;
-/// Twice an odd number, which leaves the lowest bit of a rank free.
 pub const RANK_FACTOR: u32 = 0x2c1b_3c6d << 1;
+/// The highest bits of a rank are its *grade*, which looks at three bases on each side of the middle.
+pub const GRADE_BITS: u32 = 6;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
 /// Dimensions, which follow from k, the size of the input and the number of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub k: usize,
-    /// The length of a minimizer, at most 16.
+    /// The length of a minimizer, from 8 to 16. It is even if m-mers are graded.
     pub m: usize,
     pub shard_bits: u32,
     pub partition_bits: u32,
@@ -64,7 +68,7 @@ impl Layout {
         // much fewer of those than partitions would make partitions outgrow the cache.
         let longest = (k - 3).min(16);
         let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1);
-        let m = (7..longest).find(suffices).unwrap_or(longest);
+        let m = (8..longest).step_by(if k <= GRADED_K_MAX { 2 } else { 1 }).find(suffices).unwrap_or(longest);
         let slot_shift = home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS));
         let finer =
             bits_for(load / SMALL_PARTITION_KMERS).saturating_sub(home_bits).min(PARTITION_BITS_MAX - partition_bits);
@@ -133,7 +137,7 @@ impl Layout {
             let rank_at = |at: u32| {
                 let forward = (low >> (2 * at) | high << 1 << (31 - 2 * at)) & self.mmer_mask();
                 let reverse = (other_high << (2 * at) | other_low >> 1 >> (31 - 2 * at)) >> (32 - 2 * self.m);
-                if at < (self.window() - first) as u32 { rank(forward, reverse) } else { u32::MAX }
+                if at < (self.window() - first) as u32 { self.rank(forward, reverse) } else { u32::MAX }
             };
             least = (0..16).map(rank_at).fold(least, u32::min);
         }
@@ -152,8 +156,33 @@ impl Layout {
         let mut strands = (0..self.m - 1).map(&base_at).fold((0, 0), push);
         (0..mmers).map(move |at| {
             strands = push(strands, base_at(at + self.m - 1));
-            rank(strands.0, strands.1) | 1
+            self.rank(strands.0, strands.1) | 1
         })
+    }
+
+    /// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
+    ///
+    /// The grade counts the G and T among the bases that lead up to the middle on both strands, the nearer ones for more.
+    /// M-mers of a low grade can hardly overlap, so minimizers lie more evenly than under a random order, and runs are
+    /// fewer. A hash decides within a grade. The lowest bit says which strand is the lesser, and is the only one that
+    /// depends on the strand given.
+    #[inline(always)]
+    pub fn rank(&self, forward: u32, reverse: u32) -> u32 {
+        let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
+        let hash = (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) >> GRADE_BITS;
+        (grade | hash | 1) - u32::from(forward <= reverse)
+    }
+
+    /// The high bits of the last three bases in the first half of an m-mer, or none if all are of one grade.
+    #[inline(always)]
+    pub fn graded_bits(&self) -> u32 {
+        if self.k <= GRADED_K_MAX { 0b10_1010 << (self.m - 6) } else { 0 }
+    }
+
+    /// Takes the sum of two sets of those to the top of a word.
+    #[inline(always)]
+    pub fn grade_shift(&self) -> u32 {
+        31 - self.m as u32
     }
 
     /// The least rank of a window is a small number, so it is hashed again.
@@ -175,14 +204,6 @@ pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
     (total_kmers as f64 / read_kmers * (records_per_read * (k as f64 + 10.0) + read_kmers) / 4.0) as u64
 }
 
-/// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
-///
-/// The lowest bit says which strand is the lesser, and is the only one that depends on the strand given.
-#[inline(always)]
-pub fn rank(forward: u32, reverse: u32) -> u32 {
-    (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) + u32::from(reverse < forward)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -191,7 +212,7 @@ mod tests {
     #[test]
     fn the_layout_and_the_home_are_pinned() {
         let layout = Layout::new(31, 500_000_000_000, 400);
-        assert_eq!(layout, Layout { k: 31, m: 13, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
-        assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 559_619);
+        assert_eq!(layout, Layout { k: 31, m: 14, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
+        assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
 }

@@ -1,9 +1,14 @@
 //! Guesses from a sample of the reads which minimizers are hot and what each shard will weigh.
 //!
-//! A sample is three sums per slot, so merging is addition and its size does not grow with the input. Besides how many
+//! A sample is four sums per slot, so merging is addition and its size does not grow with the input. Besides how many
 //! records a slot has, the sums tell how many would be left after combining: within a *window* of up to a batch's worth
 //! of bases, records seen once stand for as many again in the rest of a batch, and records seen twice do not.
+//!
+//! They also tell which slots may hold far more *distinct* k-mers than their weight suggests. The usual cause is an
+//! adapter, which follows ever new sequence. The minimizers across its edge come in every weight, and a sparse sample
+//! cannot tell the lighter ones from ordinary sequence. So the likeliest are split on suspicion, at a bounded cost.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
@@ -27,12 +32,21 @@ const NODE_SHARE_MAX: f64 = 0.6;
 /// The same for records that were seen only once. If they really are all distinct, each costs four times the usual work.
 const LONE_SHARE_MAX: f64 = 0.06;
 /// In a sparse sample all records are seen once, so they must also outweigh so many ordinary slots.
-const LONE_SLOTS_MIN: f64 = 5.0;
+const LONE_SLOTS_MIN: f64 = 7.0;
 /// A slot that outweighs one part in so many of the job is split even if its node could take it, or one thread would
 /// be left counting it alone, far outside its cache.
 const PARTS_MIN: f64 = 1000.0;
 /// That does not matter with fewer k-mer occurrences than this.
 const GIANT_KMERS: f64 = 2e6;
+/// A slot is suspect only if its novelty is that of so many ordinary slots.
+const SUSPECT_SLOTS_MIN: f64 = 2.0;
+/// With so many distinct k-mers for each of their words, since long ones are dearer to split, a partition is worth
+/// splitting even if its node could take it.
+const SUSPECT_KMERS_MIN: f64 = 1e6;
+/// The share of the job that may be split on suspicion. It then takes about four times the bytes.
+const SUSPECT_SHARE_MAX: f64 = 0.003;
+/// A record that is seen again accounts for so many that are not: the mutated copies of a repeat.
+const VARIANTS_PER_REPEAT: i64 = 4;
 
 /// A slot is taken for distinct sequence, and not for a repeat, if its records are seen once nearly as often as usual.
 const DISTINCT_SHARE_MIN: f64 = 0.9;
@@ -64,6 +78,8 @@ struct Sightings {
     first: u32,
     /// Those that were the second.
     second: u32,
+    /// The k-mers of the records that were seen once, less those that repeats account for.
+    novelty: i64,
 }
 
 /// What some of the reads say about all of them.
@@ -121,8 +137,7 @@ impl Sample {
             let record = block.record::<W>(run).trimmed(layout.k);
             let seen = self.window.seen.entry(hash(&record)).or_default();
             let before = std::mem::replace(seen, seen.saturating_add(1));
-            let sighting = Sightings { all: 1, first: u32::from(before == 0), second: u32::from(before == 1) };
-            self.slots[layout.slot_of(run.home)].add(sighting);
+            self.slots[layout.slot_of(run.home)].add(Sightings::of(run.kmers, before));
         }
     }
 
@@ -150,15 +165,13 @@ impl Sample {
         let layout = self.layout;
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
-        let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / layout.slots() as f64);
-        let [load_max, lone_max] = [NODE_SHARE_MAX / self.nodes as f64, lone_share]
-            .map(|share| (total * share.min(self.giant_share())).max(EVIDENCE_MIN));
+        let to_split = if remedies.split { self.slots_to_split(&loads) } else { vec![false; loads.len()] };
         let mut cold = Sightings::default();
         self.slots.iter().zip(&heat).filter(|(_, heat)| **heat == Heat::Cold).for_each(|(slot, _)| cold.add(*slot));
         let usual_lone_share = cold.lone() / f64::from(cold.all.max(1));
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
-            if remedies.split && (load > load_max || self.slots[slot].lone() > lone_max) {
+            if to_split[slot] {
                 let run = self.slots[slot].split_run(usual_lone_share, total);
                 heat[slot] = Heat::Split(run);
                 // A record has half a window of junctions, and one more piece than it has boundaries between their runs.
@@ -180,6 +193,35 @@ impl Sample {
         }
     }
 
+    /// Whether each slot is too heavy for one owner, or is among the likeliest to have too many distinct k-mers.
+    fn slots_to_split(&self, loads: &[f64]) -> Vec<bool> {
+        let total: f64 = loads.iter().sum();
+        let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / self.slots.len() as f64);
+        let [load_max, lone_max] = [NODE_SHARE_MAX / self.nodes as f64, lone_share]
+            .map(|share| (total * share.min(self.giant_share())).max(EVIDENCE_MIN));
+        let is_heavy = |(slot, &load): (&Sightings, &f64)| load > load_max || slot.lone() > lone_max;
+        let mut to_split: Vec<bool> = self.slots.iter().zip(loads).map(is_heavy).collect();
+        let mut room = SUSPECT_SHARE_MAX * total;
+        for slot in self.suspects() {
+            if !to_split[slot] && loads[slot] <= room {
+                (to_split[slot], room) = (true, room - loads[slot]);
+            }
+        }
+        to_split
+    }
+
+    /// The slots whose novelty stands out and would, if real, burden an owner or make a giant. The greatest comes first.
+    fn suspects(&self) -> Vec<usize> {
+        let kmers_min = SUSPECT_KMERS_MIN * self.layout.k.div_ceil(32) as f64;
+        let harmful_share = (LONE_SHARE_MAX / self.nodes as f64).min(kmers_min / self.total_kmers.max(1) as f64);
+        let total: i64 = self.slots.iter().map(|slot| slot.novelty.max(0)).sum();
+        let novelty_max = total as f64 * harmful_share.max(SUSPECT_SLOTS_MIN / self.slots.len() as f64);
+        let is_suspect = |slot: &Sightings| slot.novelty as f64 > novelty_max && slot.lone() > EVIDENCE_MIN;
+        let mut suspects: Vec<_> = (0..self.slots.len()).filter(|&slot| is_suspect(&self.slots[slot])).collect();
+        suspects.sort_by_key(|&slot| Reverse(self.slots[slot].novelty));
+        suspects
+    }
+
     /// The share of the job that makes a giant partition.
     fn giant_share(&self) -> f64 {
         (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64)
@@ -199,6 +241,13 @@ impl Sample {
 }
 
 impl Sightings {
+    /// One sighting of a record that its window has had so many times before.
+    fn of(kmers: usize, before: u8) -> Self {
+        // Later sightings take no more away, or adapter dimers would hide the reads that run into the adapter.
+        let novelty = kmers as i64 * [1, -1 - VARIANTS_PER_REPEAT, 0][usize::from(before.min(2))];
+        Self { all: 1, first: u32::from(before == 0), second: u32::from(before == 1), novelty }
+    }
+
     fn lone(&self) -> f64 {
         f64::from(self.first) - f64::from(self.second)
     }
@@ -217,5 +266,40 @@ impl Sightings {
         self.all = self.all.saturating_add(other.all);
         self.first = self.first.saturating_add(other.first);
         self.second = self.second.saturating_add(other.second);
+        self.novelty += other.novelty;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sightings(records: usize, times: u8) -> Sightings {
+        let mut sum = Sightings::default();
+        (0..records).for_each(|_| (0..times).for_each(|before| sum.add(Sightings::of(12, before))));
+        sum
+    }
+
+    /// The slots that are split, if the first few have these sightings on top of the usual hundred.
+    fn split(extras: impl Iterator<Item = Sightings>) -> Vec<usize> {
+        let mut sample = Sample::new(31, 16_000_000_000, 1000);
+        sample.slots.fill(sightings(100, 1));
+        sample.slots.iter_mut().zip(extras).for_each(|(slot, extra)| slot.add(extra));
+        let heat = sample.into_plan(Remedies::default()).heat;
+        (0..heat.len()).filter(|&slot| matches!(heat[slot], Heat::Split(_))).collect()
+    }
+
+    #[test]
+    fn only_the_likeliest_suspects_are_split() {
+        // There is room for about 5,000 records: twelve slots of nearly 400, and one that fits in what is left.
+        assert_eq!(split((0..200).map(|slot| sightings(300 - slot, 1))), Vec::from_iter((0..12).chain([99])));
+    }
+
+    #[test]
+    fn repeats_account_for_their_variants_but_one_hot_record_hides_nothing() {
+        let mut extras = [sightings(200, 1); 2];
+        extras[0].add(sightings(50, 3));
+        extras[1].add(sightings(1, 150));
+        assert_eq!(split(extras.into_iter()), [1]);
     }
 }

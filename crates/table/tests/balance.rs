@@ -3,9 +3,12 @@
 #[path = "../examples/measure/job.rs"]
 mod job;
 
+use std::collections::BTreeMap;
+
+use thresh_dna::Kmer;
 use thresh_reads::Batch;
 use thresh_simulate::{Profile, Recipe};
-use thresh_table::{Pile, Remedies, Tally};
+use thresh_table::{Pile, Remedies, Sample, Tally};
 
 const OWNERS: usize = 64;
 
@@ -49,4 +52,29 @@ fn a_split_minimizer_adds_little_to_the_bytes_sent() {
     };
     let growth = bytes(true) / bytes(false);
     assert!(growth != 1.0 && growth < 1.15, "{growth}");
+}
+
+/// The share of the motif's junctions in the partition that has the most, if it is among random bases in so many of
+/// 100,000 random reads. Those are a sparse sample of 500 Mb for 1,000 owners, with about 65 records in a slot.
+fn crowding(with_motif: usize) -> f64 {
+    let (motif, mut rng) = (Recipe::new(Profile::Motif, 0, 0).motif.into_bytes(), fastrand::Rng::with_seed(1));
+    let mut draw = |len| (0..len).map(|_| *rng.choice(b"ACGT").unwrap()).collect::<Vec<_>>();
+    let planted: Vec<_> = (0..with_motif).map(|_| [draw(65), motif.clone(), draw(65)].concat()).collect();
+    let batch = Batch::from_reads((with_motif..100_000).map(|_| draw(150)).chain(planted.clone()), true);
+    let mut sample = Sample::new(31, 16_000_000_000, 1000);
+    sample.add(batch.stretches(&mut Vec::new()));
+    let (plan, mut crowds) = (sample.into_plan(Remedies::default()), BTreeMap::<_, usize>::new());
+    for read in planted {
+        *crowds.entry(plan.locate_junction(Kmer::<1>::from_letters(&read[60..90]).unwrap())).or_default() += 1;
+    }
+    crowds.into_values().max().unwrap() as f64 / with_motif as f64
+}
+
+/// An adapter makes such minimizers. In the whole job each of these would have millions of distinct k-mers.
+#[test]
+fn a_light_minimizer_of_distinct_kmers_is_spread_and_an_ordinary_one_is_not() {
+    for with_motif in [100, 150, 220] {
+        assert!(crowding(with_motif) < 0.05, "in {with_motif} reads");
+    }
+    assert!(crowding(10) > 0.8);
 }
