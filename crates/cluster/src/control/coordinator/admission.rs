@@ -16,6 +16,7 @@ impl Coordinator {
             self.welcome(now, node, beat.incarnation, beat.hello.ok_or(Unheard::Stranger)?)?;
         }
         self.liveness.hear(node, now);
+        let was_unchecked = self.followers[&node].inputs.is_some();
         if let Some(inputs) = &self.followers[&node].inputs
             && self.ledger.declarations.contains_key(&self.slot(node))
         {
@@ -42,7 +43,8 @@ impl Coordinator {
         self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
 
         let mut effects = self.take_complaint(now, node);
-        if is_news || is_new && self.followers.len() == self.nodes() {
+        let are_all_checked = || self.followers.values().all(|follower| follower.inputs.is_none());
+        if is_news || self.followers.len() == self.nodes() && (is_new || was_unchecked && are_all_checked()) {
             effects.extend(self.decide(now));
         }
         Ok(effects)

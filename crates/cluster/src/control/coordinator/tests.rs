@@ -106,11 +106,23 @@ fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
     let late = 2 * GATHERING;
     commit(&mut coordinator, late, proposals);
     for node in 0..NODES {
-        beat(&mut coordinator, late, node);
+        let proposals = beat(&mut coordinator, late, node);
+        commit(&mut coordinator, late, proposals);
         tick(&mut coordinator, late);
     }
     let view = &coordinator.ledger().view;
     assert_eq!((view.epoch, view.members.len()), (1, NODES));
+}
+
+#[test]
+fn the_first_team_waits_for_no_tick() {
+    let mut coordinator = founded();
+    for (millis, node) in (0..).zip((0..NODES).chain(0..NODES)) {
+        let now = Duration::from_millis(millis);
+        let proposals = beat(&mut coordinator, now, node);
+        commit(&mut coordinator, now, proposals);
+    }
+    assert_eq!(coordinator.ledger().view.members.len(), NODES);
 }
 
 #[test]
