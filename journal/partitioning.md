@@ -31,8 +31,8 @@ common minimizer for two partitions. On the yardstick's `wheat` at 100 Mb, with 
 | 63 | 8 owners | 11 | 512 | 1.15 |
 | 127 | 8 owners | 11 | 256 | 2.23 |
 
-Another order of minimizers saved 9%, but [unbalanced 1,000 nodes](sparser-minimizers.md).
-The bar is 1.4 at k=31. With 1,000 owners the merged sample is 83 kB on the wire and the plan 49 kB.
+That is under a random order of minimizers. Up to k=31 [a sparser one](sparser-minimizers.md) now saves up to a tenth.
+The bar is 1.4 at k=31. With 1,000 owners the merged sample, then of three sums a slot, was 83 kB on the wire and the plan 49 kB.
 
 Shard size has an optimum: counting took 8.6, 7.9, 7.2 and 8.2 s with 2,048, 1,024, 512 and 256 shards (quiet times, as
 defined in [table-kernels.md](table-kernels.md)). Partition size hardly matters: from 50,000 to 200,000 k-mers it moved

@@ -1,4 +1,4 @@
-# Fewer super-k-mers: tried, and taken back
+# Fewer super-k-mers: tried, taken back, and made safe
 
 ## The problem
 
@@ -39,7 +39,7 @@ The job's times are in [speed.md](speed.md).
 m must be even, for there to be a middle. Where it was odd the gain is less: from 0.105 to 0.096 for the largest jobs,
 and from 0.038 to 0.036 at k=63.
 
-## Why it went
+## Why it went for a time
 
 All of the above looked well, and so did 1,000 nodes at 100 Mb. At 500 Mb (the yardstick's `wheat`, seed 25) they did not.
 
@@ -51,6 +51,60 @@ All of the above looked well, and so did 1,000 nodes at 100 Mb. At 500 Mb (the y
 | With slots split at half the load, one run | 94 | 13.2 |
 
 Two nodes received the usual bytes and made over three times the usual inserts, so each seems to have had a partition of
-distinct k-mers that the sample did not single out. I suspect the two adapters, and did not confirm it. At k=127 the largest of
-8 nodes also grew, from 848 to 967 MiB. A tenth of the bytes is not worth that. Nothing shows that the random order is safe
-by more than luck, though: a better test for such slots would make both safe, and this order worth having.
+distinct k-mers that the sample did not single out. At k=127 the largest of 8 nodes also grew, from 848 to 967 MiB. Commit
+`8cfecd1` went back to the random order.
+
+## The cause
+
+I counted the same genome for 1,000 owners in one process, and printed the largest partitions. Two had 1.1 and 1.0 million
+distinct k-mers, and the next 119,000. Their k-mers were the adapter's first bases after ever new sequence.
+
+A minimizer with j bases before the adapter has 4^j variants, so there are some of every weight, and some lie just below
+any threshold. Ours was five ordinary slots' worth of records seen once, and these had 3.8 and 4.8. It could not simply be
+lowered: 160 slots had over 2.3, mostly for the mutated copies of transposons. The random order had been lucky, with a largest
+partition of 386,000.
+
+## The remedy
+
+The sample has a fourth sum, a slot's *novelty*: the k-mers of its records that were seen once, less four records' worth for
+each that was seen again. That cancels a transposon's variants and not an adapter's. Slots of over twice the usual novelty are split on
+suspicion, the greatest first, until they make 0.3% of the job. So the cost is bounded however wrong the guess.
+
+The old threshold could then rise to seven slots, which spares the common minimizers of a genome that is far from 50% GC.
+The hash within a grade now has the random order's salt, so its partitions are not those above.
+
+| 500 Mb, 1,000 owners in one process | Bytes a k-mer | Largest partition, distinct k-mers |
+|---|---|---|
+| Random order | 1.259 | 386,000 |
+| This order | 1.197 | 748,000 |
+| This order, with suspects split | 1.201 | 121,000 |
+| That, on a genome of 30% GC | 1.209 | 160,000 |
+
+| The same on 1,000 real nodes, with the threshold at six | Seconds | Largest node, MiB (bar 96) | Busiest, bytes / inserts |
+|---|---|---|---|
+| Random order | 22.8 | 77 | 1.16 / 1.50 |
+| This order, with suspects split; two runs | 28.3 (the first on that machine), 23.2 | 76, 72 | 1.17 / 1.23, 1.17 / 1.21 |
+
+Below is 100 Mb on a fresh seed, before and after. `motif` is the simulator's, with a motif chosen for each order. The rest are the
+yardstick's genomes and errors, drawn in memory. With 64 owners the busiest now has at most 1.07 times the mean.
+
+| Bytes a k-mer | k=31, 8 owners | k=21, 8 owners | k=31, 1,000 owners (bar 1.4) | Their busiest now (bar 2) |
+|---|---|---|---|---|
+| `wheat` | 1.17, 1.07 | 1.37, 1.22 | 1.21, 1.11 | 1.15 / 1.20 |
+| `skew` | 0.93, 0.86 | 1.05, 0.94 | 1.08, 0.98 | 1.21 / 1.24 |
+| `noisy` | 1.19, 1.09 | 1.40, 1.25 | 1.25, 1.14 | 1.17 / 1.20 |
+| `motif` | 1.34, 1.27 | 1.48, 1.32 | 1.38, 1.29 | 1.17 / 1.24 |
+| `wheat` of 30% GC | 1.17, 1.09 | 1.37, 1.24 | **1.51**, 1.32 | 1.19 / 1.30 |
+| `wheat` of 70% GC | 1.17, 1.11 | 1.37, 1.24 | **1.48**, 1.31 | 1.17 / 1.27 |
+
+I chose seven by the last two rows: six gave 1.42 and 1.43. The 8-owner figures of the first four rows were taken at six,
+which is not the threshold that binds there. Grades gained nothing at k=63 (1.166 against 1.161) or at k=127 (2.305 against 2.327), where
+one minimizer took the adapter's whole tail and 1.2 million k-mers. So k over 31 keeps the random order.
+
+## What is still weak
+
+- With 8 or 64 owners the sample is thin, and an adapter's partition of 700,000 k-mers escaped on three inputs of six. The busiest
+  owner then had at most 1.07 times the mean of inserts, and the memory for it comes out of the budget.
+- At k=21 the 20 bases of `motif` hold whole cores, and the busiest of 1,000 owners gets 6 times the mean. It was 13 times.
+- With the simulator's `sorted` and 1,000 owners, `measure` gives the busiest 3.1 times the mean of bytes, and gave 2.9.
+  There each owner has one batch of its own to sample, and combining leaves a quarter of the usual bytes.

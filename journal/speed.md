@@ -100,7 +100,7 @@ frame, and from the frame into TLS on another thread. Each cell is the median of
 |---|---|---|---|---|
 | Before | 2.25 (2.18 to 2.31) | 56.2 | 0.84 | 5.9 |
 | A worker writes a large parcel itself if the link is idle | 2.16 (2.08 to 2.22) | 53.9 | 0.75 | 5.8 |
-| [Fewer super-k-mers](sparser-minimizers.md), since taken back | 2.08 (2.05 to 2.17) | 51.2 | 0.70 | 5.4 |
+| [Fewer super-k-mers](sparser-minimizers.md), taken back for a time | 2.08 (2.05 to 2.17) | 51.2 | 0.70 | 5.4 |
 
 | Seed 23, on a slower and noisier host | Wall, s | CPU s | Scatter, s | Count, s |
 |---|---|---|---|---|
@@ -133,13 +133,38 @@ one link, so workers now take turns. Parcels under half a frame, as on 100 hosts
 | A k-mer table of half the size | 2.20 at k=31, 2.73 at k=63 | 2.25, 2.58 |
 | Merging equal records on the threads that receive them, at each quarter of a shard | 2.46, in 3.9 GB | 2.25, in 5.4 GB |
 
+## A third round
+
+A profile on a Xeon had nothing above a tenth: 19% in the two kernels that count, 9% in copies in user space, of which no
+caller that I could trace had 1%, 6% in finding runs and 5% in reading files. Stamps along the way found more, in time when cores stood idle.
+
+- **The first team waited for the leader's next tick**, 48 ms, because the beat that completed it did not prompt a decision.
+  Reading now begins after 31 to 38 ms and not 78 to 82.
+- **Writers of one file take turns,** and on tmpfs most of a turn is finding pages. Each writer now has them found first, through a mapping
+  that it never writes to (`publish/shared_draft.rs`). Writing through the mapping took 0.09 s against 0.10, but a fault there would be a signal.
+  On ext4 that made publishing slower, 0.29 s against 0.23, so a disk is written as before and gains nothing.
+- [The sparser order of minimizers](sparser-minimizers.md) is back.
+
+Seed 53, on the EPYC, in turns: medians, with the range. Both versions gave the same checksum. "Before" is `f992fb5`, and "after" is that with these three.
+
+| 100 Mb | Runs | Before, s | After, s | CPU s | Publish, s | Largest node, MiB |
+|---|---|---|---|---|---|---|
+| `wheat`, k=31 | 8 | 2.22 (2.16 to 2.30) | 2.00 (1.95 to 2.07) | 53.6 to 51.4 | 0.18 to 0.10 | 702 to 659 |
+| That, with OUT and scratch on ext4 | 4 | 2.24 (2.17 to 2.28) | 2.16 (2.07 to 2.18) | 50.6 to 49.4 | 0.17 to 0.17 | 707 to 655 |
+| `skew`, k=31 | 4 | 2.05 (1.97 to 2.09) | 1.91 (1.83 to 1.92) | 50.3 to 49.5 | 0.15 to 0.08 | 608 to 596 |
+| `wheat`, k=21 | 3 | 2.50 (2.50 to 3.01) | 2.23 (2.21 to 2.25) | 63.3 to 57.8 | 0.16 to 0.09 | 894 to 815 |
+| `wheat`, k=63 | 3 | 2.39 (2.30 to 2.40) | 2.24 (2.20 to 2.26) | 58.0 to 58.4 | 0.16 to 0.09 | 658 to 663 |
+| `wheat`, k=127 | 3 | 2.20 (2.17 to 2.20) | 2.05 (2.03 to 2.07) | 53.5 to 52.9 | 0.15 to 0.08 | 668 to 658 |
+
+I also had the launcher wait for its nodes to die before removing their files, so that more threads would free them. That gave
+2.18 s against 2.16 and 2.14 against 2.20 on tmpfs, and 2.44 against 2.50 on ext4, all within the noise. It is not kept.
+
 ## What is left
 
 - **Memory that the host has not yet given to the virtual machine.** The very first run on a fresh one took 4.1 to 4.6 s,
   and 20 s at 500 Mb, with all of the excess in the kernel. The piles are two thirds of our memory, and 86% of their records
   are repeats. Combining those as they arrive would halve the memory, for more hashing.
-- **Publishing into one file.** Writers queue for the inode's lock: 0.8 s at 500 Mb, and 3% of the CPU time spent
-  spinning. Mapping the file would avoid the lock, but a full disk would then be a signal and not an error. `--parts` has
-  no such queue.
+- **Exit.** Removing 2 GB of saved batches takes 0.08 to 0.1 s on tmpfs and over 0.2 s on ext4, and cannot begin sooner.
+- **The sample** takes 0.03 to 0.04 s, in which nothing is cut.
 - **Two gzip files** keep 7 of 32 cores busy while they are inflated, since no node exceeds its `--threads`, and nothing
   is cut before all is sampled.
