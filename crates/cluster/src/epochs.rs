@@ -164,7 +164,7 @@ impl Epochs {
             }
             kept
         };
-        self.station.scheduler.offload(program).boxed()
+        self.station.scheduler.offload_apart(program).boxed()
     }
 }
 

@@ -7,6 +7,12 @@ pub trait Scheduler: Send + Sync {
     /// Starts a program. It is called within a Tokio runtime, and the program runs within the same.
     fn spawn(&self, program: Box<dyn FnOnce() + Send>);
 
+    /// Like [`Scheduler::spawn`], for a program that leaves much memory behind. An allocator may not take back what
+    /// others free of that while the thread that got it sits idle in a pool, so its thread ends with it.
+    fn spawn_apart(&self, program: Box<dyn FnOnce() + Send>) {
+        self.spawn(program);
+    }
+
     /// Holds the calling program until the future is done.
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>);
 
@@ -32,8 +38,24 @@ impl dyn Scheduler {
         &self,
         work: F,
     ) -> impl Future<Output = T> + Send + use<T, F> {
+        self.start(Self::spawn, work)
+    }
+
+    /// The same by [`Scheduler::spawn_apart`].
+    pub fn offload_apart<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F> {
+        self.start(Self::spawn_apart, work)
+    }
+
+    fn start<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        spawn: fn(&Self, Box<dyn FnOnce() + Send>),
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.spawn(Box::new(move || drop(sender.send(work()))));
+        spawn(self, Box::new(move || drop(sender.send(work()))));
         async { receiver.await.expect("offloaded work does not panic") }
     }
 }
@@ -44,6 +66,14 @@ pub struct Threads;
 impl Scheduler for Threads {
     fn spawn(&self, program: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(program);
+    }
+
+    fn spawn_apart(&self, program: Box<dyn FnOnce() + Send>) {
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::spawn(move || {
+            let _within = runtime.enter();
+            program();
+        });
     }
 
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
@@ -57,15 +87,28 @@ impl Scheduler for Threads {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
     use std::time::Duration;
 
     use super::*;
 
     #[test]
+    fn the_thread_of_a_program_that_runs_apart_ends_with_it() {
+        thread_local! {
+            static LIFELINE: Cell<Option<Sender<()>>> = const { Cell::new(None) };
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread().thread_keep_alive(Duration::MAX).build().unwrap();
+        let (_within, (lifeline, end)) = (runtime.enter(), channel());
+        Threads.spawn_apart(Box::new(|| LIFELINE.set(Some(lifeline))));
+        assert_eq!(end.recv_timeout(Duration::from_secs(60)), Err(RecvTimeoutError::Disconnected));
+    }
+
+    #[test]
     fn a_task_that_steps_aside_lets_others_use_the_only_worker() {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
         let blocked = runtime.spawn(async {
-            let (beat, beats) = std::sync::mpsc::channel();
+            let (beat, beats) = channel();
             tokio::spawn(async move { beat.send(()) });
             Threads.step_aside(&mut || beats.recv_timeout(Duration::from_secs(60)).unwrap());
         });

@@ -54,6 +54,10 @@ impl Scheduler for Stepper {
         self.scheduler.spawn(program);
     }
 
+    fn spawn_apart(&self, program: Box<dyn FnOnce() + Send>) {
+        self.scheduler.spawn_apart(program);
+    }
+
     fn step_aside(&self, work: &mut dyn FnMut()) {
         self.scheduler.step_aside(work);
     }
