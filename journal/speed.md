@@ -141,8 +141,9 @@ caller that I could trace had 1%, 6% in finding runs and 5% in reading files. St
 - **The first team waited for the leader's next tick**, 48 ms, because the beat that completed it did not prompt a decision.
   Reading now begins after 31 to 38 ms and not 78 to 82.
 - **Writers of one file take turns,** and on tmpfs most of a turn is finding pages. Each writer now has them found first, through a mapping
-  that it never writes to (`publish/shared_draft.rs`). Writing through the mapping took 0.09 s against 0.10, but a fault there would be a signal.
-  On ext4 that made publishing slower, 0.29 s against 0.23, so a disk is written as before and gains nothing.
+  that it never writes to. Writing through the mapping took 0.09 s against 0.10, but a fault there would be a signal.
+  On ext4 that made publishing slower, 0.29 s against 0.23, so a disk was written as before and gained nothing. **It was then removed** (it is
+  `db51d9d`): nobody publishes into memory but a benchmark. About 0.08 s of the gain on tmpfs below went with it.
 - [The sparser order of minimizers](sparser-minimizers.md) is back.
 
 Seed 53, on the EPYC, in turns: medians, with the range. Both versions gave the same checksum. "Before" is `f992fb5`, and "after" is that with these three.

@@ -9,7 +9,6 @@ mod checksum;
 mod folder;
 mod manifest;
 mod record;
-mod shared_draft;
 mod writing;
 
 use thresh_dna::Spectrum;

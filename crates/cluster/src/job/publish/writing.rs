@@ -15,7 +15,6 @@ use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
 use super::checksum::{self, combined};
 use super::folder::{self, cannot_write};
 use super::manifest::{Copy, Document, Part};
-use super::shared_draft::SharedDraft;
 use crate::job::crew::Crew;
 
 /// One member's range of a file.
@@ -82,14 +81,14 @@ fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
 
     let shares_host = crew.locations[0].host == config.location.host;
     let path = folder::draft_by(crew, incarnations[0], text.name);
-    let draft = shares_host.then(|| SharedDraft::open(&path, sizes.iter().sum()).ok()).flatten();
+    let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
-    let crc32 = deliver(crew, text, start, Files::new(crew, files), draft.as_ref(), &[0])?;
+    let crc32 = deliver(crew, text, start, Files::new(crew, files), draft.as_deref(), &[0])?;
     sync(crew, Vec::from_iter(made.clone()))?;
     made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
         .map_err(|error| cannot_write(crew, error))?;
-    let to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft.file, start)));
+    let to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start)));
     Ok(Written { crc32, to_read, copies: vec![Vec::new(); team.size()] })
 }
 
@@ -142,14 +141,7 @@ fn sync(crew: &Crew, files: Vec<Arc<File>>) -> Result<()> {
 
 /// Writes this member's pieces straight into the draft if it has that open, and otherwise sends them to their holders.
 /// Gives their checksum.
-fn deliver(
-    crew: &Crew,
-    text: &Text,
-    start: u64,
-    files: Files,
-    draft: Option<&SharedDraft>,
-    holders: &[usize],
-) -> Result<u32> {
+fn deliver(crew: &Crew, text: &Text, start: u64, files: Files, draft: Option<&File>, holders: &[usize]) -> Result<u32> {
     let (mut offsets, mut next) = (Vec::new(), start);
     for size in &text.sizes {
         offsets.push(next);
@@ -163,7 +155,7 @@ fn deliver(
             checksums.push((piece, crc32fast::hash(bytes)));
             crew.reporter.advance();
             match draft {
-                Some(draft) => Ok(draft.write(offsets[piece], bytes)?),
+                Some(draft) => Ok(draft.write_all_at(bytes, offsets[piece])?),
                 None => holders.iter().try_for_each(|&holder| post.send(holder, offsets[piece], bytes)),
             }
         })
