@@ -1,10 +1,8 @@
 //! Where every junction and k-mer belongs. All nodes and clients of a job hold the same plan.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Kmer;
 
 use crate::layout::Layout;
-use crate::split::locate_each;
 
 /// One partition of one shard.
 #[derive(
@@ -77,23 +75,6 @@ impl Plan {
     /// The expected load of a shard, in no particular unit, and never zero.
     pub fn weight(&self, shard: u32) -> u64 {
         self.weights[shard as usize]
-    }
-
-    /// The partition that owns a k-mer, given on either strand.
-    pub fn locate_kmer<const W: usize>(&self, kmer: Kmer<W>) -> Place {
-        self.locate_junction(kmer.canonical(self.k()).prefix(self.k() - 1))
-    }
-
-    /// The partition that owns a junction of k-1 bases, given on either strand.
-    pub fn locate_junction<const W: usize>(&self, junction: Kmer<W>) -> Place {
-        let home = self.layout.home(junction);
-        match self.heat[self.layout.slot_of(home)] {
-            Heat::Cold | Heat::Combined => self.place_of(home),
-            Heat::Split(_) => {
-                let ranks: Vec<_> = self.layout.ranks(|at| junction.base(at), self.layout.window()).collect();
-                locate_each(self, &ranks, |_| junction).next().expect("there is one junction").1
-            }
-        }
     }
 
     /// The number of partitions in a shard.

@@ -9,6 +9,25 @@ use thresh_dna::{Kmer, mix};
 use crate::plan::{Heat, Place, Plan};
 use crate::record::keep_bases;
 
+impl Plan {
+    /// The partition that owns a k-mer, given on either strand.
+    pub fn locate_kmer<const W: usize>(&self, kmer: Kmer<W>) -> Place {
+        self.locate_junction(kmer.canonical(self.k()).prefix(self.k() - 1))
+    }
+
+    /// The partition that owns a junction of k-1 bases, given on either strand.
+    pub fn locate_junction<const W: usize>(&self, junction: Kmer<W>) -> Place {
+        let home = self.layout.home(junction);
+        match self.heat[self.layout.slot_of(home)] {
+            Heat::Cold | Heat::Combined => self.place_of(home),
+            Heat::Split(_) => {
+                let ranks: Vec<_> = self.layout.ranks(|at| junction.base(at), self.layout.window()).collect();
+                locate_each(self, &ranks, |_| junction).next().expect("there is one junction").1
+            }
+        }
+    }
+}
+
 /// The first and the last of the least m-mers of a junction.
 #[derive(Clone, Copy, Default)]
 struct Minimizer {

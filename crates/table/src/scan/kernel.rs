@@ -14,12 +14,10 @@ mod avx512;
 
 use std::hint::black_box;
 
-use super::strands::Strands;
+use super::strands::{BLOCK, Strands};
 use crate::instructions::Instructions;
 use crate::layout::Layout;
 
-/// Bases in a block at most.
-pub const BLOCK: usize = 2048;
 /// Columns that are taken at a time: a few vectors' worth, so that finding them costs little.
 const LANES: usize = 32;
 const ROWS: usize = 16;

@@ -13,8 +13,8 @@ use std::ops::Range;
 
 use thresh_dna::Stretches;
 
-pub use self::kernel::BLOCK;
 use self::kernel::Kernel;
+pub use self::strands::BLOCK;
 use self::strands::Strands;
 use crate::instructions::Instructions;
 use crate::layout::Layout;

@@ -2,8 +2,10 @@
 
 use thresh_dna::reverse_complement_word;
 
-use super::kernel::BLOCK;
 use crate::record::{SLACK, word_at};
+
+/// Bases in a block at most.
+pub const BLOCK: usize = 2048;
 
 /// Where the two strands start in a copy, in bytes.
 const FORWARD: usize = 8;
