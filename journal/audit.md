@@ -184,3 +184,20 @@ seat, which is as good as an empty disk.
 | `segments` gives nothing for a folder that is missing | No assertion changed. But `corrupt` and `tear` would now do nothing there, where they panicked |
 
 The last two are as strict again as they were.
+
+## Nodes that hang
+
+A sixth reviewer, on `fb04019`, made calls to files block for ever while the nodes went on beating, and found two ways to
+hang a job in silence. Both were old. Times are for 8 nodes on 2 Mb, and every job that finished gave the same contigs.
+
+| Stuck | Before | Cause | Now |
+|---|---|---|---|
+| Two or three nodes at once | No end in 420 s | The leader blamed at most one node in sixteen, so they hid each other | Once nothing has moved for 10 s it blames up to half. 21 s for two, and 22 for four |
+| The publisher, in its sync | No end in 420 s | That counted as waiting for others, with no limit | It has a limit that grows with the file. 127 s, since it is left out only the second time |
+| Three nodes, one after another | 315 s | Each came back from the bench still stuck | A node stays out until its program has ended. 72 s |
+
+Whatever else stands still is now named in the log every 30 s. My first test of two stuck nodes failed, and was wrong: its
+reads were a stream, of which those two held both copies, so the job rightly paused. It now reads files.
+
+The rest of that check passed: 240 schedules, 16 scenarios, 10,000 seeds of the simulator and 600 of the council, three
+planted bugs, and 600 small hostile inputs against the reference. It also found a unit test of ranks deleted, which is replaced.

@@ -164,7 +164,8 @@ impl Epochs {
             }
             kept
         };
-        self.station.scheduler.offload_apart(program).boxed()
+        let progress = self.progress.clone();
+        self.station.scheduler.offload_apart(move || progress.while_program_runs(program)).boxed()
     }
 }
 

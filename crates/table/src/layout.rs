@@ -215,4 +215,14 @@ mod tests {
         assert_eq!(layout, Layout { k: 31, m: 14, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
         assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
+
+    /// The scan marks the end of a read with that rank.
+    #[test]
+    fn no_mmer_has_the_greatest_rank() {
+        for (k, scale) in (15..=127).step_by(2).flat_map(|k| (10..44).map(move |scale| (k, scale))) {
+            let layout = Layout::new(k, 1 << scale, 8);
+            let top_grade = layout.rank(u32::MAX, u32::MAX) | u32::MAX >> GRADE_BITS;
+            assert!(top_grade < u32::MAX, "{layout:?}");
+        }
+    }
 }

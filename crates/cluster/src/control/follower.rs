@@ -205,7 +205,8 @@ impl Follower {
             milestones: job.map(|job| self.diary.milestones(job)).unwrap_or_default(),
         });
         let sources_version = known.sources.map(|_| known.sources_version);
-        let report = Report { is_disk_stuck: self.store.sync_age() > LEAST_PATIENCE, ..self.progress.report() };
+        let is_stuck = self.store.sync_age() > LEAST_PATIENCE || !known.admitted && self.progress.is_program_running();
+        let report = Report { is_stuck, ..self.progress.report() };
         let beat = Beat {
             node: *node,
             incarnation: *incarnation,
@@ -241,7 +242,7 @@ impl Follower {
         format!(
             "node {} has found no leader for {} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and within reach, \
              with their state folders; start them, or run the same command again on all; if those folders are lost or \
-             too old, start afresh with --force",
+             too old, remove them all and start afresh",
             self.config.node,
             seconds,
             self.leaderless_limit(),

@@ -1,6 +1,7 @@
 //! What a node has to report, written by its job and read for each beat.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use thresh_exchange::Gauges;
 use tokio::sync::watch;
@@ -12,6 +13,7 @@ use crate::protocol::messages::{Phase, Report, State};
 pub(crate) struct Progress {
     /// Only a change of state, or a request for trust, wakes the watchers.
     report: watch::Sender<Report>,
+    is_program_running: AtomicBool,
     gauges: Arc<Gauges>,
     observer: Arc<dyn Observer>,
 }
@@ -25,7 +27,7 @@ pub(crate) struct Reporter {
 
 impl Progress {
     pub fn new(gauges: Arc<Gauges>, observer: Arc<dyn Observer>) -> Self {
-        Self { report: watch::Sender::default(), gauges, observer }
+        Self { report: watch::Sender::default(), is_program_running: false.into(), gauges, observer }
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
@@ -35,6 +37,18 @@ impl Progress {
 
     pub fn report(&self) -> Report {
         Report { waiting: self.gauges.is_waiting(), ..self.report.borrow().clone() }
+    }
+
+    /// A node runs one program at a time.
+    pub fn while_program_runs<T>(&self, program: impl FnOnce() -> T) -> T {
+        self.is_program_running.store(true, Relaxed);
+        let result = program();
+        self.is_program_running.store(false, Relaxed);
+        result
+    }
+
+    pub fn is_program_running(&self) -> bool {
+        self.is_program_running.load(Relaxed)
     }
 
     pub fn state_changes(&self) -> watch::Receiver<Report> {

@@ -120,8 +120,9 @@ pub(crate) struct Report {
     pub saved: bool,
     /// Whether it has seen the contigs published, in this epoch or an earlier one.
     pub published: bool,
-    /// Whether a sync has been under way for longer than a link may be silent.
-    pub is_disk_stuck: bool,
+    /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
+    /// program has not ended.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

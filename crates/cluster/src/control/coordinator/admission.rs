@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Coordinator, Effect, Follower, Unheard};
 use crate::protocol::ledger::{Command, Outcome};
-use crate::protocol::messages::{Beat, Hello, Phase, Report};
+use crate::protocol::messages::{Beat, Hello, Report};
 use crate::source::{Declared, Supply, hash_of};
 
 impl Coordinator {
@@ -29,16 +29,13 @@ impl Coordinator {
             let remedy = "give it the same, or if it is meant for another job, wait for this one to end";
             return Err(Unheard::Refused(format!("node {node} had another OUT in the job that is running; {remedy}")));
         }
-        let follower = self.followers.get_mut(&node).expect("it is known");
+        let follower = &self.followers[&node];
         if beat.number <= follower.beat_number {
             return Ok(Vec::new());
         }
         let is_news = follower.report.state != beat.report.state;
-        let has_advanced = (follower.report.done, follower.report.total) != (beat.report.done, beat.report.total);
-        if has_advanced && beat.report.phase == Phase::Ingest {
-            // One node may rightly spend minutes on a compressed file, which any other would have to begin again.
-            self.strikes.forget_lag(node);
-        }
+        self.note_movement(node, &beat.report);
+        let follower = self.followers.get_mut(&node).expect("it is known");
         (follower.beat_number, follower.report) = (beat.number, beat.report);
         self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
 

@@ -5,6 +5,7 @@
 //! once it has made no headway for the pause limit.
 
 mod admission;
+mod hold_ups;
 mod liveness;
 mod outlook;
 mod regrouping;
@@ -21,7 +22,7 @@ use self::liveness::Liveness;
 use self::strikes::Strikes;
 use crate::config::{Config, Location};
 use crate::protocol::ledger::{Command, Ledger};
-use crate::protocol::messages::{Milestones, Phase, Report, State, beat_interval};
+use crate::protocol::messages::{Milestones, Phase, Report, beat_interval};
 use crate::source::Declared;
 
 /// A leader is replaced only after a silence, which counts against it as a member too.
@@ -99,6 +100,8 @@ pub(crate) struct Coordinator {
     proposing: bool,
     stopping: bool,
     epoch_began: Duration,
+    /// For how long no member's report has changed.
+    stillness: Duration,
     last_arrival: Duration,
     client_seen: Duration,
     /// Since when the job has paused or regrouped without getting further than `furthest`.
@@ -131,6 +134,7 @@ impl Coordinator {
             proposing: false,
             stopping: false,
             epoch_began: now,
+            stillness: Duration::ZERO,
             last_arrival: now,
             client_seen: now,
             troubled_since: None,
@@ -141,8 +145,9 @@ impl Coordinator {
     }
 
     pub fn on(&mut self, now: Duration, event: Event) -> Vec<Effect> {
+        let mut warning = None;
         match event {
-            Event::Tick => self.tick(now),
+            Event::Tick => warning = self.tick(now),
             Event::Gone(node) => self.lose(node, "its process is gone"),
             Event::NotGone(node) => _ = self.probing.remove(&node),
             Event::Committed(ledger) => self.adopt(now, ledger),
@@ -151,36 +156,23 @@ impl Coordinator {
             Event::ClientSeen => self.client_seen = now,
             Event::Stop => self.stopping = true,
         }
-        self.decide(now)
+        warning.map(Effect::Warn).into_iter().chain(self.decide(now)).collect()
     }
 
-    fn tick(&mut self, now: Duration) {
+    fn tick(&mut self, now: Duration) -> Option<String> {
         let passed = self.liveness.tick(now);
         let timeout = self.liveness.timeout();
         for node in self.liveness.give_up(now) {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
-        self.strikes.note_lag(&self.holding_up(), passed);
-        for node in self.strikes.take_laggards(now - self.epoch_began, self.reached) {
-            self.bench(now, node, "it held up all the others");
-        }
+        let warning = self.watch_for_hold_ups(now, passed);
         let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
         let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
         if is_calm && (reached > self.furthest || now - self.epoch_began > 3 * self.ledger.view.patience) {
             self.furthest = self.furthest.max(reached);
             self.troubled_since = None;
         }
-    }
-
-    /// The members that are still at work, if they are so few that nearly all must be waiting for them.
-    fn holding_up(&self) -> Vec<usize> {
-        let members = self.ledger.view.members.len();
-        let busy: Vec<_> =
-            self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting).collect();
-        if members <= 2 || busy.len() > (members / 16).max(1) || self.reports().count() < members {
-            return Vec::new();
-        }
-        busy.into_iter().map(|(node, _)| node).collect()
+        warning
     }
 
     fn decide(&mut self, now: Duration) -> Vec<Effect> {

@@ -39,9 +39,9 @@ impl Coordinator {
         self.leave_out(node, why);
     }
 
-    /// A node whose disk still hangs would stall the clients again, so it is tried only if the job is paused anyway.
+    /// A node whose disk or program still hangs would stall the job again, so it is tried only if the job is paused anyway.
     pub(super) fn is_benched(&self, now: Duration, node: usize) -> bool {
-        let is_stuck = self.followers.get(&node).is_some_and(|follower| follower.report.is_disk_stuck);
+        let is_stuck = self.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
         is_stuck && self.pause.is_none() || self.strikes.is_benched(now, node, self.pause.is_some())
     }
 

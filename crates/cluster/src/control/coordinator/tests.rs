@@ -6,7 +6,7 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::Terms;
-use crate::protocol::messages::{Beat, GATHERING, Hello};
+use crate::protocol::messages::{Beat, GATHERING, Hello, State};
 
 const NODES: usize = 4;
 
@@ -142,15 +142,15 @@ fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     let mut coordinator = in_first_epoch();
     coordinator.bench(Duration::ZERO, 3, "its disk hangs");
     for second in 1..60 {
-        let (now, is_disk_stuck) = (Duration::from_secs(second), second < 50);
+        let (now, is_stuck) = (Duration::from_secs(second), second < 50);
         for node in 0..NODES {
             let (epoch, state) = (coordinator.ledger().view.epoch, State::AwaitingStreams);
-            let own = Report { epoch, state, is_disk_stuck: is_disk_stuck && node == 3, ..Report::default() };
+            let own = Report { epoch, state, is_stuck: is_stuck && node == 3, ..Report::default() };
             let proposals = report(&mut coordinator, now, node, own);
             commit(&mut coordinator, now, proposals);
         }
         tick(&mut coordinator, now);
-        assert_eq!(coordinator.ledger().view.members.contains_key(&3), !is_disk_stuck, "after {second} s");
+        assert_eq!(coordinator.ledger().view.members.contains_key(&3), !is_stuck, "after {second} s");
     }
 }
 
@@ -202,4 +202,36 @@ fn work_that_is_slow_wherever_it_is_done_gets_its_time_in_the_end() {
     for phase in [Phase::Ingest, Phase::Count, Phase::Publish] {
         assert_eq!(epoch_that_finishes(phase, 35, 35), Some(3), "in {phase}");
     }
+}
+
+/// Lets so many members stay busy with nothing to show for it, while the rest wait. Gives the warnings of a minute.
+fn stand_still(coordinator: &mut Coordinator, stuck: usize) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for now in (1..240).map(|quarter| Duration::from_millis(250 * quarter)) {
+        for node in 0..NODES {
+            let epoch = coordinator.ledger().view.epoch;
+            let own =
+                Report { epoch, waiting: node >= stuck, is_stuck: node < stuck && epoch > 1, ..Report::default() };
+            let proposals = report(coordinator, now, node, own);
+            commit(coordinator, now, proposals);
+        }
+        let effects = coordinator.on(now, Event::Tick);
+        warnings.extend(
+            effects.iter().filter_map(|it| if let Effect::Warn(text) = it { Some(text.clone()) } else { None }),
+        );
+        commit(coordinator, now, effects);
+    }
+    warnings
+}
+
+#[test]
+fn members_that_are_stuck_together_are_left_out_or_if_they_are_most_are_named() {
+    let mut coordinator = in_first_epoch();
+    stand_still(&mut coordinator, 2);
+    assert!(coordinator.ledger().view.members.keys().eq(&[2, 3]));
+
+    let mut coordinator = in_first_epoch();
+    let warnings = stand_still(&mut coordinator, 3);
+    assert_eq!(coordinator.ledger().view.epoch, 1);
+    assert!(warnings.len() == 1 && warnings[0].contains("nodes 0-2"), "{warnings:?}");
 }

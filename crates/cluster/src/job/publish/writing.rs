@@ -8,14 +8,18 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
 use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
+use tokio::time::timeout;
 
 use super::checksum::{self, combined};
 use super::folder::{self, cannot_write};
 use super::manifest::{Copy, Document, Part};
 use crate::job::crew::Crew;
+
+const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 /// One member's range of a file.
 pub(super) struct Text<'a> {
@@ -133,10 +137,13 @@ fn blame_out(crew: &Crew, cause: Interrupted) -> Interrupted {
     if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause }
 }
 
+/// One host may have to sync what all have written, so this is not held against it as lag. It has a limit of its own.
 fn sync(crew: &Crew, files: Vec<Arc<File>>) -> Result<()> {
+    let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
+    let limit = 2 * crew.roster.disk_patience() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
     let syncing = crew.station.scheduler.offload(move || files.iter().try_for_each(|file| file.sync_data()));
-    // This is no sign of a slow node: one host may have to sync what all have written.
-    crew.team.wait(syncing)?.map_err(|error| cannot_write(crew, error))
+    let hung = |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", crew.config().out.display()));
+    crew.team.wait(async { timeout(limit, syncing).await })?.map_err(hung)?.map_err(|error| cannot_write(crew, error))
 }
 
 /// Writes this member's pieces straight into the draft if it has that open, and otherwise sends them to their holders.
