@@ -106,5 +106,17 @@ one minimizer took the adapter's whole tail and 1.2 million k-mers. So k over 31
 - With 8 or 64 owners the sample is thin, and an adapter's partition of 700,000 k-mers escaped on three inputs of six. The busiest
   owner then had at most 1.07 times the mean of inserts, and the memory for it comes out of the budget.
 - At k=21 the 20 bases of `motif` hold whole cores, and the busiest of 1,000 owners gets 6 times the mean. It was 13 times.
-- With the simulator's `sorted` and 1,000 owners, `measure` gives the busiest 3.1 times the mean of bytes, and gave 2.9.
-  There each owner has one batch of its own to sample, and combining leaves a quarter of the usual bytes.
+
+## Sorted reads
+
+With the simulator's `sorted`, the busiest of 1,000 real nodes received 2.90 times the mean, against a bar of 2. That was
+one owner; the next had 1.25. It had no heavy slot, but it had the commonest core of a split adapter, whose few hundred
+variants every batch sends. Sorted reads magnify that twice: combining leaves a quarter of the usual bytes, and fills the
+sender's table several times a batch.
+
+| `measure sorted --owners 1000` | Busiest owner, bytes | Bytes a k-mer |
+|---|---|---|
+| As it was | 3.15 | 0.309 |
+| Combining every slot, since I first blamed those that had missed the mark. Not kept | 3.23 | 0.305 |
+| Holding the pieces back until the batch ends, on three seeds | 1.99 to 2.00 | 0.308 |
+| That, and splitting junction by junction when combining spares most of the job | 1.17 to 1.21 | 0.314 |

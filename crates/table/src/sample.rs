@@ -169,10 +169,11 @@ impl Sample {
         let mut cold = Sightings::default();
         self.slots.iter().zip(&heat).filter(|(_, heat)| **heat == Heat::Cold).for_each(|(slot, _)| cold.add(*slot));
         let usual_lone_share = cold.lone() / f64::from(cold.all.max(1));
+        let is_mostly_spared = 2.0 * total < self.slots.iter().map(|slot| f64::from(slot.all)).sum();
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
             if to_split[slot] {
-                let run = self.slots[slot].split_run(usual_lone_share, total);
+                let run = self.slots[slot].split_run(usual_lone_share, total, is_mostly_spared);
                 heat[slot] = Heat::Split(run);
                 // A record has half a window of junctions, and one more piece than it has boundaries between their runs.
                 split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
@@ -253,11 +254,18 @@ impl Sightings {
     }
 
     /// How many junctions stay together if the slot is split. Longer runs cost fewer bytes, but all the variants of a
-    /// repeat that share a core go one way.
-    fn split_run(&self, usual_lone_share: f64, total_load: f64) -> u8 {
+    /// repeat that share a core go one way. Even an adapter's are then a burden, if combining has spared most else, as
+    /// it does of sorted reads.
+    fn split_run(&self, usual_lone_share: f64, total_load: f64, is_mostly_spared: bool) -> u8 {
         match self.lone() {
             lone if lone < DISTINCT_SHARE_MIN * usual_lone_share * f64::from(self.all) => 1,
-            lone if lone < BULKY_SHARE * total_load => 3,
+            lone if lone < BULKY_SHARE * total_load => {
+                if is_mostly_spared {
+                    1
+                } else {
+                    3
+                }
+            }
             _ => 5,
         }
     }

@@ -42,6 +42,16 @@ fn a_minimizer_of_many_distinct_kmers_is_spread() {
     check(Profile::Motif);
 }
 
+/// Combining leaves so little of them that the pieces of an adapter, sent with every batch, can outweigh an owner's share.
+#[test]
+fn sorted_reads_are_spread_over_a_thousand_owners() {
+    let batches = job::batches(&Recipe::new(Profile::Sorted, 8_000_000, 1));
+    let plan = job::plan(&batches, 31, 1000, Remedies::default());
+    let piles = job::scatter(&plan, &batches, &job::place(&plan, 1000), Pile::add).unwrap();
+    let imbalance = job::imbalance(piles.iter().map(Pile::bytes));
+    assert!(imbalance <= 2.0, "{imbalance}");
+}
+
 #[test]
 fn a_split_minimizer_adds_little_to_the_bytes_sent() {
     let batches = job::batches(&Recipe::new(Profile::Motif, 500_000, 1));

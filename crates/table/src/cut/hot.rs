@@ -41,9 +41,10 @@ impl<const W: usize> Combiner<W> {
         self.by_home.len_bound() > held_max(plan)
     }
 
-    /// Gives all that is held back to `send(shard, record, times)`.
+    /// Gives what is held back to `send(shard, record, times)`. Pieces stay until the batch ends, if they have room:
+    /// sorted reads need several flushes, and each would send an adapter's commonest pieces to the same owner again.
     #[inline(never)]
-    pub fn flush(&mut self, plan: &Plan, mut send: impl FnMut(u32, Record<W>, u64)) {
+    pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, u64)) {
         let (pieces, mut ranks) = (&mut self.pieces_by_shard, Vec::new());
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
@@ -57,7 +58,9 @@ impl<const W: usize> Combiner<W> {
                 pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
             }
         });
-        pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+        if is_last {
+            pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+        }
     }
 }
 

@@ -157,7 +157,7 @@ impl<const W: usize> Sort for Sorter<W> {
                 || outlet.send_hot(block, hot, weight, routes),
             );
         });
-        outlet.flush(weight, routes);
+        outlet.flush(weight, routes, true);
         &outlet.streams
     }
 }
@@ -210,13 +210,13 @@ impl<const W: usize> Outlet<W> {
         for run in runs {
             self.combiner.add(run.home, block.record(run).trimmed(k));
             if self.combiner.is_full(&self.plan) {
-                self.flush(weight, routes);
+                self.flush(weight, routes, false);
             }
         }
     }
 
-    fn flush(&mut self, weight: u64, routes: &Routes) {
-        self.combiner.flush(&self.plan, |shard, record, times| {
+    fn flush(&mut self, weight: u64, routes: &Routes, is_last: bool) {
+        self.combiner.flush(&self.plan, is_last, |shard, record, times| {
             if routes.routed[shard as usize] {
                 record.encode(times * weight, self.plan.k(), &mut self.streams[shard as usize]);
             }
