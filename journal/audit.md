@@ -201,3 +201,48 @@ reads were a stream, of which those two held both copies, so the job rightly pau
 
 The rest of that check passed: 240 schedules, 16 scenarios, 10,000 seeds of the simulator and 600 of the council, three
 planted bugs, and 600 small hostile inputs against the reference. It also found a unit test of ranks deleted, which is replaced.
+
+## The check repeated after that fix
+
+A seventh reviewer, who wrote none of the code, on `0556013`, with fresh seeds and most checks side by side. Nothing was run
+twice to make it pass. No run gave a wrong count or contig, lost an acknowledged batch or panicked, but **three kinds of
+hang still do not end by themselves**, though none is silent.
+
+| Check | Seen |
+|---|---|
+| `checker/run`, from seed 1330000 | 200 of 200: 47,471 acknowledgements and 5,992,804 k-mers looked up. 27 jobs ended without contigs |
+| The same on a debug build, from seed 1340000 | 40 of 40 |
+| `checker/audit`, 100 Mb on 64 nodes, seed 13301 | 16 of 16, against the reference's known digest |
+| The simulator, from seed 800000 | 10,000 of 10,000: 9,285 published, and 715 failed loudly. The first half of these seeds was used on an older commit |
+| `checker/mutants/run`, from seed 1350000 | All three were caught, in 21, 8 and 13 of 24 schedules |
+| No fault, at a load of 170 to 220 on 32 cores: the default assembly of 20 Mb on 64 and 256 nodes, from plain files and from two gzip files, and on 64 nodes confined to 4 cores; unitigs of 100 Mb from two gzip files of 1.1 GB, on 8 and 64 nodes | 7 of 7 right, and none lists a fault |
+| No fault: two gzip files at 0.4 MB/s, one at 1.2 MB/s, a sync of 40 s, a stream that is idle for 45 s | 4 of 4 finished, and nobody was left out |
+| No fault: OUT written at 1 MB/s; every sync of OUT taking 100 s | Both finished, and each lost a publisher. The second took 231 s, since the limit cut off two syncs |
+
+Calls to files were again made to block for ever, on 2 Mb and 8 nodes unless said. Every job that finished gave the reference's
+contigs. Two jobs did not start because the script gave them another's addresses, and were started again on others.
+
+| Stuck | Seen |
+|---|---|
+| One node reading saved batches, or syncing `run.json` or the spectrum | Done in 11 to 13 s |
+| Two, three or four reading saved batches; two writing them; two of 4 nodes; twelve of 32 | Done in 21 to 24 s |
+| Three in turn, reading a gzip file or writing the draft | Done in 72 and 71 s |
+| The publisher, in its sync | Done in 127 s |
+| Three, in their first look at the input | The others named them, and failed after the pause limit |
+| Five or all of 8, two of 3, one of 2 | **They wait**, as promises.md says, and the right nodes are named every 30 s |
+| Each publisher in its sync, up to three | **No end in 420 s.** The limit grew from 50 s to 75, 112 and 167, and the first publisher was let back in and hung again: its program had ended, though its sync had not |
+| Two of 5, or four of 8, that hold both copies of some batches of a stream | **No end in 420 s, with a pause limit of 60.** See below |
+
+**A pause that never runs out.** The holders are left out, and the job pauses and names the batches. Since it is paused, it
+tries them again after 5 s. That epoch stands still for 20 to 30 s, which is long enough to pass for a calm one, so the pause
+limit starts afresh. Each log said "paused for up to 59 s" twelve times. In a third job the stream was submitted again, and it
+finished in 49 s. Promise 5 says that such a job fails in the end, and it does not.
+
+| Test | Verdict |
+|---|---|
+| The first form of `nodes_that_are_stuck_at_the_same_time_are_left_out_and_stay_out` | Wrong, since it demanded contigs without the only holders of some reads. But the job does not just pause: it goes round as above, and no test covers that now |
+| Its present form | As strict about leaving both out: it fails if no more than one in sixteen may be blamed. **It does not show that they stay out.** With a running program no longer reported as stuck, it passed 3 times of 3, and so did all 189 fault tests |
+| `no_mmer_has_the_greatest_rank` | Stricter, by reading: it bounds every m-mer in 1,938 layouts, where the old one tried homopolymers. It takes on trust that the hash stays below the grade |
+| `inflating` | It strikes as it says, and checks the result. But **it no longer fails with 5c4e089 undone** (seeds 13302 and 13303). Two sound readers are then left out, the doubled patience lets the third finish, and the verdict does not count who was left out |
+
+All 138 tests and modules that promises.md names exist.
