@@ -92,7 +92,7 @@ fn a_slow_barrier_names_the_node_that_it_waits_for() {
 
 /// Two nodes may hold both copies of a batch, so the reads are in files.
 #[test]
-fn nodes_that_are_stuck_at_the_same_time_are_left_out_and_stay_out() {
+fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     let mut job = Setup::nodes(5).without_stream().start();
     job.run_until([1, 3], Spot::COUNT);
     assert_eq!(job.survives_losing(&[1, 3]).per_node.len(), 3);

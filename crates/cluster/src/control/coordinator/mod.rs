@@ -168,7 +168,8 @@ impl Coordinator {
         let warning = self.watch_for_hold_ups(now, passed);
         let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
         let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
-        if is_calm && (reached > self.furthest || now - self.epoch_began > 3 * self.ledger.view.patience) {
+        let has_lasted = now - self.epoch_began > 3 * self.ledger.view.patience && !self.stands_still();
+        if is_calm && (reached > self.furthest || has_lasted) {
             self.furthest = self.furthest.max(reached);
             self.troubled_since = None;
         }

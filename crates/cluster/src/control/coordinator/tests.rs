@@ -6,6 +6,7 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::Terms;
+use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Beat, GATHERING, Hello, State};
 
 const NODES: usize = 4;
@@ -234,4 +235,21 @@ fn members_that_are_stuck_together_are_left_out_or_if_they_are_most_are_named() 
     let warnings = stand_still(&mut coordinator, 3);
     assert_eq!(coordinator.ledger().view.epoch, 1);
     assert!(warnings.len() == 1 && warnings[0].contains("nodes 0-2"), "{warnings:?}");
+}
+
+/// Each pause lets them back in, and each time the team stands still until they are left out again.
+#[test]
+fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
+    let mut coordinator = in_first_epoch();
+    for now in (1..1200).map(|quarter| Duration::from_millis(250 * quarter)) {
+        let view = coordinator.ledger().view.clone();
+        let state = if view.members.len() == NODES { State::Working } else { State::Paused("batches".to_owned()) };
+        for node in 0..NODES {
+            let own = Report { epoch: view.epoch, state: state.clone(), waiting: node >= 2, ..Report::default() };
+            let proposals = report(&mut coordinator, now, node, own);
+            commit(&mut coordinator, now, proposals);
+        }
+        tick(&mut coordinator, now);
+    }
+    assert!(matches!(coordinator.outcome(), Some(Outcome::Failed(reason)) if reason.contains("no headway")));
 }
