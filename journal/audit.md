@@ -174,8 +174,9 @@ reach, it was no witness of that batch. But once a forgery is acknowledged in a 
 node that comes back, and the job must start afresh. The two jobs without a leader had a voter put back to before it had a
 seat, which is as good as an empty disk.
 
-`checker/audit` has two more scenarios. `relapse` passed with seeds 3301 to 3305. `inflating` passed with 3301, and fails with
-5c4e089 undone. Its first form did not slow the second reader, which then caught up too soon to show that bug.
+`checker/audit` has two more scenarios. `relapse` passed with seeds 3301 to 3305. `inflating` passed with 3301, and at that
+time failed with 5c4e089 undone. It later stopped doing so, and has [a new assertion](#the-last-check) for that.
+Its first form did not slow the second reader, which then caught up too soon to show that bug.
 
 | Change to a test since `292e5c5` | As strict? |
 |---|---|
@@ -197,7 +198,8 @@ hang a job in silence. Both were old. Times are for 8 nodes on 2 Mb, and every j
 | Three nodes, one after another | 315 s | Each came back from the bench still stuck | A node stays out until its program has ended. 72 s |
 
 Whatever else stands still is now named in the log every 30 s. My first test of two stuck nodes failed, and was wrong: its
-reads were a stream, of which those two held both copies, so the job rightly paused. It now reads files.
+reads were a stream, of which those two held both copies, so the job could not finish. It now reads files. The job was right
+to pause, but it should then have failed, and went round for ever instead: the next section shows how.
 
 The rest of that check passed: 240 schedules, 16 scenarios, 10,000 seeds of the simulator and 600 of the council, three
 planted bugs, and 600 small hostile inputs against the reference. It also found a unit test of ranks deleted, which is replaced.
@@ -246,3 +248,35 @@ finished in 49 s. Promise 5 says that such a job fails in the end, and it does n
 | `inflating` | It strikes as it says, and checks the result. But **it no longer fails with 5c4e089 undone** (seeds 13302 and 13303). Two sound readers are then left out, the doubled patience lets the third finish, and the verdict does not count who was left out |
 
 All 138 tests and modules that promises.md names exist.
+
+## The last check
+
+An eighth reviewer, who wrote none of the code, on `a8e951e`, with fresh seeds. Nothing was run twice to make it pass. No run
+gave a wrong count or contig, lost an acknowledged batch or panicked.
+
+| Check | Seen |
+|---|---|
+| `checker/run`, from seed 1430000 | 200 of 200: 47,748 acknowledgements and 5,398,961 k-mers looked up. 34 jobs ended without contigs |
+| The same on a debug build, from seed 1440000 | 40 of 40 |
+| `checker/audit`, 100 Mb on 64 nodes, seed 14301 | 16 of 16, against the reference's known digest |
+| `inflating`, which now also demands that only the two killed nodes were lost | With 5c4e089 undone it fails again (seed 14302): a sound reader is left out |
+| The simulator, from seed 9100000 | 10,000 of 10,000: 9,303 published, and 697 failed loudly |
+| `checker/mutants/run`, from seed 1450000 | All three were caught, in 23, 5 and 13 of 24 schedules |
+| `sorted`, 10 Mb, on 8, 64 and 256 nodes: unitigs, `-k 31` and the default | 9 of 9 equal the reference. The last three were started twice, since the script first gave them a malformed `--memory` |
+
+Calls to files were made to block as before, on 2 Mb and 8 nodes unless said. All these jobs ended by themselves. Those that
+finished gave the reference's contigs, and in those that failed every node exited with 1 and there were none.
+
+| Stuck | `--pause-limit 60` | 120, the default |
+|---|---|---|
+| Two of 5, or four of 8, that hold both copies of some batches of a stream | Failed in 84 s | |
+| Four reading saved batches of files | Done in 21 s | |
+| Each publisher in its sync, up to three | Failed in 129 s | Failed in 240 s |
+| One publisher in its sync | **Failed in 129 s**; it used to finish | Done in 128 s |
+| Three in turn, reading a gzip file or writing the draft | **Failed in 72 and 73 s**; they used to finish | Done in 73 s |
+| None, but every sync of the contigs takes 100 s | **Failed in 128 s**; it used to finish | Done in 227 s |
+
+So the fix has a price: the time that it takes to find a stuck node now counts against the pause limit, and a job can fail
+just as it has left out the last of them. One such job was run again with nothing stuck, and finished.
+
+All 140 tests and modules that promises.md names exist.

@@ -240,6 +240,7 @@ def inflating(stage):
     stage.kill(list(readers), "gone")
     stage.wait("the rest of the file", crawl_to_scatter)
     stage.kill(readers[-1:], "gone")
+    stage.history.add("only the killed may be lost")
     stage.finish()
 
 

@@ -9,7 +9,8 @@ def check(events, truth):
     """Returns a list of (promise, what was seen). A closed stream is offered again only if both
     copies of a batch may be gone. So a lost batch shows as a job that does not finish, and one
     counted twice in the digest."""
-    checks = [(2, streams_add_up), (3, lookups_are_exact), (4, outputs_are_right), (5, ends_well)]
+    checks = [(2, streams_add_up), (3, lookups_are_exact), (4, outputs_are_right)]
+    checks += [(4, only_the_killed_are_lost), (5, ends_well)]
     return [(promise, seen) for promise, each in checks for seen in each(events, truth)]
 
 
@@ -31,6 +32,17 @@ def outputs_are_right(events, truth):
     for output in select(events, "output"):
         if output["digest"] != truth.digest:
             yield f"the results at {output['at']} s have digest {output['digest']}"
+
+
+def only_the_killed_are_lost(events, _truth):
+    if not select(events, "only the killed may be lost"):
+        return
+    kills = [fault for fault in select(events, "fault") if fault["kind"].startswith("kill")]
+    killed = {node for kill in kills for node in kill["nodes"]}
+    for settled in select(events, "settled"):
+        lost = [it["node"] for it in settled["noticed"] if it["node"] is not None]
+        if sorted(lost) != sorted(killed):
+            yield f"nodes {lost} were lost, though only {sorted(killed)} were killed"
 
 
 def ends_well(events, truth):
