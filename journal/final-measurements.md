@@ -3,6 +3,62 @@
 Against `baseline` (`cfd9efd`), in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
 are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
 
+## At `a8e951e`
+
+`wheat` 100 Mb, seed 65, with the commands given below for `0e9579a`. Every run of ours, the default assembly included,
+equals `thresh reference`. CPU time and memory are medians. This machine was slower than the others, for all three programs.
+
+| | Warm-up, s | Runs, s | Median, s | CPU s | GB |
+|---|---|---|---|---|---|
+| `baseline` | 3.29, 3.31 | 3.23, 3.27, 3.32, 3.24, 3.33, 3.25 | 3.26 | 84.2 | 5.9 |
+| `a8e951e` | 2.98, 2.80 | 3.00, 2.82, 2.92, 2.92, 2.91, 2.84 | 2.92 | 71.9 | 5.1 |
+| Cuttlefish 3.1 | 20.7 | 22.5, 22.6, 21.6 | 22.5 | 297 | 1.8 |
+| 16 nodes | 2.88 | 2.79, 2.96, 2.79 | 2.79 | 70.7 | 5.3 |
+| 16 nodes, one killed late in the scatter | 3.38 | 3.45, 3.47, 3.31 | 3.45 | 84.6 | 5.2 |
+| 16 nodes, one killed late in counting | 3.37 | 3.46, 3.36, 3.16 | 3.36 | 84.6 | 4.9 |
+| 16 gzip files | 3.12 | 3.14, 3.10, 2.96 | 3.10 | 73.4 | 5.2 |
+| 2 gzip files | 5.91 | 5.90, 5.91, 5.62 | 5.90 | 81.3 | 5.1 |
+| Default assembly | 9.78 | 10.01, 9.78, 9.37 | 9.78 | 235 | 5.1 |
+
+That is 11% less time than `baseline`, and 7.7 times Cuttlefish's speed on 0.24 of its CPU time. Losing a node costs 1.24
+times (bar 1.5), two gzip files 1.90 times sixteen (bar 2), and the default 3.4 times unitigs (bar 6).
+
+The README's contigs are from `wheat` 20 Mb, seed 63, one run of each tool. On `sorted` at 100 Mb, the busiest of 1,000 real
+nodes had 1.22 times the mean of both bytes and work, and of 64 nodes 1.03.
+
+## At `fb04019`
+
+Three small commits earlier, with seed 61, on a faster machine.
+
+| | Warm-up, s | Runs, s | Median, s | CPU s | GB |
+|---|---|---|---|---|---|
+| `baseline` | 2.22, 2.30 | 2.39, 2.34, 2.36, 2.28, 2.29, 2.41 | 2.35 | 59.9 | 5.8 |
+| `fb04019` | 2.06, 1.99 | 2.05, 2.00, 2.06, 2.07, 2.05, 2.00 | 2.05 | 50.1 | 5.1 |
+| Cuttlefish 3.1 | 15.6 | 15.2, 15.6, 15.4 | 15.4 | 212 | 1.8 |
+| 16 nodes | 2.10 | 2.05, 2.07, 2.05 | 2.05 | 51.0 | 5.2 |
+| 16 nodes, one killed late in the scatter | 2.41 | 2.37, 2.52, 2.46 | 2.46 | 61.2 | 5.1 |
+| 16 nodes, one killed late in counting | 2.45 | 2.41, 2.47, 2.42 | 2.42 | 61.3 | 4.9 |
+| 16 gzip files | 2.25 | 2.30, 2.24, 2.31 | 2.30 | 54.2 | 5.1 |
+| 2 gzip files | 4.25 | 4.20, 4.20, 4.12 | 4.20 | 57.4 | 5.1 |
+| Default assembly | 6.59 | 6.54, 6.53, 6.40 | 6.53 | 159 | 5.1 |
+
+By `bench/scale/scale.py`, with state on ext4; 500 Mb is seed 1, and 100 Mb seed 62. All equal the reference.
+
+| | Measured | Bar |
+|---|---|---|
+| 500 Mb on 8 nodes and on 1,000, s | 11.5, 10.8, 10.8; 23.7, 24.4, 24.1: 2.2 times | 3 |
+| Largest of the 1,000, MiB | 71.8, 71.6, 72.1 | 96 |
+| Their send buffer, insert message, and bytes a k-mer over both hops | 7.75 MiB, 58 KiB, 2.34 | 16, 16, 1.4 a hop |
+| Ten of them killed 3 s apart; the launcher restarted eight | 48.5 s, 77.8 MiB | |
+| 100 Mb on 1, 8, 64, 256 and 1,000 nodes, s | 2.55, 2.43, 3.06, 4.59, 9.76 | |
+| Busiest of 64 owners, bytes / work, on the worst of five inputs | 1.06 / 1.04 | 1.25 |
+| Of 1,000, on `skew`, `hot`, `motif` and `lopsided` | 1.28 / 1.23, 1.42 / 1.32, 1.18 / 1.24, 1.13 / 1.21 | 2 |
+| The same on `sorted` | **2.90** / 1.36, [since mended](sparser-minimizers.md#sorted-reads) | 2 |
+| `skew` against `wheat`, time | 0.98 on 8 nodes, 1.03 on 1,000 | 1.15 |
+| `noisy` against `wheat`, memory | 1.03 to 1.04 | 1.3 |
+| Bytes of memory an input base | 1.26 to 1.29 | 2 |
+| A quarter of the memory that nodes would like: time, and MiB. The page cache probably held the spill | 1.05 times; 114 of 176 | 2 |
+
 ## At `7577be5`
 
 `wheat` 100 Mb, seed 53, with the commands given below for `0e9579a`. Every run of ours, the default assembly included,

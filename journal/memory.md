@@ -112,10 +112,10 @@ the yardstick's generator. About a third of the runs have a node killed. Every j
 Before, on another seed and with two threads, `skew` unitigs at k=31 exceeded most limits from 56M to 68M, by up to 20%.
 `wheat` was accepted from 60, 78 and 92 MiB for the first three jobs, so no more is refused now.
 
-The sweep does not pass yet:
+That sweep did not pass:
 
 - **One run took 144 MiB of 136,** on `motif` with one thread and a node killed. Sixteen more with kills in chosen phases
-  took at most 108, and the cause is not known. I suspect a new sample that left the motif's minimizer unsplit.
+  took at most 108, and I wrongly suspected a new sample that left the motif's minimizer unsplit. See below.
 - Twice, on `noisy` with a kill, a job was refused three times in a row, each time with a greater figure.
 
 With `--without splitting`, `motif` has partitions of millions of k-mers. On four nodes the jobs kept their limits or
@@ -124,6 +124,22 @@ named a figure, but at k=63 and 136M one was still counting after ten minutes, i
 The main job took 40.5 to 42.8 CPU seconds in six runs, against 43.8 to 46.9 before, with other changes in between. At
 1,000 nodes and 500 Mb, in one run on a busy machine and from zstd files, the median node took 47 MiB and the largest 90.
 The seven largest were all among nodes 0 to 10, so their cause is not a giant partition.
+
+### The last overshoot
+
+Kills at random moments, and not in chosen phases, repeated it in 10 of 103 runs: whenever the fault came late in the first
+round. A trace showed 38 MiB resident from then on that nothing held. The program of the first epoch had got that memory
+for its kept shards, and the next epoch's program, on another thread, had freed it. mimalloc leaves such blocks to the
+thread that owns their pages, which sat idle in Tokio's pool. Each epoch's program now has a thread that ends with it.
+
+| `motif`, default assembly, 136M, one thread | Runs with a kill late in the first round | Fullest node, MiB |
+|---|---|---|
+| Before | at least 16 | 145 |
+| After | 25 | 113 |
+
+The sweep was then repeated at `fb04019`, with `--seed 79 --jobs unitigs-31,contigs-127,default --threads 1,2`. None of its 598
+runs took more than 0.84 of its limit, and every one that finished matched the reference. **It still exits with 1:** of 114
+refusals, two were of a figure that the job had itself asked for, both in the default assembly, whose later rounds can ask again.
 
 ## What is still only a model
 

@@ -33,3 +33,15 @@ Nor did larger frames help, which I had suspected at 100 hosts. In the scatter t
 Only a member below three quarters of the median pace gets less, and nobody gets more for being fast. So equal hosts keep
 equal shares, and the figures for [balance](hot-kmers.md) stand. The shedding is capped, so that no share grows by more than an
 eighth. There is no trial on one host, in a small job, or if any member is short of memory. The code is `job/count/pace.rs`.
+
+On a new set of 32 hosts and a new seed, in turns. All 13 runs gave the CRC-32 `ebdc6478`. The newer commit has other changes too.
+
+| Seconds | `292e5c5` | `fb04019` |
+|---|---|---|
+| Undisturbed | 21.6, 21.5, 23.3 | 20.5, 21.7, 22.3 |
+| Six busy loops on one host | 41.8, 36.4, 37.5 | 29.8, 29.3, 29.0 |
+| A node killed in the scatter, with its disk | | 24.3 |
+
+The busy host got 26 to 38% of the usual share. In each run two to six others got 53 to 74%, often the same ones, to no
+visible gain or loss. What is left of its cost is mostly in ingest, 7 s against 4, and in the graph phases and publishing,
+which are spread by hash and not by share. Both series together took about 38 core-hours.
