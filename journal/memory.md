@@ -134,7 +134,7 @@ thread that owns their pages, which sat idle in Tokio's pool. Each epoch's progr
 
 | `motif`, default assembly, 136M, one thread | Runs with a kill late in the first round | Fullest node, MiB |
 |---|---|---|
-| Before | at least 16 | 145 |
+| Before | 21 | 145 |
 | After | 25 | 113 |
 
 The sweep was then repeated at `fb04019`, with `--seed 79 --jobs unitigs-31,contigs-127,default --threads 1,2`. None of its 598
