@@ -23,6 +23,15 @@ equals `thresh reference`. CPU time and memory are medians. This machine was slo
 That is 11% less time than `baseline`, and 7.7 times Cuttlefish's speed on 0.24 of its CPU time. Losing a node costs 1.24
 times (bar 1.5), two gzip files 1.90 times sixteen (bar 2), and the default 3.4 times unitigs (bar 6).
 
+`wheat` 500 Mb, seed 1, on 16 nodes and another machine, with the losses of `bench/timing/losses.py`. All equal the reference.
+
+| | Runs, s | Median over the undisturbed | Bar |
+|---|---|---|---|
+| Undisturbed; the first met memory never used before | 16.6, 10.7, 10.3, 10.5, 10.3, 10.9 | | |
+| A node and its disk lost at 90% of counting | 13.9, 12.2, 12.1 | 1.15 | 1.5 |
+| The leader and its disk, halfway through publishing | 12.9, 12.1, 13.0 | 1.22 | 1.5 |
+| A node stopped at 90% of counting | 14.5, 14.4, 14.1 | 1.36 | 1.5, and 5 s |
+
 The README's contigs are from `wheat` 20 Mb, seed 63, one run of each tool. On `sorted` at 100 Mb, the busiest of 1,000 real
 nodes had 1.22 times the mean of both bytes and work, and of 64 nodes 1.03.
 

@@ -1,7 +1,8 @@
 # A thousand nodes on one machine
 
 `bench/scale/scale.py` on an idle machine of 32 cores, with state on disk. Inputs are the yardstick's unless said
-otherwise. Every run equals the reference. Times include starting and ending the processes.
+otherwise. Every run equals the reference. Times include starting and ending the processes. Later figures are in
+[the final measurements](final-measurements.md).
 
 | `wheat` 100 Mb, nodes | Wall s | CPU s | Messages | Connections | Barrier, ms | Leader's messages a second | Peak MiB |
 |---|---|---|---|---|---|---|---|
