@@ -1,6 +1,6 @@
 //! What a node remembers of the ledger, in case old copies of the voters' disks undo it.
 //!
-//! Every node notes the [`Milestones`] that its bulletins show, and tells each new leader, who restores what the ledger
+//! Every node keeps a [`Recollection`] of what its bulletins show, and tells each new leader, who restores what the ledger
 //! lacks. Only a job with streams has anything in its ledger that cannot be made again, so only there do the notes go
 //! to disk. They are a second line of defence: nothing waits for them, and a failure to keep them is no fault.
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::platform::Disk;
-use crate::protocol::messages::{Bulletin, Milestones};
+use crate::protocol::messages::{Bulletin, Recollection};
 use crate::source::Source;
 use crate::store::Store;
 
@@ -20,8 +20,8 @@ const PAGES: [&str; 2] = ["diary-0", "diary-1"];
 pub(crate) struct Diary {
     store: Arc<Store>,
     /// What earlier processes wrote, each with its job.
-    found: Vec<(u64, Milestones)>,
-    heard: Mutex<Milestones>,
+    found: Vec<(u64, Recollection)>,
+    heard: Mutex<Recollection>,
 }
 
 impl Diary {
@@ -33,22 +33,22 @@ impl Diary {
     }
 
     /// All that this node knows of `job`, which is the only one whose bulletins it hears.
-    pub fn milestones(&self, job: u64) -> Milestones {
+    pub fn recollection(&self, job: u64) -> Recollection {
         let mut all = self.heard.lock().clone();
         self.found.iter().filter(|(of, _)| *of == job).for_each(|(_, found)| all.merge(found));
         all
     }
 
     pub fn hear(&self, bulletin: &Bulletin) {
-        self.heard.lock().merge(&Milestones::of(bulletin));
+        self.heard.lock().merge(&Recollection::of(bulletin));
     }
 
     /// Writes down what is heard, for as long as there are bulletins.
     pub async fn keep(self: Arc<Self>, mut bulletins: watch::Receiver<Bulletin>) {
-        let (mut written, mut pages) = (Milestones::default(), PAGES.into_iter().cycle());
+        let (mut written, mut pages) = (Recollection::default(), PAGES.into_iter().cycle());
         while bulletins.changed().await.is_ok() {
             let Bulletin { job, sources, roster, .. } = bulletins.borrow_and_update().clone();
-            let latest = self.milestones(job);
+            let latest = self.recollection(job);
             if latest == written || !sources.is_some_and(|sources| sources.iter().any(Source::is_stream)) {
                 continue;
             }

@@ -202,7 +202,7 @@ impl Follower {
             location: location.clone(),
             inputs: inputs.clone(),
             out: hash_of(&out.as_os_str().as_encoded_bytes()),
-            milestones: job.map(|job| self.diary.milestones(job)).unwrap_or_default(),
+            recollection: job.map(|job| self.diary.recollection(job)).unwrap_or_default(),
         });
         let sources_version = known.sources.map(|_| known.sources_version);
         let is_stuck = self.store.sync_age() > LEAST_PATIENCE || !known.admitted && self.progress.is_program_running();

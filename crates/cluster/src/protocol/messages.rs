@@ -62,18 +62,18 @@ pub(crate) struct Hello {
     /// A digest of the path of its OUT.
     pub out: u64,
     /// What it has heard of that job. A ledger from old disks may be behind it.
-    pub milestones: Milestones,
+    pub recollection: Recollection,
 }
 
 /// The facts in the ledger that nodes and clients rely on never to be undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Milestones {
+pub(crate) struct Recollection {
     pub epoch: u64,
     pub trusted: u64,
     pub closed: BTreeMap<SourceId, Extent>,
 }
 
-impl Milestones {
+impl Recollection {
     pub fn of(bulletin: &Bulletin) -> Self {
         let sources = bulletin.sources.iter().flat_map(|sources| sources.iter());
         let closed = sources.filter_map(|source| Some((source.id, source.closed?))).collect();

@@ -70,7 +70,7 @@ impl Coordinator {
         }
         self.liveness.expect(node, now);
         self.last_arrival = now;
-        self.recalled.merge(&hello.milestones);
+        self.recalled.merge(&hello.recollection);
         let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
         self.followers.insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report });
         Ok(())

@@ -22,7 +22,7 @@ use self::liveness::Liveness;
 use self::strikes::Strikes;
 use crate::config::{Config, Location};
 use crate::protocol::ledger::{Command, Ledger};
-use crate::protocol::messages::{Milestones, Phase, Report, beat_interval};
+use crate::protocol::messages::{Phase, Recollection, Report, beat_interval};
 use crate::source::Declared;
 
 /// A leader is replaced only after a silence, which counts against it as a member too.
@@ -83,7 +83,7 @@ pub(crate) struct Coordinator {
     ledger: Arc<Ledger>,
     followers: BTreeMap<usize, Follower>,
     /// All that nodes have said they heard from earlier leaders. Only old disks can leave the ledger behind it.
-    recalled: Milestones,
+    recalled: Recollection,
     liveness: Liveness,
     strikes: Strikes,
     /// Members of the present view that are to be left out, and why.
@@ -122,7 +122,7 @@ impl Coordinator {
             config,
             ledger,
             followers: BTreeMap::new(),
-            recalled: Milestones::default(),
+            recalled: Recollection::default(),
             liveness,
             strikes: Strikes::default(),
             lost: BTreeMap::new(),

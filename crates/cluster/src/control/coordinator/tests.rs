@@ -45,7 +45,7 @@ fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect
 }
 
 fn report(coordinator: &mut Coordinator, now: Duration, node: usize, report: Report) -> Vec<Effect> {
-    recall(coordinator, now, node, report, Milestones::default())
+    recall(coordinator, now, node, report, Recollection::default())
 }
 
 fn recall(
@@ -53,11 +53,11 @@ fn recall(
     now: Duration,
     node: usize,
     report: Report,
-    milestones: Milestones,
+    recollection: Recollection,
 ) -> Vec<Effect> {
     let hello = Hello {
         out: 0,
-        milestones,
+        recollection,
         job: coordinator.ledger().job,
         terms: coordinator.terms.clone(),
         location: Location::default(),
@@ -160,8 +160,8 @@ fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_and_trust_from_any_node(
     for (epoch, trusted) in [(6, 5), (6, 6), (1, 1)] {
         let mut coordinator = in_first_epoch();
         coordinator.followers.remove(&3);
-        let milestones = Milestones { epoch, trusted, closed: [].into() };
-        let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), milestones);
+        let recollection = Recollection { epoch, trusted, closed: [].into() };
+        let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), recollection);
         commit(&mut coordinator, Duration::ZERO, proposals);
         assert_eq!((coordinator.ledger().view.epoch, coordinator.ledger().trusted), (epoch + 1, trusted));
     }
