@@ -35,10 +35,11 @@ impl Record {
     /// Every seed begins with the same first entry, so it need not be synced before the first election.
     pub fn founding(rank: Rank, seeds: &[Rank]) -> Self {
         let voters = seeds.iter().map(|&seed| SeatId::founding(seed)).collect();
-        let nobody = SeatId::default();
+        // Unlike `SeatId::NOBODY`, this is above no seat.
+        let least = SeatId::default();
         let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
-        let first = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: nobody }, 0), payload };
-        Self { vote: Some(Vote::new(0, nobody)), log: vec![first], ..Self::empty(SeatId::founding(rank)) }
+        let first = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: least }, 0), payload };
+        Self { vote: Some(Vote::new(0, least)), log: vec![first], ..Self::empty(SeatId::founding(rank)) }
     }
 
     pub fn last_log(&self) -> Option<LogId> {
@@ -50,7 +51,7 @@ impl Record {
     }
 
     /// In the log or the checkpoint.
-    pub fn last_entry(&self) -> Option<LogId> {
+    fn last_entry(&self) -> Option<LogId> {
         self.last_log().max(self.last_checkpointed())
     }
 

@@ -31,11 +31,7 @@ pub(crate) struct Revival {
 impl Revival {
     /// `contenders` are the seats that would win an election.
     pub fn new(dormant: &[&SeatReport], contenders: &[&SeatReport], vote: Option<LeaderId>) -> Self {
-        let is_ahead = |other: &&&SeatReport| {
-            dormant
-                .iter()
-                .any(|seat| seat.last_log < other.last_log && seat.allegiance.admits(other.allegiance.charter))
-        };
+        let is_ahead = |other: &&&SeatReport| dormant.iter().any(|seat| seat.can_learn_from(other));
         let tutor = contenders.iter().filter(is_ahead).max_by_key(|seat| seat.last_log).map(|seat| seat.id);
         Self { seats: dormant.iter().map(|seat| seat.id).collect(), tutor, vote }
     }
@@ -54,12 +50,16 @@ pub(crate) async fn fetch_record(caller: &Caller, id: SeatId) -> Option<Record> 
     }
 }
 
+impl SeatReport {
+    fn can_learn_from(&self, other: &Self) -> bool {
+        self.last_log < other.last_log && self.allegiance.admits(other.allegiance.charter)
+    }
+}
+
 impl Record {
     pub fn revive(&mut self, tutor: Option<&Record>, vote: Option<LeaderId>) {
         self.raise_vote(vote.max(tutor.and_then(Record::voted_for)));
-        let is_ahead = |tutor: &&Record| {
-            self.last_entry() < tutor.last_entry() && self.allegiance().admits(tutor.allegiance().charter)
-        };
+        let is_ahead = |tutor: &&Record| self.report(false).can_learn_from(&tutor.report(false));
         if let Some(tutor) = tutor.filter(is_ahead) {
             *self = Self { id: self.id, vote: self.vote, ..tutor.clone() };
         }

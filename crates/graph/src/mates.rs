@@ -50,7 +50,7 @@ pub(crate) struct Mates<const W: usize> {
     meetings: Vec<Meeting>,
     /// By end: the first end seen at its junction while grouping, and then its mate.
     pub mates: Vec<u32>,
-    /// The ends without a mate, unless the partition is large.
+    /// The ends without a mate.
     pub starts: Vec<u32>,
 }
 
