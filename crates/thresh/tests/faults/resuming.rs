@@ -53,20 +53,20 @@ fn change_the_middle(job: &Job) {
     file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
 }
 
-#[test]
-fn a_file_that_has_grown_is_refused() {
-    let mut job = interrupted(Spot::COUNT);
+fn grow_and_resume(mut job: Job) {
     fs::write(job.path(FILE), [SAMPLE.text(FILE), SAMPLE.text(STREAM)].concat()).unwrap();
     job.start_all();
     job.fails_saying(&[FILE, "has changed"]);
 }
 
 #[test]
+fn a_file_that_has_grown_is_refused() {
+    grow_and_resume(interrupted(Spot::COUNT));
+}
+
+#[test]
 fn a_file_that_has_grown_before_most_of_it_was_read_is_refused() {
-    let mut job = interrupted(Spot::INGEST);
-    fs::write(job.path(FILE), [SAMPLE.text(FILE), SAMPLE.text(STREAM)].concat()).unwrap();
-    job.start_all();
-    job.fails_saying(&[FILE, "has changed"]);
+    grow_and_resume(interrupted(Spot::INGEST));
 }
 
 #[test]
