@@ -280,3 +280,6 @@ So the fix has a price: the time that it takes to find a stuck node now counts a
 just as it has left out the last of them. One such job was run again with nothing stuck, and finished.
 
 All 140 tests and modules that promises.md names exist.
+
+The test of two stuck nodes is now also back with its first workload, a stream, and demands that the job fail by itself:
+`stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job`. It passed 32 times of 32, run at once, in 48 to 49 s.

@@ -97,3 +97,11 @@ fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     job.run_until([1, 3], Spot::COUNT);
     assert_eq!(job.survives_losing(&[1, 3]).per_node.len(), 3);
 }
+
+/// The pause outlasts their first time on the bench, so they come back, still stuck, before it runs out.
+#[test]
+fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job() {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(5) }.start();
+    job.run_until([1, 3], Spot::COUNT);
+    job.fails_saying(&["no headway"]);
+}
