@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Frame>, &[u8])| {
     });
     let (scheduler, gauges) = (Arc::new(Threads), Arc::default());
     let team =
-        Team::new(Setup { rank, grid, threads: 1, send_budget: 4096, patience: PATIENCE, scheduler, gauges }, near);
+        Team::new(Setup { rank, grid, threads: 1, send_budget: 4096, link_timeout: PATIENCE, scheduler, gauges }, near);
     // Links that wait for a later step no longer watch for silence.
     let interrupter = team.interrupter();
     team.spawn(async move {
@@ -40,8 +40,8 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Frame>, &[u8])| {
         interrupter.interrupt(thresh_exchange::Interrupted::Dissolved);
     });
     for _ in 0..2 {
-        let Ok(parcels) = team.exchange(|post| post.send(0, 0, b"x")) else { return };
-        assert!(parcels.iter().all(|parcel| parcel.from < SIZE));
+        let Ok(messages) = team.exchange(|post| post.send(0, 0, b"x")) else { return };
+        assert!(messages.iter().all(|message| message.from < SIZE));
         let Ok(_) = team.all_gather(String::new()) else { return };
     }
 });

@@ -146,7 +146,7 @@ impl Epochs {
         }
         let (scheduler, gauges) = (self.station.scheduler.clone(), self.station.gauges.clone());
         let (threads, send_budget) = (config.threads, config.send_budget);
-        Ok(Team::new(Setup { rank, grid, threads, send_budget, patience, scheduler, gauges }, links))
+        Ok(Team::new(Setup { rank, grid, threads, send_budget, link_timeout: patience, scheduler, gauges }, links))
     }
 
     fn start_program(

@@ -14,7 +14,7 @@
 
 use thresh_exchange::Grid;
 use thresh_rules::Options;
-use thresh_table::{Budget, Shortage, shard_bytes, stashed_bytes, table_bytes, wire_bytes};
+use thresh_table::{Budget, Shortage, buffered_bytes, shard_bytes, table_bytes, wire_bytes};
 
 use crate::config::Config;
 
@@ -26,7 +26,7 @@ const PROCESS_BYTES: u64 = 20 * MIB;
 const BYTES_PER_MEMBER: u64 = 8 << 10;
 /// What a link holds in TLS and in the frame being read, if it is busy.
 const BYTES_PER_LINK: u64 = 192 << 10;
-/// A batch of the default size, as text or as parcels; or else two hash tables and a shard's distinct super-k-mers.
+/// A batch of the default size, as text or as messages; or else two hash tables and a shard's distinct super-k-mers.
 const BYTES_PER_THREAD: u64 = 10 * MIB;
 /// The same for each further word in a k-mer.
 const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
@@ -158,7 +158,7 @@ impl Workload {
         self.threads as u64 * WORK_PER_SHARD_BYTE * shard_bytes
     }
 
-    /// The most of a budget that hash tables may lease. One large partition would otherwise have them hold, for the
+    /// The most of a budget that hash tables may reservation. One large partition would otherwise have them hold, for the
     /// rest of the round, what the kept shards need.
     pub(crate) fn tables_max(&self, k: usize, budget: u64) -> u64 {
         self.tables_bytes(k).max(budget.saturating_sub(self.kept_bytes(k)))
@@ -166,7 +166,7 @@ impl Workload {
 
     /// A guess at the size of its fragments.
     pub(crate) fn fragment_bytes(&self) -> u64 {
-        self.pile_bytes(self.k()) / WIRE_PER_FRAGMENT_BYTE
+        self.bins_bytes(self.k()) / WIRE_PER_FRAGMENT_BYTE
     }
 
     /// The peak of the graph phases, with the fragments themselves.
@@ -207,8 +207,8 @@ impl Workload {
 
     /// The most that a round asks of the budget. Kept shards take the place of the super-k-mers as those are counted.
     fn round_bytes(&self, k: usize) -> u64 {
-        let pile = (self.pile_bytes(k) as f64 * (1.0 - self.share_spared)) as u64;
-        let scattering = pile + self.work_bytes(shard_bytes(k, self.kmers_at(k), self.nodes));
+        let bins = (self.bins_bytes(k) as f64 * (1.0 - self.share_spared)) as u64;
+        let scattering = bins + self.work_bytes(shard_bytes(k, self.kmers_at(k), self.nodes));
         let counting = self.kept_bytes(k) + self.tables_bytes(k);
         let walking = self.graph_bytes(self.fragment_bytes()) + self.kept_bytes(k).max(self.fragment_bytes());
         scattering.max(counting).max(walking)
@@ -221,11 +221,11 @@ impl Workload {
     fn kept_bytes(&self, k: usize) -> u64 {
         let keeps_shards = !self.options.unitigs || self.options.min_count.is_none();
         let like_k = if k < K_OF_GUESSING { k } else { K_OF_EQUAL_KEEPING };
-        if keeps_shards { stashed_bytes(self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE) } else { 0 }
+        if keeps_shards { buffered_bytes(self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE) } else { 0 }
     }
 
     /// One node's super-k-mers.
-    fn pile_bytes(&self, k: usize) -> u64 {
+    fn bins_bytes(&self, k: usize) -> u64 {
         wire_bytes(k, self.kmers_at(k)) / self.nodes as u64
     }
 

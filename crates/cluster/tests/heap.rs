@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use thresh_dna::Stretches;
 use thresh_graph::{Compactor, Fragments};
-use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Shortage, Stash};
+use thresh_table::{
+    Bins, Budget, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shortage, SpillBuffer,
+};
 
 const MIB: usize = 1 << 20;
 /// A thread's own memory, with tables of no size: what a compactor keeps, and small change.
@@ -53,21 +55,21 @@ fn peak_of(work: impl FnOnce()) -> usize {
 }
 
 /// The first shard of a random sequence, under a plan for next to no input. Its one partition is a giant.
-fn giant(budget: &Arc<Budget>) -> (Plan, Pile) {
+fn giant(budget: &Arc<Budget>) -> (Plan, Bins) {
     let plan = Sample::new(31, 0, 1).into_plan(Remedies::default());
     let mut packed = vec![0; BASES / 4 + Stretches::PADDING];
     fastrand::Rng::with_seed(1).fill(&mut packed);
     let spans: Vec<_> = (0..BASES as u32).step_by(1000).map(|start| start..start + 1000).collect();
-    let lanes: Vec<_> = (0..plan.shards()).map(|shard| (shard == 0).then_some(0)).collect();
-    let (pile, routes) = (Pile::new(&plan, &[0], budget), Routes::new(&plan, &lanes, 1));
+    let destinations: Vec<_> = (0..plan.shards()).map(|shard| (shard == 0).then_some(0)).collect();
+    let (bins, routes) = (Bins::new(&plan, &[0], budget), Routes::new(&plan, &destinations, 1));
     let stretches = Stretches { packed: &packed, spans: &spans };
-    Cutter::new(&plan).cut(stretches, Origin::Reads, &routes, |_, parcel| pile.add(parcel)).unwrap();
-    (plan, pile)
+    Cutter::new(&plan).cut(stretches, Origin::Reads, &routes, |_, message| bins.add(message)).unwrap();
+    (plan, bins)
 }
 
-fn count_and_compact(plan: &Plan, pile: &Pile) -> io::Result<Fragments> {
+fn count_and_compact(plan: &Plan, bins: &Bins) -> io::Result<Fragments> {
     let (mut compactor, mut fragments) = (Compactor::<1>::new(31), Fragments::default());
-    Counter::<1>::new(plan).count(pile, 0, 1, Keep::Nothing, |solids| {
+    Counter::<1>::new(plan).count(bins, 0, 1, Keep::Nothing, |solids| {
         assert!(solids.len() > 100_000);
         compactor.compact(solids, &mut fragments)
     })?;
@@ -78,13 +80,14 @@ fn count_and_compact(plan: &Plan, pile: &Pile) -> io::Result<Fragments> {
 fn a_giant_partition_is_compacted_within_a_budget_that_was_full() {
     let (dir, budget_bytes) = (tempfile::tempdir().unwrap(), 8 * MIB);
     let budget = Arc::new(Budget::new(budget_bytes as u64, dir.path()));
-    let (plan, pile) = giant(&budget);
+    let (plan, bins) = giant(&budget);
     let peak = peak_of(|| {
         let content = |number: u8| vec![number; 100_000];
-        let stashes: Vec<_> = (0..100).map(|number| Stash::new(content(number).into(), &budget).unwrap()).collect();
+        let buffers: Vec<_> =
+            (0..100).map(|number| SpillBuffer::new(content(number).into(), &budget).unwrap()).collect();
         assert!(budget.spilled_bytes() > 0, "the budget is full");
-        count_and_compact(&plan, &pile).unwrap();
-        assert!((0..).zip(&stashes).all(|(number, stash)| *stash.bytes().unwrap() == content(number)));
+        count_and_compact(&plan, &bins).unwrap();
+        assert!((0..).zip(&buffers).all(|(number, stash)| *stash.bytes().unwrap() == content(number)));
     });
     assert!(peak <= budget_bytes + OWN_BYTES, "{peak} bytes were taken");
 }
@@ -93,9 +96,9 @@ fn a_giant_partition_is_compacted_within_a_budget_that_was_full() {
 fn one_that_cannot_fit_is_refused_before_it_takes_the_memory_and_is_counted_with_more() {
     let dir = tempfile::tempdir().unwrap();
     let count_with = |bytes: u64| {
-        let (plan, pile) = giant(&Arc::new(Budget::new(bytes, dir.path()).with_charges_up_to(bytes)));
+        let (plan, bins) = giant(&Arc::new(Budget::new(bytes, dir.path()).with_charges_up_to(bytes)));
         let mut counted = None;
-        let peak = peak_of(|| counted = Some(count_and_compact(&plan, &pile)));
+        let peak = peak_of(|| counted = Some(count_and_compact(&plan, &bins)));
         assert!(peak <= bytes as usize + OWN_BYTES, "{peak} bytes were taken, of {bytes}");
         counted.unwrap()
     };

@@ -2,19 +2,19 @@
 //!
 //! ```text
 //! frame   = length of the rest: u32, number on the link: u32, step: u32, kind: u8, body
-//! parcels = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
+//! messages = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
 //! ```
 
 /// The length prefix.
 pub(crate) const PREFIX: usize = 4;
 /// The prefix and the header.
 pub(crate) const OVERHEAD: usize = PREFIX + 9;
-pub(crate) const PARCEL_OVERHEAD: usize = 16;
+pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    Parcels,
-    /// The link's last parcels in this step, if any.
+    Messages,
+    /// The link's last messages in this step, if any.
     End,
     /// A value on its way up or down the tree.
     Value,
@@ -51,12 +51,12 @@ impl<'a> Frame<'a> {
         let number = u32::from_le_bytes(take(&mut body)?);
         let step = u32::from_le_bytes(take(&mut body)?);
         let [kind] = take(&mut body)?;
-        let kind = *[Kind::Parcels, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
+        let kind = *[Kind::Messages, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
         Some(Self { number, step, kind, body })
     }
 }
 
-/// A parcel with its addresses.
+/// A message with its addresses.
 #[derive(Clone, Copy)]
 pub(crate) struct Envelope<'a> {
     pub from: usize,
@@ -67,7 +67,7 @@ pub(crate) struct Envelope<'a> {
 
 impl<'a> Envelope<'a> {
     pub fn size(&self) -> usize {
-        PARCEL_OVERHEAD + self.bytes.len()
+        MESSAGE_OVERHEAD + self.bytes.len()
     }
 
     pub fn write(&self, frame: &mut Vec<u8>) {
@@ -79,11 +79,11 @@ impl<'a> Envelope<'a> {
     pub fn write_head(&self, frame: &mut Vec<u8>) {
         frame.extend_from_slice(&(self.from as u16).to_le_bytes());
         frame.extend_from_slice(&(self.to as u16).to_le_bytes());
-        frame.extend_from_slice(&u32::try_from(self.bytes.len()).expect("a parcel is under 4 GiB").to_le_bytes());
+        frame.extend_from_slice(&u32::try_from(self.bytes.len()).expect("a message is under 4 GiB").to_le_bytes());
         frame.extend_from_slice(&self.tag.to_le_bytes());
     }
 
-    /// Takes the next parcel off a frame's body.
+    /// Takes the next message off a frame's body.
     pub fn read(body: &mut &'a [u8]) -> Option<Self> {
         let from = u16::from_le_bytes(take(body)?).into();
         let to = u16::from_le_bytes(take(body)?).into();

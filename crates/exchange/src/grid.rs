@@ -1,12 +1,12 @@
 //! Who is linked to whom.
 //!
-//! Nodes fill a grid row by row. A parcel goes along its sender's row to its receiver's column, then along that
+//! Nodes fill a grid row by row. A message goes along its sender's row to its receiver's column, then along that
 //! column. With a single row this is direct sending; with a square, each node has about 2√n links. Senders in a short
 //! last row borrow a full row for the columns that theirs lacks.
 
 use serde::{Deserialize, Serialize};
 
-/// How parcels travel.
+/// How messages travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
     /// Whichever suits the size of the team.
@@ -21,10 +21,10 @@ pub enum Routing {
 /// The largest team that sends directly: see `journal/routing.md`.
 const MOST_DIRECT: usize = 100;
 
-/// The leg of a parcel's way that a link serves.
+/// The leg of a message's way that a link serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hop {
-    /// To the receiver's column, from where the parcel may be relayed.
+    /// To the receiver's column, from where the message may be relayed.
     First,
     /// Along that column, to the receiver.
     Second,
@@ -55,7 +55,7 @@ impl Grid {
         (0..self.size).filter(|&peer| peer != rank && (sends_to(rank, peer) || sends_to(peer, rank))).collect()
     }
 
-    /// The node to which `from` hands a parcel for `to`.
+    /// The node to which `from` hands a message for `to`.
     pub(crate) fn next(&self, from: usize, to: usize) -> usize {
         let column = to % self.columns;
         if from % self.columns == column {
@@ -101,7 +101,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_parcel_arrives_in_two_hops_over_links_that_exist() {
+    fn every_message_arrives_in_two_hops_over_links_that_exist() {
         for size in (1..70).chain([997, 1000]) {
             let grid = Grid::new(size, Routing::TwoHop);
             let peers: Vec<_> = (0..size).map(|rank| grid.peers(rank)).collect();

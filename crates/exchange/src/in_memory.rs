@@ -32,8 +32,11 @@ impl Team {
             }
         }
         let team = |(rank, pipes)| {
-            let (patience, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
-            Team::new(Setup { rank, grid, threads, send_budget, patience, scheduler, gauges: Arc::default() }, pipes)
+            let (link_timeout, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
+            Team::new(
+                Setup { rank, grid, threads, send_budget, link_timeout, scheduler, gauges: Arc::default() },
+                pipes,
+            )
         };
         let teams: Vec<Team> = pipes.into_iter().enumerate().map(team).collect();
         let run = |team| {
@@ -62,19 +65,19 @@ mod tests {
     }
 
     #[test]
-    fn every_parcel_arrives_once_and_in_its_own_step() {
+    fn every_message_arrives_once_and_in_its_own_step() {
         let content = |from: usize, to: usize, tag: u64| vec![(from * 16 + to) as u8; tag as usize * 37 % 3000];
         for grid in grids() {
             Team::run_on_grid(grid, 3, 4096, |team| {
                 for step in 0..4 {
                     let tags = 50 * step..50 * step + 50;
-                    let parcels = team.exchange(|post| {
+                    let messages = team.exchange(|post| {
                         let send = |tag| {
                             (0..team.size()).try_for_each(|to| post.send(to, tag, &content(team.rank(), to, tag)))
                         };
                         team.map(tags.clone().collect(), send).map(drop)
                     });
-                    let mut got: Vec<_> = parcels.unwrap().into_iter().map(|p| (p.from, p.tag, p.bytes)).collect();
+                    let mut got: Vec<_> = messages.unwrap().into_iter().map(|p| (p.from, p.tag, p.bytes)).collect();
                     got.sort();
                     let from = |from| tags.clone().map(move |tag| (from, tag, content(from, team.rank(), tag)));
                     assert_eq!(got, (0..team.size()).flat_map(from).collect::<Vec<_>>());
@@ -84,34 +87,35 @@ mod tests {
     }
 
     #[test]
-    fn parcels_that_overfill_a_pipe_arrive_whole_among_small_ones() {
+    fn messages_that_overfill_a_pipe_arrive_whole_among_small_ones() {
         let content =
             |from: usize, tag: u64| vec![from as u8 + tag as u8; [PIPE_BYTES + 9, 10, 150_000][tag as usize % 3]];
         for routing in [Routing::Direct, Routing::TwoHop] {
             Team::run_on_grid(Grid::new(4, routing), 3, 4 << 20, |team| {
                 for step in 0..4 {
                     let tags = 9 * step..9 * step + 9;
-                    let parcels = team.exchange(|post| {
+                    let messages = team.exchange(|post| {
                         let send = |tag| (0..4).try_for_each(|to| post.send(to, tag, &content(team.rank(), tag)));
                         team.map(tags.clone().collect(), send).map(drop)
                     });
-                    let is_right = |it: &&crate::Parcel| tags.contains(&it.tag) && it.bytes == content(it.from, it.tag);
-                    assert_eq!(parcels.unwrap().iter().filter(is_right).count(), 4 * 9);
+                    let is_right =
+                        |it: &&crate::Message| tags.contains(&it.tag) && it.bytes == content(it.from, it.tag);
+                    assert_eq!(messages.unwrap().iter().filter(is_right).count(), 4 * 9);
                 }
             });
         }
     }
 
     #[test]
-    fn a_light_exchange_delivers_every_parcel_in_two_frames_a_node() {
+    fn a_light_exchange_delivers_every_message_in_two_frames_a_node() {
         let content = |from: usize, to: usize| vec![(from * 16 + to) as u8; (from + 2 * to) % 5];
         for grid in grids() {
             let ranks = || 0..grid.size();
             let posted: usize = ranks().flat_map(|from| ranks().map(move |to| content(from, to).len())).sum();
             let frames = Team::run_on_grid(grid, 1, 4096, |team| {
-                let parcels = ranks().map(|to| (to, content(team.rank(), to))).collect();
-                let (parcels, bytes) = team.exchange_light(parcels).unwrap();
-                let mut got: Vec<_> = parcels.into_iter().map(|parcel| (parcel.from, parcel.bytes)).collect();
+                let messages = ranks().map(|to| (to, content(team.rank(), to))).collect();
+                let (messages, bytes) = team.exchange_light(messages).unwrap();
+                let mut got: Vec<_> = messages.into_iter().map(|message| (message.from, message.bytes)).collect();
                 got.sort();
                 assert_eq!(got, ranks().map(|from| (from, content(from, team.rank()))).collect::<Vec<_>>());
                 assert_eq!(bytes, posted as u64);
@@ -149,7 +153,7 @@ mod tests {
     #[test]
     fn a_slow_receiver_holds_its_senders_within_their_budget() {
         const BUDGET: usize = 64 << 10;
-        const PARCELS: usize = 2000;
+        const MESSAGES: usize = 2000;
         struct Slow(AtomicUsize);
         impl Sink for Slow {
             fn accept(&self, _: usize, _: u64, _: &[u8]) -> std::io::Result<()> {
@@ -161,11 +165,11 @@ mod tests {
         }
         let sink = Arc::new(Slow(AtomicUsize::new(0)));
         let peaks = Team::run_on_grid(Grid::new(9, Routing::TwoHop), 1, BUDGET, |team| {
-            team.exchange_into(sink.clone(), |post| (0..PARCELS).try_for_each(|_| post.send(4, 0, &[0; 1000])))
+            team.exchange_into(sink.clone(), |post| (0..MESSAGES).try_for_each(|_| post.send(4, 0, &[0; 1000])))
                 .unwrap();
             team.gauges().peak_buffered()
         });
-        assert_eq!(sink.0.load(SeqCst), 9 * PARCELS);
+        assert_eq!(sink.0.load(SeqCst), 9 * MESSAGES);
         assert!((BUDGET / 4..=BUDGET).contains(&(peaks.into_iter().max().unwrap() as usize)));
     }
 }

@@ -1,17 +1,17 @@
 //! The one primitive by which the nodes of a team move data.
 //!
 //! A [`Team`] is a fixed set of nodes that run the same blocking program, one *step* after another. In an
-//! [exchange](Team::exchange) step every node posts parcels to any others, and the step ends as a barrier does. In an
+//! [exchange](Team::exchange) step every node posts messages to any others, and the step ends as a barrier does. In an
 //! [all-reduce](Team::all_reduce) step one value from each is merged along a tree. A [light
-//! exchange](Team::exchange_light) sends its few parcels along that tree too.
+//! exchange](Team::exchange_light) sends its few messages along that tree too.
 //!
 //! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and it is
 //! for the caller to form a new team from what the survivors hold.
 //!
 //! # Invariants
 //!
-//! - A step that returns has delivered every parcel for this node exactly once, and delivers none afterwards.
-//! - Parcels that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
+//! - A step that returns has delivered every message for this node exactly once, and delivers none afterwards.
+//! - Messages that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
 //!   Those of a light exchange are bounded by its caller instead.
 //! - Nothing queues at a receiver: it holds one frame for each link, and stops reading a link whose sender has run
 //!   ahead to a later step. The stream's own flow control then holds the sender back.
@@ -20,11 +20,10 @@
 //!
 //! # Modules
 //!
-//! A `team` posts parcels to its `switch`, which gathers them into an `outgoing` `frame` for their next hop on the
-//! `grid`. Each `link` writes those with its `writer`, and puts the frames that it reads in `sequence`. `ends` says
+//! A `team` posts messages to its `switch`, which gathers them into an `outgoing` `frame` for their next hop on the
+//! `grid`. Each `link` writes those with its `writer`, and puts the frames that it reads in `sequence`. `termination` says
 //! when a full exchange is over, and `tree` is the light one.
 
-mod ends;
 mod frame;
 mod gauges;
 mod grid;
@@ -36,6 +35,7 @@ mod sequence;
 mod setup;
 mod switch;
 mod team;
+mod termination;
 mod tree;
 mod writer;
 
@@ -52,9 +52,9 @@ pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Connection for T {}
 
-/// A parcel that has arrived.
+/// A message that has arrived.
 #[derive(Debug)]
-pub struct Parcel {
+pub struct Message {
     /// The sender's rank.
     pub from: usize,
     /// Whatever the sender chose.
@@ -63,7 +63,7 @@ pub struct Parcel {
     pub bytes: Vec<u8>,
 }
 
-/// Takes the parcels of one step as they arrive, on several threads at once.
+/// Takes the messages of one step as they arrive, on several threads at once.
 pub trait Sink: Send + Sync {
     /// A slow sink slows its senders. An error interrupts the team.
     fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()>;

@@ -7,16 +7,16 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
-use crate::ends::Event;
 use crate::frame::{self, Envelope, Frame, Kind};
 use crate::outgoing::Outgoing;
 use crate::sequence::{Arrival, Sequence};
 use crate::switch::Switch;
+use crate::termination::Event;
 use crate::writer::Writer;
 use crate::{Interrupted, Result};
 
-/// An idle link is pinged this many times within the patience of its reader.
-const PINGS_PER_PATIENCE: u32 = 4;
+/// An idle link is pinged this many times within the link_timeout of its reader.
+const PINGS_PER_TIMEOUT: u32 = 4;
 /// A reader's buffer grows by at most this much ahead of the bytes that fill it.
 const LARGEST_READ: usize = 1 << 20;
 
@@ -25,7 +25,7 @@ const LARGEST_READ: usize = 1 << 20;
 pub(crate) struct Link {
     pub switch: Arc<Switch>,
     pub port: usize,
-    pub patience: Duration,
+    pub link_timeout: Duration,
 }
 
 impl Link {
@@ -33,7 +33,7 @@ impl Link {
     pub async fn write(self, writer: Arc<Mutex<Writer>>, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
         let port = &self.switch.ports[self.port];
         loop {
-            let Ok(outgoing) = timeout(self.patience / PINGS_PER_PATIENCE, queue.recv()).await else {
+            let Ok(outgoing) = timeout(self.link_timeout / PINGS_PER_TIMEOUT, queue.recv()).await else {
                 port.ping();
                 continue;
             };
@@ -81,11 +81,11 @@ impl Link {
         while bytes.len() < len {
             let wanted = (len - bytes.len()).min(LARGEST_READ);
             bytes.reserve(wanted);
-            match timeout(self.patience, stream.take(wanted as u64).read_buf(&mut bytes)).await {
+            match timeout(self.link_timeout, stream.take(wanted as u64).read_buf(&mut bytes)).await {
                 Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
                 Ok(Ok(_)) => {}
                 Ok(Err(error)) => return Err(self.broken(error)),
-                Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.patience))),
+                Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.link_timeout))),
             }
         }
         Ok(bytes)
@@ -97,7 +97,7 @@ impl Link {
         match kind {
             Kind::Ping => return Ok(()),
             Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
-            Kind::Parcels | Kind::End => {}
+            Kind::Messages | Kind::End => {}
         }
         if step <= *ended {
             return Err(self.broken("a frame after the end of its step"));
@@ -107,9 +107,9 @@ impl Link {
             return Err(self.broken("the peer is at another step"));
         }
         while !body.is_empty() {
-            let parcel =
-                Envelope::read(&mut body).filter(|parcel| parcel.from.max(parcel.to) < self.switch.grid.size());
-            self.switch.route(step, parcel.ok_or_else(|| self.broken("a malformed parcel"))?).await?;
+            let message =
+                Envelope::read(&mut body).filter(|message| message.from.max(message.to) < self.switch.grid.size());
+            self.switch.route(step, message.ok_or_else(|| self.broken("a malformed message"))?).await?;
         }
         if kind == Kind::End {
             *ended = step;
@@ -144,8 +144,10 @@ mod tests {
             frame::seal(&mut end, frame::OVERHEAD, number, 1, Kind::End);
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
-        let (grid, patience, scheduler) = (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));
-        let setup = Setup { rank: 0, grid, threads: 1, send_budget: 4096, patience, scheduler, gauges: Arc::default() };
+        let (grid, link_timeout, scheduler) =
+            (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));
+        let setup =
+            Setup { rank: 0, grid, threads: 1, send_budget: 4096, link_timeout, scheduler, gauges: Arc::default() };
         assert!(matches!(Team::new(setup, near).exchange(|_| Ok(())), Err(Interrupted::Link { peer: 1, .. })));
     }
 }

@@ -13,22 +13,22 @@ pub(crate) struct Outgoing {
     pub step: u32,
     pub kind: Kind,
     /// The part of the send budget that it holds until it is dropped.
-    pub claim: Option<Claim>,
+    pub credit: Option<Credit>,
 }
 
 impl Outgoing {
     pub fn new(step: u32, kind: Kind, room: usize) -> Self {
-        Self { frame: frame::begin(room), step, kind, claim: None }
+        Self { frame: frame::begin(room), step, kind, credit: None }
     }
 }
 
 /// A part of the send budget.
-pub(crate) struct Claim {
+pub(crate) struct Credit {
     permit: OwnedSemaphorePermit,
     pub gauges: Arc<Gauges>,
 }
 
-impl Claim {
+impl Credit {
     pub fn new(permit: OwnedSemaphorePermit, gauges: &Arc<Gauges>) -> Self {
         gauges.buffer(permit.num_permits());
         Self { permit, gauges: gauges.clone() }
@@ -40,7 +40,7 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for Credit {
     fn drop(&mut self) {
         self.gauges.unbuffer(self.permit.num_permits());
     }

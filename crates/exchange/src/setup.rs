@@ -17,7 +17,7 @@ pub struct Setup {
     /// The bytes that may wait to be written, to all peers together.
     pub send_budget: usize,
     /// How long a link may be silent.
-    pub patience: Duration,
+    pub link_timeout: Duration,
     /// Holds the program while it waits.
     pub scheduler: Arc<dyn Scheduler>,
     /// Where traffic is counted.

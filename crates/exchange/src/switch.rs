@@ -1,4 +1,4 @@
-//! One node's end of all its links: parcels are delivered here, or staged into frames for their next hop.
+//! One node's end of all its links: messages are delivered here, or staged into frames for their next hop.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -6,10 +6,10 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::ends::{Effect, Ends, Event};
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
-use crate::outgoing::{Claim, Outgoing};
+use crate::outgoing::{Credit, Outgoing};
+use crate::termination::{Effect, Event, Termination};
 use crate::writer::Writer;
 use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
@@ -23,7 +23,7 @@ pub(crate) struct Port {
     pub peer: usize,
     pub hop: Hop,
     staged: Mutex<Option<Outgoing>>,
-    /// Bounded by the claims of the frames in it.
+    /// Bounded by the credits of the frames in it.
     queue: mpsc::UnboundedSender<Outgoing>,
     /// The frames that have entered the queue and are not yet written.
     unwritten: AtomicUsize,
@@ -48,16 +48,16 @@ impl Port {
         self.unwritten.fetch_sub(1, SeqCst);
     }
 
-    /// Writes a parcel on this thread. If a frame is waiting, which might be one of an earlier step, it writes nothing
-    /// and gives the claim back.
-    fn write(&self, step: u32, parcel: Envelope, claim: Claim) -> Option<Claim> {
+    /// Writes a message on this thread. If a frame is waiting, which might be one of an earlier step, it writes nothing
+    /// and gives the credit back.
+    fn write(&self, step: u32, message: Envelope, credit: Credit) -> Option<Credit> {
         let _turn = self.turn.lock();
         let writer = self.writer.upgrade().and_then(|writer| writer.try_lock_owned().ok());
         let Some(mut writer) = writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0) else {
-            return Some(claim);
+            return Some(credit);
         };
-        claim.gauges.count_frame(frame::OVERHEAD + parcel.size());
-        writer.begin(step, parcel, claim);
+        credit.gauges.count_frame(frame::OVERHEAD + message.size());
+        writer.begin(step, message, credit);
         if !writer.is_flushed() {
             // Any frame makes the link's task finish the one before it.
             self.ping();
@@ -79,10 +79,10 @@ pub(crate) struct Switch {
     pub interrupted: watch::Sender<Option<Interrupted>>,
     /// The send budget of first and of second hops.
     room: [Arc<Semaphore>; 2],
-    /// Half of a hop's budget. Staged frames take at most the other half, so a claim this large is always met.
-    largest_claim: usize,
+    /// Half of a hop's budget. Staged frames take at most the other half, so a credit this large is always met.
+    largest_credit: usize,
     frame_size: usize,
-    ends: Mutex<Ends>,
+    termination: Mutex<Termination>,
     sink: RwLock<Option<Arc<dyn Sink>>>,
 }
 
@@ -121,9 +121,9 @@ impl Switch {
             finished: watch::Sender::new(0),
             interrupted: watch::Sender::new(None),
             room: [(); 2].map(|()| Arc::new(Semaphore::new(hop_budget))),
-            largest_claim: hop_budget / 2,
+            largest_credit: hop_budget / 2,
             frame_size: (hop_budget / 2 / first.max(second).max(1)).min(LARGEST_FRAME),
-            ends: Mutex::default(),
+            termination: Mutex::default(),
             sink: RwLock::default(),
         };
         (switch, drains)
@@ -135,7 +135,7 @@ impl Switch {
 
     pub fn open(&self, step: u32, sink: Arc<dyn Sink>) {
         let first_hops = self.ports.iter().filter(|port| port.hop == Hop::First).count();
-        *self.ends.lock() = Ends::new(first_hops, self.ports.len() - first_hops);
+        *self.termination.lock() = Termination::new(first_hops, self.ports.len() - first_hops);
         *self.sink.write() = Some(sink);
         self.opened.send_replace(step);
     }
@@ -145,42 +145,46 @@ impl Switch {
         *self.sink.write() = None;
     }
 
-    /// Delivers a parcel, or sends it on its next hop as soon as the budget has room.
-    pub async fn route(&self, step: u32, parcel: Envelope<'_>) -> Result<()> {
-        if parcel.to == self.rank {
+    /// Delivers a message, or sends it on its next hop as soon as the budget has room.
+    pub async fn route(&self, step: u32, message: Envelope<'_>) -> Result<()> {
+        if message.to == self.rank {
             let sink = self.sink.read();
-            return Ok(sink.as_ref().ok_or(Interrupted::Dissolved)?.accept(parcel.from, parcel.tag, parcel.bytes)?);
+            return Ok(sink.as_ref().ok_or(Interrupted::Dissolved)?.accept(
+                message.from,
+                message.tag,
+                message.bytes,
+            )?);
         }
-        let port = &self.ports[self.port_of(self.grid.next(self.rank, parcel.to))];
-        let bytes = parcel.size().min(self.largest_claim);
+        let port = &self.ports[self.port_of(self.grid.next(self.rank, message.to))];
+        let bytes = message.size().min(self.largest_credit);
         let room = self.room[port.hop as usize].clone();
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
-        let claim = Claim::new(permit, &self.gauges);
-        let fills_frame = 2 * parcel.size() > self.frame_size;
-        let unwritten = if fills_frame { port.write(step, parcel, claim) } else { Some(claim) };
-        if let Some(claim) = unwritten {
-            self.stage(port, step, parcel, claim);
+        let credit = Credit::new(permit, &self.gauges);
+        let fills_frame = 2 * message.size() > self.frame_size;
+        let unwritten = if fills_frame { port.write(step, message, credit) } else { Some(credit) };
+        if let Some(credit) = unwritten {
+            self.stage(port, step, message, credit);
         }
         Ok(())
     }
 
-    fn stage(&self, port: &Port, step: u32, parcel: Envelope, claim: Claim) {
-        let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + parcel.size() > self.frame_size;
+    fn stage(&self, port: &Port, step: u32, message: Envelope, credit: Credit) {
+        let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + message.size() > self.frame_size;
         let mut staged = port.staged.lock();
         if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
         }
-        let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Parcels, parcel.size()));
-        if outgoing.frame.len() + parcel.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
+        let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Messages, message.size()));
+        if outgoing.frame.len() + message.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
             // Growing by steps would copy it at each, and leave the allocator blocks of every size.
             outgoing.frame.reserve_exact(self.frame_size.saturating_sub(outgoing.frame.len()));
         }
-        parcel.write(&mut outgoing.frame);
-        match &mut outgoing.claim {
-            Some(held) => held.merge(claim),
-            none => *none = Some(claim),
+        message.write(&mut outgoing.frame);
+        match &mut outgoing.credit {
+            Some(held) => held.merge(credit),
+            none => *none = Some(credit),
         }
-        // If another parcel of this size would not fit, the frame need not wait for it.
+        // If another message of this size would not fit, the frame need not wait for it.
         if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
         }
@@ -188,8 +192,8 @@ impl Switch {
 
     pub fn advance(&self, step: u32, event: Event) {
         // The lock covers the effects, or a step could finish before another thread had queued its end marks.
-        let mut ends = self.ends.lock();
-        for effect in ends.on(event) {
+        let mut termination = self.termination.lock();
+        for effect in termination.on(event) {
             match effect {
                 Effect::End(hop) => {
                     for port in self.ports.iter().filter(|port| port.hop == hop) {

@@ -13,14 +13,14 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::ends::Event;
 use crate::frame::{Envelope, Kind};
 use crate::link::Link;
 use crate::outgoing::Outgoing;
 use crate::switch::Switch;
-use crate::tree::Sorting;
+use crate::termination::Event;
+use crate::tree::TreeRouter;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Interrupted, Parcel, Result, Scheduler, Setup, Sink};
+use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Sink};
 
 /// One node passes on about so many bytes in the time that each frame of an empty exchange costs the team.
 const LIGHT_BYTES_PER_END_MARK: u64 = 64;
@@ -38,22 +38,22 @@ pub struct Team {
     _tasks: JoinSet<()>,
 }
 
-impl Sink for Mutex<Vec<Parcel>> {
+impl Sink for Mutex<Vec<Message>> {
     fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()> {
-        let parcel = Parcel { from, tag, bytes: bytes.to_vec() };
-        self.lock().push(parcel);
+        let message = Message { from, tag, bytes: bytes.to_vec() };
+        self.lock().push(message);
         Ok(())
     }
 }
 
-/// Takes the parcels of one step, from any of the node's threads.
+/// Takes the messages of one step, from any of the node's threads.
 pub struct Post<'a> {
     team: &'a Team,
     step: u32,
 }
 
 impl Post<'_> {
-    /// Puts a parcel on its way, waiting first if the send budget is used up.
+    /// Puts a message on its way, waiting first if the send budget is used up.
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
         let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
@@ -86,7 +86,7 @@ impl Team {
         let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
         for (port, ((reader, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
             let (value_sender, value_receiver) = mpsc::channel(1);
-            let link = Link { switch: switch.clone(), port, patience: setup.patience };
+            let link = Link { switch: switch.clone(), port, link_timeout: setup.link_timeout };
             tasks.spawn(link.clone().read(reader, value_sender));
             tasks.spawn(link.write(writer, queue));
             values.push(Mutex::new(value_receiver));
@@ -138,14 +138,14 @@ impl Team {
         Interrupter(self.switch.clone())
     }
 
-    /// One all-to-all step, which is also a barrier. Gives the parcels sent to this node, in no particular order.
-    pub fn exchange(&self, produce: impl FnOnce(&Post) -> Result<()>) -> Result<Vec<Parcel>> {
+    /// One all-to-all step, which is also a barrier. Gives the messages sent to this node, in no particular order.
+    pub fn exchange(&self, produce: impl FnOnce(&Post) -> Result<()>) -> Result<Vec<Message>> {
         let inbox = Arc::new(Mutex::new(Vec::new()));
         self.exchange_into(inbox.clone(), produce)?;
         Ok(std::mem::take(&mut inbox.lock()))
     }
 
-    /// Like [`Team::exchange`], but hands each parcel to `sink` as it arrives.
+    /// Like [`Team::exchange`], but hands each message to `sink` as it arrives.
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
         let step = self.begin_step()?;
         self.switch.open(step, sink);
@@ -165,25 +165,25 @@ impl Team {
     }
 
     /// An all-to-all step that costs no more frames than a reduction, and is a barrier too. One node may have to hold
-    /// all of its parcels, which are given with their receivers.
+    /// all of its messages, which are given with their receivers.
     ///
-    /// Gives the parcels sent to this node, and the number of bytes that the whole team has posted.
-    pub fn exchange_light(&self, parcels: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Parcel>, u64)> {
+    /// Gives the messages sent to this node, and the number of bytes that the whole team has posted.
+    pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid, self.rank());
-        let receive = |sorting: &mut Sorting, peer| {
-            let unpacked = sorting.unpack(peer, &self.receive_value(peer)?);
-            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed parcel".into() })
+        let receive = |router: &mut TreeRouter, peer| {
+            let unpacked = router.unpack(peer, &self.receive_value(peer)?);
+            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
         };
-        let mut sorting = Sorting::new(grid, rank);
-        parcels.into_iter().for_each(|(to, bytes)| sorting.post(to, &bytes));
-        grid.children(rank).try_for_each(|child| receive(&mut sorting, child))?;
+        let mut router = TreeRouter::new(grid, rank);
+        messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
+        grid.children(rank).try_for_each(|child| receive(&mut router, child))?;
         if let Some(parent) = grid.parent(rank) {
-            self.send_value(parent, step, &sorting.pack(parent));
-            receive(&mut sorting, parent)?;
+            self.send_value(parent, step, &router.pack(parent));
+            receive(&mut router, parent)?;
         }
-        grid.children(rank).for_each(|child| self.send_value(child, step, &sorting.pack(child)));
-        Ok((sorting.arrived, sorting.posted_bytes))
+        grid.children(rank).for_each(|child| self.send_value(child, step, &router.pack(child)));
+        Ok((router.arrived, router.posted_bytes))
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.

@@ -1,6 +1,6 @@
-//! The writing half of a connection, which a link's task shares with the threads that have large parcels for it.
+//! The writing half of a connection, which a link's task shares with the threads that have large messages for it.
 //!
-//! Handing a parcel to the task takes a copy into a frame, and the task then has to fetch that frame from another core's
+//! Handing a message to the task takes a copy into a frame, and the task then has to fetch that frame from another core's
 //! cache. So a thread that finds the link idle writes for itself, but never waits: what the connection does not take at
 //! once is left to the task, which finishes it before any other frame.
 
@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frame::{self, Envelope, Kind};
-use crate::outgoing::{Claim, Outgoing};
+use crate::outgoing::{Credit, Outgoing};
 
 pub(crate) struct Writer {
     stream: Pin<Box<dyn AsyncWrite + Send>>,
@@ -24,7 +24,7 @@ pub(crate) struct Writer {
 enum Progress {
     Flushed,
     /// These bytes of it are yet to be written, and all to be flushed.
-    Begun(Vec<u8>, Claim),
+    Begun(Vec<u8>, Credit),
     /// It broke off, so anything written now would be read as its rest.
     Broken(io::Error),
 }
@@ -44,7 +44,7 @@ impl Writer {
         // If this fails or is cancelled, the writer stays broken.
         match std::mem::replace(&mut self.progress, Progress::Broken(ErrorKind::Interrupted.into())) {
             Progress::Flushed => {}
-            Progress::Begun(rest, _claim) => self.stream.write_all(&rest).await?,
+            Progress::Begun(rest, _credit) => self.stream.write_all(&rest).await?,
             Progress::Broken(error) => return Err(error),
         }
         let len = outgoing.frame.len();
@@ -55,18 +55,18 @@ impl Writer {
         Ok(())
     }
 
-    /// Writes a frame of one parcel, as far as that takes no waiting.
-    pub fn begin(&mut self, step: u32, parcel: Envelope, claim: Claim) {
+    /// Writes a frame of one message, as far as that takes no waiting.
+    pub fn begin(&mut self, step: u32, message: Envelope, credit: Credit) {
         assert!(self.is_flushed(), "frames are written one after another");
-        let mut head = frame::begin(frame::PARCEL_OVERHEAD);
-        parcel.write_head(&mut head);
-        frame::seal(&mut head, frame::OVERHEAD + parcel.size(), self.take_number(), step, Kind::Parcels);
-        let mut unwritten = &mut [IoSlice::new(&head), IoSlice::new(parcel.bytes)][..];
+        let mut head = frame::begin(frame::MESSAGE_OVERHEAD);
+        message.write_head(&mut head);
+        frame::seal(&mut head, frame::OVERHEAD + message.size(), self.take_number(), step, Kind::Messages);
+        let mut unwritten = &mut [IoSlice::new(&head), IoSlice::new(message.bytes)][..];
         let written = pin!(self.write_parts(&mut unwritten)).poll(&mut Context::from_waker(Waker::noop()));
         self.progress = match written {
             Poll::Ready(Ok(())) => Progress::Flushed,
             Poll::Ready(Err(error)) => Progress::Broken(error),
-            Poll::Pending => Progress::Begun(unwritten.iter().map(|part| &**part).collect::<Vec<_>>().concat(), claim),
+            Poll::Pending => Progress::Begun(unwritten.iter().map(|part| &**part).collect::<Vec<_>>().concat(), credit),
         };
     }
 
@@ -98,27 +98,27 @@ mod tests {
     use super::*;
     use crate::frame::Frame;
 
-    const PARCEL: Envelope = Envelope { from: 1, to: 2, tag: 3, bytes: &[7; 100] };
-    const SIZE: usize = frame::OVERHEAD + frame::PARCEL_OVERHEAD + PARCEL.bytes.len();
+    const MESSAGE: Envelope = Envelope { from: 1, to: 2, tag: 3, bytes: &[7; 100] };
+    const SIZE: usize = frame::OVERHEAD + frame::MESSAGE_OVERHEAD + MESSAGE.bytes.len();
 
-    fn claim(room: &Arc<Semaphore>) -> Claim {
-        Claim::new(room.clone().try_acquire_owned().unwrap(), &Arc::default())
+    fn credit(room: &Arc<Semaphore>) -> Credit {
+        Credit::new(room.clone().try_acquire_owned().unwrap(), &Arc::default())
     }
 
     #[tokio::test]
-    async fn a_frame_that_stops_at_any_byte_is_finished_before_the_next_and_keeps_its_claim_until_then() {
+    async fn a_frame_that_stops_at_any_byte_is_finished_before_the_next_and_keeps_its_credit_until_then() {
         for pipe_bytes in 1..=SIZE {
             let ((near, mut far), room) = (tokio::io::duplex(pipe_bytes), Arc::new(Semaphore::new(1)));
             let (mut writer, mut bytes) = (Writer::new(near), [0; SIZE + frame::OVERHEAD]);
             // A fresh turn, in which the runtime will not make the writer wait.
             tokio::task::yield_now().await;
-            writer.begin(5, PARCEL, claim(&room));
+            writer.begin(5, MESSAGE, credit(&room));
             assert_eq!([writer.is_flushed(), room.available_permits() == 1], [pipe_bytes == SIZE; 2]);
             let mut end = Outgoing::new(5, Kind::End, 0);
             tokio::try_join!(writer.write(&mut end), far.read_exact(&mut bytes)).unwrap();
             let [mut first, second] = [&bytes[..SIZE], &bytes[SIZE..]].map(|it| Frame::parse(&it[4..]).unwrap());
             assert_eq!((first.number, first.step, second.number, second.kind), (0, 5, 1, Kind::End));
-            assert_eq!(Envelope::read(&mut first.body).unwrap().bytes, PARCEL.bytes);
+            assert_eq!(Envelope::read(&mut first.body).unwrap().bytes, MESSAGE.bytes);
             assert!(writer.is_flushed() && room.available_permits() == 1);
         }
     }

@@ -1,13 +1,13 @@
 //! Sends records to *buckets*: the cache-sized shares of a node in which the graph phases do all their work.
 //!
-//! A sender fills one block with records for all destinations, sorts it by bucket, and cuts it into parcels. A parcel
+//! A sender fills one block with records for all destinations, sorts it by bucket, and cuts it into messages. A message
 //! is a series of *runs*, each a header word (bucket and length) and then records. The receiver never copies them: a
 //! bucket is the list of its runs. The order of records in a bucket is arbitrary.
 //!
 //! Most shuffles move next to nothing. Those that are known to do so take a light exchange.
 
 use parking_lot::Mutex;
-use thresh_exchange::{Parcel, Result, Team};
+use thresh_exchange::{Message, Result, Team};
 
 use crate::sequence::Word;
 
@@ -17,8 +17,8 @@ const BUCKET_WORDS: u64 = 24 << 10;
 const BUCKETS_MAX: u64 = 1 << 16;
 /// A thread sorts and sends when it has this many words.
 const BLOCK_WORDS: usize = 128 << 10;
-/// A parcel is sent once it has this many words.
-const PARCEL_WORDS: usize = 24 << 10;
+/// A message is sent once it has this many words.
+const MESSAGE_WORDS: usize = 24 << 10;
 
 /// A bucket's number among those of all nodes. Each node has a contiguous range.
 pub(crate) type Address = u32;
@@ -75,7 +75,7 @@ pub(crate) fn total(team: &Team, own: usize) -> Result<u64> {
     team.all_reduce(own as u64, |left, right| left + right)
 }
 
-/// Takes a parcel for the node of some rank.
+/// Takes a message for the node of some rank.
 type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
 
 /// One thread's unsent records.
@@ -116,7 +116,7 @@ impl<'a> Outbox<'a> {
         let mut start = 0;
         for (rank, ends) in ends.chunks(self.routes.buckets_per_node).enumerate() {
             for (bucket, &end) in ends.iter().enumerate() {
-                if end - start >= PARCEL_WORDS || (bucket + 1 == ends.len() && end > start) {
+                if end - start >= MESSAGE_WORDS || (bucket + 1 == ends.len() && end > start) {
                     (self.send)(rank, self.sorted[start..end].as_flattened())?;
                     start = end;
                 }
@@ -159,19 +159,19 @@ impl<'a> Outbox<'a> {
 /// What one node received.
 pub(crate) struct Inbox {
     pub routes: Routes,
-    parcels: Vec<Parcel>,
+    messages: Vec<Message>,
     /// What all nodes received, if the exchange has told.
     team_bytes: Option<u64>,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        self.parcels.is_empty()
+        self.messages.is_empty()
     }
 
     /// Its size.
     pub fn words(&self) -> usize {
-        self.parcels.iter().map(|parcel| parcel.bytes.len() / size_of::<Word>()).sum()
+        self.messages.iter().map(|message| message.bytes.len() / size_of::<Word>()).sum()
     }
 
     /// The size of all nodes' inboxes. It may take a reduction.
@@ -182,11 +182,11 @@ impl Inbox {
     /// The runs of each of this node's buckets.
     pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
         let mut buckets = vec![Vec::new(); self.routes.buckets_per_node];
-        for parcel in &self.parcels {
-            let (mut words, _) = parcel.bytes.as_chunks();
+        for message in &self.messages {
+            let (mut words, _) = message.bytes.as_chunks();
             while let Some(&header) = words.split_off_first() {
                 let header = u64::from_le_bytes(header);
-                let run = words.split_off(..header as u32 as usize).expect("a parcel holds whole runs");
+                let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
                 buckets[(header >> 32) as usize % self.routes.buckets_per_node].push(run);
             }
         }
@@ -196,15 +196,15 @@ impl Inbox {
 
 /// A shuffle among no nodes but this one, which has a single bucket.
 pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -> Result<(T, Inbox)> {
-    let parcels = Mutex::new(Vec::new());
+    let messages = Mutex::new(Vec::new());
     let send = |from, bytes: &[u8]| {
-        parcels.lock().push(Parcel { from, tag: 0, bytes: bytes.to_vec() });
+        messages.lock().push(Message { from, tag: 0, bytes: bytes.to_vec() });
         Ok(())
     };
     let mut outbox = Outbox::new(Routes::ONE_BUCKET, &send);
     let result = produce(&mut outbox)?;
     outbox.flush()?;
-    Ok((result, Inbox { routes: Routes::ONE_BUCKET, parcels: parcels.into_inner(), team_bytes: None }))
+    Ok((result, Inbox { routes: Routes::ONE_BUCKET, messages: messages.into_inner(), team_bytes: None }))
 }
 
 /// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
@@ -231,14 +231,14 @@ pub(crate) fn shuffle<I: Send, T: Send>(
 
 fn deliver(team: &Team, routes: Routes, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
     if !routes.is_light {
-        let parcels = team.exchange(|post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
-        return Ok(Inbox { routes, parcels, team_bytes: None });
+        let messages = team.exchange(|post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
+        return Ok(Inbox { routes, messages, team_bytes: None });
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
         posted.lock().push((rank, bytes.to_vec()));
         Ok(())
     })?;
-    let (parcels, bytes) = team.exchange_light(posted.into_inner())?;
-    Ok(Inbox { routes, parcels, team_bytes: Some(bytes) })
+    let (messages, bytes) = team.exchange_light(posted.into_inner())?;
+    Ok(Inbox { routes, messages, team_bytes: Some(bytes) })
 }

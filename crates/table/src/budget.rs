@@ -1,7 +1,7 @@
-//! A node's allowance of memory for the table, and the file that takes what does not fit.
+//! A node's quota of memory for the table, and the file that takes what does not fit.
 //!
-//! What could do without memory asks for a *lease*, and is refused when there is none. What cannot do without is
-//! *charged*, and piles and stashes, the budget's [`Tenant`]s, are then evicted to disk to make room.
+//! What could do without memory asks for a *reservation*, and is refused when there is none. What cannot do without is
+//! *charged*, and bins and spill buffers, the budget's [`Spillable`]s, are then evicted to disk to make room.
 
 use std::fs::File;
 use std::io;
@@ -15,19 +15,19 @@ use parking_lot::Mutex;
 /// Extents start on a block of the file system, so that each can be given back whole.
 const DISK_BLOCK: u64 = 4096;
 
-/// What memory is leased for.
+/// What memory is reserved for.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
-    Pile,
+    Bins,
     Table,
-    /// Whatever outlasts counting, which piles and hash tables do not.
+    /// Whatever outlasts counting, which bins and hash tables do not.
     Keeping,
     /// What has to be in memory.
     Charge,
 }
 
-/// What holds leases that it can give up.
-pub(crate) trait Tenant: Send + Sync {
+/// What holds reservations that it can give up.
+pub(crate) trait Spillable: Send + Sync {
     /// Moves to disk what it has in memory. It loses nothing if that fails.
     fn evict(&self, budget: &Arc<Budget>) -> io::Result<()>;
 }
@@ -42,7 +42,7 @@ pub struct Shortage {
     pub charged_bytes: u64,
 }
 
-/// The memory that the piles, kept shards and hash tables of a node share.
+/// The memory that the bins, kept shards and hash tables of a node share.
 #[derive(Debug)]
 pub struct Budget {
     bytes_max: u64,
@@ -50,8 +50,8 @@ pub struct Budget {
     /// The same, by [`Purpose`].
     held_for: [AtomicU64; 4],
     charged_max: u64,
-    /// The latest is evicted first. A pile is older than all stashes, and is evicted only if they are not enough.
-    tenants: Mutex<Vec<Weak<dyn Tenant>>>,
+    /// The latest is evicted first. A bins is older than all spill buffers, and is evicted only if they are not enough.
+    spillables: Mutex<Vec<Weak<dyn Spillable>>>,
     /// What can go to disk leaves this much to hash tables.
     kept_free: AtomicU64,
     /// What outlasts counting leaves this much for what follows it.
@@ -73,7 +73,7 @@ impl Budget {
             held: AtomicU64::new(0),
             held_for: Default::default(),
             charged_max: u64::MAX,
-            tenants: Mutex::default(),
+            spillables: Mutex::default(),
             kept_free: AtomicU64::new(0),
             kept_for_later: AtomicU64::new(0),
             tables_max: AtomicU64::new(u64::MAX),
@@ -100,52 +100,55 @@ impl Budget {
         self.kept_free.store(bytes, Relaxed);
     }
 
-    /// The same for `bytes` that are not needed until counting is over, so that piles and hash tables may use them.
+    /// The same for `bytes` that are not needed until counting is over, so that bins and hash tables may use them.
     pub fn keep_for_later(&self, bytes: u64) {
         self.kept_for_later.store(bytes, Relaxed);
     }
 
-    /// From now on, hash tables work in parts rather than lease more than `bytes` between them.
+    /// From now on, hash tables work in parts rather than reservation more than `bytes` between them.
     pub fn limit_tables(&self, bytes: u64) {
         self.tables_max.store(bytes, Relaxed);
     }
 
-    /// Counts bytes that cannot be refused. If that overdraws the budget, hash tables give back what they have leased.
-    pub fn charge(self: &Arc<Self>, bytes: usize) -> Lease {
-        self.lease(Purpose::Charge, bytes).expect("a charge has no limit")
+    /// Counts bytes that cannot be refused. If that overdraws the budget, hash tables give back what they have reserved.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Reservation {
+        self.reserve(Purpose::Charge, bytes).expect("a charge has no limit")
     }
 
-    /// Evicts until what is kept for later is free. It may be more than it was when the tenants were let in.
+    /// Evicts until what is kept for later is free. It may be more than it was when the spillables were let in.
     pub fn clear_for_later(self: &Arc<Self>) -> io::Result<()> {
         self.evict_down_to(self.bytes_max.saturating_sub(self.kept_for_later.load(Relaxed)))
     }
 
     /// Charges bytes that are about to be used, and makes room for them.
-    pub(crate) fn claim(self: &Arc<Self>, bytes: usize) -> io::Result<Lease> {
-        let lease = self.charge(bytes);
+    pub(crate) fn claim(self: &Arc<Self>, bytes: usize) -> io::Result<Reservation> {
+        let reservation = self.charge(bytes);
         let charged_bytes = self.held_for[Purpose::Charge as usize].load(Relaxed);
         if charged_bytes > self.charged_max {
-            return Err(io::Error::new(io::ErrorKind::OutOfMemory, Shortage { bytes: lease.bytes, charged_bytes }));
+            return Err(io::Error::new(
+                io::ErrorKind::OutOfMemory,
+                Shortage { bytes: reservation.bytes, charged_bytes },
+            ));
         }
         self.evict_down_to(self.bytes_max)?;
-        Ok(lease)
+        Ok(reservation)
     }
 
-    /// Notes a tenant, until it is dropped or evicted.
-    pub(crate) fn admit(&self, tenant: &Arc<impl Tenant + 'static>) {
-        let mut tenants = self.tenants.lock();
-        if tenants.len() == tenants.capacity() {
-            tenants.retain(|tenant| tenant.strong_count() > 0);
-            let living = tenants.len();
-            tenants.reserve(living);
+    /// Notes a spillable, until it is dropped or evicted.
+    pub(crate) fn admit(&self, spillable: &Arc<impl Spillable + 'static>) {
+        let mut spillables = self.spillables.lock();
+        if spillables.len() == spillables.capacity() {
+            spillables.retain(|spillable| spillable.strong_count() > 0);
+            let living = spillables.len();
+            spillables.reserve(living);
         }
-        tenants.push(Arc::downgrade(tenant) as _);
+        spillables.push(Arc::downgrade(spillable) as _);
     }
 
     fn evict_down_to(self: &Arc<Self>, bytes: u64) -> io::Result<()> {
         while self.held_bytes() > bytes {
-            let Some(tenant) = self.tenants.lock().pop() else { break };
-            tenant.upgrade().map_or(Ok(()), |tenant| tenant.evict(self))?;
+            let Some(spillable) = self.spillables.lock().pop() else { break };
+            spillable.upgrade().map_or(Ok(()), |spillable| spillable.evict(self))?;
         }
         Ok(())
     }
@@ -179,24 +182,24 @@ impl Budget {
     }
 
     /// Sets bytes aside for something that could do without, if there is room.
-    pub(crate) fn lease(self: &Arc<Self>, purpose: Purpose, bytes: usize) -> Option<Lease> {
+    pub(crate) fn reserve(self: &Arc<Self>, purpose: Purpose, bytes: usize) -> Option<Reservation> {
         let (limit, bytes) = (self.limit(purpose, bytes as u64)?, bytes as u64);
         self.held.fetch_update(Relaxed, Relaxed, |held| Some(held + bytes).filter(|&sum| sum <= limit)).ok()?;
         self.held_for[purpose as usize].fetch_add(bytes, Relaxed);
-        Some(Lease { budget: self.clone(), purpose, bytes })
+        Some(Reservation { budget: self.clone(), purpose, bytes })
     }
 
     /// The most that may be held in all once so many bytes are granted, if they may be at all.
     fn limit(&self, purpose: Purpose, bytes: u64) -> Option<u64> {
-        let [piles, tables, ..] = self.held_for.each_ref().map(|held| held.load(Relaxed));
+        let [all_bins, tables, ..] = self.held_for.each_ref().map(|held| held.load(Relaxed));
         let leaving = |free: u64| self.bytes_max.checked_sub(free);
         match purpose {
-            Purpose::Pile => Some(self.storage_max()),
+            Purpose::Bins => Some(self.storage_max()),
             Purpose::Table => (tables + bytes <= self.tables_max.load(Relaxed)).then_some(self.bytes_max),
             Purpose::Charge => Some(u64::MAX),
             Purpose::Keeping => {
                 let for_tables = self.kept_free.load(Relaxed).saturating_sub(tables);
-                leaving(for_tables.max(self.kept_for_later.load(Relaxed).saturating_sub(piles + tables)))
+                leaving(for_tables.max(self.kept_for_later.load(Relaxed).saturating_sub(all_bins + tables)))
             }
         }
     }
@@ -226,13 +229,13 @@ impl Budget {
 }
 
 /// Memory set aside until this is dropped.
-pub struct Lease {
+pub struct Reservation {
     budget: Arc<Budget>,
     purpose: Purpose,
     bytes: u64,
 }
 
-impl Drop for Lease {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.held_for[self.purpose as usize].fetch_sub(self.bytes, Relaxed);
         self.budget.held.fetch_sub(self.bytes, Relaxed);
@@ -286,20 +289,20 @@ mod tests {
         let budget = Arc::new(Budget::new(100, "unused"));
         budget.keep_free(30);
         budget.limit_tables(40);
-        assert!(budget.lease(Purpose::Keeping, 71).is_none());
-        let _table = budget.lease(Purpose::Table, 30).unwrap();
-        assert!(budget.lease(Purpose::Table, 11).is_none() && budget.lease(Purpose::Keeping, 70).is_some());
+        assert!(budget.reserve(Purpose::Keeping, 71).is_none());
+        let _table = budget.reserve(Purpose::Table, 30).unwrap();
+        assert!(budget.reserve(Purpose::Table, 11).is_none() && budget.reserve(Purpose::Keeping, 70).is_some());
     }
 
     #[test]
     fn what_is_kept_for_later_is_open_to_piles_and_closed_to_what_outlasts_them() {
         let budget = Arc::new(Budget::new(100, "unused"));
         budget.keep_for_later(60);
-        let pile = budget.lease(Purpose::Pile, 50).unwrap();
-        let _kept = budget.lease(Purpose::Keeping, 40).unwrap();
-        assert!(budget.lease(Purpose::Keeping, 1).is_none());
-        drop(pile);
-        assert!(budget.lease(Purpose::Keeping, 1).is_none() && budget.lease(Purpose::Pile, 60).is_some());
+        let bins = budget.reserve(Purpose::Bins, 50).unwrap();
+        let _kept = budget.reserve(Purpose::Keeping, 40).unwrap();
+        assert!(budget.reserve(Purpose::Keeping, 1).is_none());
+        drop(bins);
+        assert!(budget.reserve(Purpose::Keeping, 1).is_none() && budget.reserve(Purpose::Bins, 60).is_some());
     }
 
     #[test]

@@ -8,17 +8,17 @@ use std::sync::Arc;
 
 use thresh_dna::{Solid, with_width};
 
-use crate::allowance::{Allowance, Claim};
+use crate::bins::Bins;
 use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
 use crate::instructions::Instructions;
+use crate::kmer_counter::KmerCounter;
 use crate::layout::Layout;
-use crate::pile::Pile;
 use crate::plan::Plan;
-use crate::record::{CARRIED, Record, SLACK, Stream};
+use crate::quota::{Claim, Quota};
+use crate::record::{CARRIED, Record, RecordSlice, SLACK};
 use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
-use crate::unroll::Unroller;
 
 /// A counted shard.
 pub struct Counted {
@@ -42,55 +42,59 @@ pub fn table_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
 pub struct Counter<const W: usize> {
     k: usize,
     records: Counts<Record<W>>,
-    allowance: Allowance,
+    quota: Quota,
     /// The shard's distinct records, by partition.
     partitions: Vec<Vec<u8>>,
     /// The room for those.
     claim: Claim,
-    unroller: Unroller<W>,
+    kmer_counter: KmerCounter<W>,
 }
 
 impl<const W: usize> Counter<W> {
     /// The tables start empty and grow to fit.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        let (records, allowance, claim) = Default::default();
+        let (records, quota, claim) = Default::default();
         let partitions = vec![Vec::new(); plan.partitions()];
-        Self { k: plan.k(), records, allowance, partitions, claim, unroller: Unroller::new() }
+        Self { k: plan.k(), records, quota, partitions, claim, kmer_counter: KmerCounter::new() }
     }
 
-    /// Counts a shard whose parcels have all been added, and hands over the solid k-mers of each partition that has any.
+    /// Counts a shard whose messages have all been added, and hands over the solid k-mers of each partition that has any.
     ///
-    /// The records are taken out of the pile and freed, so a second count of the shard is an error. The order of the
-    /// k-mers within a partition depends on the order in which parcels arrived.
+    /// The records are taken out of the bins and freed, so a second count of the shard is an error. The order of the
+    /// k-mers within a partition depends on the order in which messages arrived.
     ///
     /// If the threshold is not known yet, count with a `min_count` of 2 and keep the shard, then call [`Shard::solids`].
     pub fn count(
         &mut self,
-        pile: &Pile,
+        bins: &Bins,
         shard: u32,
         min_count: u64,
         keep: Keep,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<Counted> {
-        let (mut tallier, budget) = (Tallier::new(), pile.budget());
+        let (mut tallier, budget) = (Tallier::new(), bins.budget());
         self.shed_table(budget);
         self.clear_partitions();
-        let heap = pile.take(shard)?;
-        tallier.add_inserts(heap.inserts);
-        let heap_bytes = heap.bytes();
-        let drained = heap.drain(|padded| {
+        let bin = bins.take(shard)?;
+        tallier.add_inserts(bin.inserts);
+        let bin_bytes = bin.bytes();
+        let drained = bin.drain(|padded| {
             tallier.add_inserts(self.add_records(padded, budget));
-            self.cover_partitions(budget, heap_bytes)
+            self.cover_partitions(budget, bin_bytes)
         });
         self.sort_by_partition();
         self.partitions.iter_mut().for_each(|stream| stream.extend_from_slice(&[0; SLACK]));
-        drained.and_then(|()| self.cover_partitions(budget, heap_bytes))?;
+        drained.and_then(|()| self.cover_partitions(budget, bin_bytes))?;
         self.shed_table(budget);
         let mut kept = Shard::new(self.k, shard, min_count, keep, budget);
         for records in &self.partitions {
-            let solids =
-                self.unroller.solids(Stream { padded: records, k: self.k }, min_count, budget, &mut tallier)?;
+            let solids = self.kmer_counter.solids(
+                RecordSlice { padded: records, k: self.k },
+                min_count,
+                budget,
+                &mut tallier,
+            )?;
             if let Some(kept) = &mut kept {
                 kept.push(records, solids)?;
             }
@@ -98,26 +102,26 @@ impl<const W: usize> Counter<W> {
                 on_partition(solids);
             }
         }
-        self.unroller.give_back(budget);
+        self.kmer_counter.give_back(budget);
         Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
-    /// Merges the equal records of each ripe shard, while parcels still arrive. After an error the pile must be dropped.
-    pub fn condense(&mut self, pile: &Pile) -> io::Result<()> {
+    /// Merges the equal records of each due shard, while messages still arrive. After an error the bins must be dropped.
+    pub fn condense(&mut self, bins: &Bins) -> io::Result<()> {
         loop {
             self.clear_partitions();
             let mut inserts = 0;
-            let Some(picked) = pile.pick(|padded| inserts += self.add_records(padded, pile.budget()))? else {
+            let Some(picked) = bins.pick(|padded| inserts += self.add_records(padded, bins.budget()))? else {
                 return Ok(());
             };
             self.sort_by_partition();
-            pile.put_back(picked, &self.partitions, inserts)?;
+            bins.put_back(picked, &self.partitions, inserts)?;
         }
     }
 
     fn shed_table(&mut self, budget: &Budget) {
-        if self.allowance.is_wanted_back(budget) {
-            (self.records, self.allowance) = Default::default();
+        if self.quota.is_wanted_back(budget) {
+            (self.records, self.quota) = Default::default();
         }
     }
 
@@ -146,12 +150,12 @@ impl<const W: usize> Counter<W> {
     fn add_records(&mut self, padded: &[u8], budget: &Arc<Budget>) -> usize {
         Instructions::best().run(
             #[inline(always)]
-            || self.add_stream(Stream { padded, k: self.k }, budget),
+            || self.add_stream(RecordSlice { padded, k: self.k }, budget),
         )
     }
 
     #[inline(always)]
-    fn add_stream(&mut self, stream: Stream, budget: &Arc<Budget>) -> usize {
+    fn add_stream(&mut self, stream: RecordSlice, budget: &Arc<Budget>) -> usize {
         let mut entries = stream.entries().map(
             #[inline(always)]
             |(_, entry)| (stream.record(entry), state_of(entry.weight)),
@@ -159,7 +163,7 @@ impl<const W: usize> Counter<W> {
         let mut inserts = 0;
         while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
             inserts += added;
-            if !self.allowance.admits::<Record<W>>(self.records.len_bound(), budget) {
+            if !self.quota.admits::<Record<W>>(self.records.len_bound(), budget) {
                 self.sort_by_partition();
             }
         }

@@ -23,7 +23,7 @@ const CACHED_SHARD_BITS: u32 = 10;
 const SHARDS_PER_NODE: u64 = 16;
 /// Beyond this, a finer balance does not repay what each further stream costs every sender.
 const BALANCING_SHARD_BITS_MAX: u32 = 12;
-/// A parcel names a shard in two bytes.
+/// A message names a shard in two bytes.
 const SHARD_BITS_MAX: u32 = 16;
 /// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
 const PARTITION_BITS_MAX: u32 = 7;
@@ -31,9 +31,9 @@ const PARTITION_BITS_MAX: u32 = 7;
 /// Longer k-mers gain nothing by grades, and would lose by the longer minimizers that an even length can mean.
 const GRADED_K_MAX: usize = 31;
 
-pub const RANK_SALT: u32 = 0x5bd1_e995;
-pub const RANK_FACTOR: u32 = 0x2c1b_3c6d << 1;
-/// The highest bits of a rank are its *grade*, which looks at three bases on each side of the middle.
+pub const MMER_HASH_SALT: u32 = 0x5bd1_e995;
+pub const MMER_HASH_FACTOR: u32 = 0x2c1b_3c6d << 1;
+/// The highest bits of a hash are its *grade*, which looks at three bases on each side of the middle.
 pub const GRADE_BITS: u32 = 6;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
@@ -119,34 +119,34 @@ impl Layout {
 
     /// The home of a junction, on either strand.
     pub fn home<const W: usize>(&self, junction: Kmer<W>) -> u32 {
-        self.home_of_rank(Instructions::best().run(
+        self.home_of_hash(Instructions::best().run(
             #[inline(always)]
-            || self.least_rank(junction),
+            || self.least_hash(junction),
         ))
     }
 
-    /// The least of [`Layout::ranks`], sixteen at a time in a loop that vectorises. Rescue asks for one at every step.
+    /// The least of [`Layout::mmer_hashes`], sixteen at a time in a loop that vectorises. Rescue asks for one at every step.
     #[inline(always)]
-    fn least_rank<const W: usize>(&self, junction: Kmer<W>) -> u32 {
+    fn least_hash<const W: usize>(&self, junction: Kmer<W>) -> u32 {
         let half = |at: usize| junction.0.get(at / 2).map_or(0, |word| (word >> (at % 2 * 32)) as u32);
         let mut least = u32::MAX;
         for first in (0..self.window()).step_by(16) {
             let (low, high) = (half(first / 16), half(first / 16 + 1));
             let other = reverse_complement_word(u64::from(low) | u64::from(high) << 32);
             let (other_low, other_high) = (other as u32, (other >> 32) as u32);
-            let rank_at = |at: u32| {
+            let hash_at = |at: u32| {
                 let forward = (low >> (2 * at) | high << 1 << (31 - 2 * at)) & self.mmer_mask();
                 let reverse = (other_high << (2 * at) | other_low >> 1 >> (31 - 2 * at)) >> (32 - 2 * self.m);
-                if at < (self.window() - first) as u32 { self.rank(forward, reverse) } else { u32::MAX }
+                if at < (self.window() - first) as u32 { self.mmer_hash(forward, reverse) } else { u32::MAX }
             };
-            least = (0..16).map(rank_at).fold(least, u32::min);
+            least = (0..16).map(hash_at).fold(least, u32::min);
         }
         least
     }
 
-    /// The ranks of the first m-mers of a sequence, without the bit that depends on the strand.
+    /// The hashes of the first m-mers of a sequence, without the bit that depends on the strand.
     #[inline(always)]
-    pub fn ranks(self, base_at: impl Fn(usize) -> u8, mmers: usize) -> impl Iterator<Item = u32> {
+    pub fn mmer_hashes(self, base_at: impl Fn(usize) -> u8, mmers: usize) -> impl Iterator<Item = u32> {
         let push = move |(forward, reverse): (u32, u32), base: u8| {
             (
                 forward >> 2 | u32::from(base) << (2 * self.m - 2),
@@ -156,7 +156,7 @@ impl Layout {
         let mut strands = (0..self.m - 1).map(&base_at).fold((0, 0), push);
         (0..mmers).map(move |at| {
             strands = push(strands, base_at(at + self.m - 1));
-            self.rank(strands.0, strands.1) | 1
+            self.mmer_hash(strands.0, strands.1) | 1
         })
     }
 
@@ -167,9 +167,9 @@ impl Layout {
     /// fewer. A hash decides within a grade. The lowest bit says which strand is the lesser, and is the only one that
     /// depends on the strand given.
     #[inline(always)]
-    pub fn rank(&self, forward: u32, reverse: u32) -> u32 {
+    pub fn mmer_hash(&self, forward: u32, reverse: u32) -> u32 {
         let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
-        let hash = (forward.min(reverse) ^ RANK_SALT).wrapping_mul(RANK_FACTOR) >> GRADE_BITS;
+        let hash = (forward.min(reverse) ^ MMER_HASH_SALT).wrapping_mul(MMER_HASH_FACTOR) >> GRADE_BITS;
         (grade | hash | 1) - u32::from(forward <= reverse)
     }
 
@@ -185,10 +185,10 @@ impl Layout {
         31 - self.m as u32
     }
 
-    /// The least rank of a window is a small number, so it is hashed again.
+    /// The least hash of a window is a small number, so it is hashed again.
     #[inline(always)]
-    pub fn home_of_rank(&self, rank: u32) -> u32 {
-        (rank | 1).wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
+    pub fn home_of_hash(&self, hash: u32) -> u32 {
+        (hash | 1).wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
     }
 }
 
@@ -216,12 +216,12 @@ mod tests {
         assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
 
-    /// The scan marks the end of a read with that rank.
+    /// The scan marks the end of a read with that hash.
     #[test]
-    fn no_mmer_has_the_greatest_rank() {
+    fn no_mmer_has_the_greatest_hash() {
         for (k, scale) in (15..=127).step_by(2).flat_map(|k| (10..44).map(move |scale| (k, scale))) {
             let layout = Layout::new(k, 1 << scale, 8);
-            let top_grade = layout.rank(u32::MAX, u32::MAX) | u32::MAX >> GRADE_BITS;
+            let top_grade = layout.mmer_hash(u32::MAX, u32::MAX) | u32::MAX >> GRADE_BITS;
             assert!(top_grade < u32::MAX, "{layout:?}");
         }
     }

@@ -1,4 +1,4 @@
-//! A super-k-mer, as it travels, is piled up and is compared.
+//! A super-k-mer, as it travels, is binned up and is compared.
 //!
 //! ```text
 //! byte 0   the number of k-mers (six bits, never 0); whether the first junction is foreign; whether the last is
@@ -184,12 +184,12 @@ impl<const W: usize> Record<W> {
 
 /// The records that a slice holds, followed by [`SLACK`] bytes that mean nothing.
 #[derive(Clone, Copy)]
-pub struct Stream<'a> {
+pub struct RecordSlice<'a> {
     pub padded: &'a [u8],
     pub k: usize,
 }
 
-/// Where a record lies in a [`Stream`].
+/// Where a record lies in a [`RecordSlice`].
 #[derive(Clone, Copy)]
 pub struct Entry {
     pub weight: u64,
@@ -200,7 +200,7 @@ pub struct Entry {
     pub end: usize,
 }
 
-impl Stream<'_> {
+impl RecordSlice<'_> {
     /// The length without the padding.
     #[inline(always)]
     pub fn len(&self) -> usize {

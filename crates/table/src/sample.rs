@@ -72,7 +72,7 @@ impl Default for Remedies {
 
 /// The sampled records of a slot.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Sightings {
+struct SlotCounts {
     all: u32,
     /// Those that were the first of their kind in their window.
     first: u32,
@@ -88,7 +88,7 @@ pub struct Sample {
     layout: Layout,
     total_kmers: u64,
     nodes: usize,
-    slots: Vec<Sightings>,
+    slots: Vec<SlotCounts>,
     bases: u64,
     windows: u64,
     #[serde(skip)]
@@ -106,7 +106,7 @@ impl Sample {
     /// An empty sample of a job with about `total_kmers` k-mer occurrences.
     pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
         let layout = Layout::new(k, total_kmers, nodes);
-        let slots = vec![Sightings::default(); layout.slots()];
+        let slots = vec![SlotCounts::default(); layout.slots()];
         Self { layout, total_kmers, nodes, slots, bases: 0, windows: 0, window: Window::default() }
     }
 
@@ -137,7 +137,7 @@ impl Sample {
             let record = block.record::<W>(run).trimmed(layout.k);
             let seen = self.window.seen.entry(hash(&record)).or_default();
             let before = std::mem::replace(seen, seen.saturating_add(1));
-            self.slots[layout.slot_of(run.home)].add(Sightings::of(run.kmers, before));
+            self.slots[layout.slot_of(run.home)].add(SlotCounts::of(run.kmers, before));
         }
     }
 
@@ -154,7 +154,7 @@ impl Sample {
     pub fn share_spared(&self, other: &Self) -> f64 {
         let shares = |sample: &Self| -> Vec<f64> {
             let total = sample.slots.iter().map(|slot| f64::from(slot.all)).sum::<f64>().max(1.0);
-            let spared = |slot: &Sightings| f64::from(slot.all) - sample.combined(slot, Remedies::default()).1;
+            let spared = |slot: &SlotCounts| f64::from(slot.all) - sample.combined(slot, Remedies::default()).1;
             sample.slots.iter().map(|slot| spared(slot) / total).collect()
         };
         shares(self).into_iter().zip(shares(other)).map(|(own, other)| own.min(other)).sum()
@@ -166,7 +166,7 @@ impl Sample {
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
         let to_split = if remedies.split { self.slots_to_split(&loads) } else { vec![false; loads.len()] };
-        let mut cold = Sightings::default();
+        let mut cold = SlotCounts::default();
         self.slots.iter().zip(&heat).filter(|(_, heat)| **heat == Heat::Cold).for_each(|(slot, _)| cold.add(*slot));
         let usual_lone_share = cold.lone() / f64::from(cold.all.max(1));
         let is_mostly_spared = 2.0 * total < self.slots.iter().map(|slot| f64::from(slot.all)).sum();
@@ -200,7 +200,7 @@ impl Sample {
         let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / self.slots.len() as f64);
         let [load_max, lone_max] = [NODE_SHARE_MAX / self.nodes as f64, lone_share]
             .map(|share| (total * share.min(self.giant_share())).max(EVIDENCE_MIN));
-        let is_heavy = |(slot, &load): (&Sightings, &f64)| load > load_max || slot.lone() > lone_max;
+        let is_heavy = |(slot, &load): (&SlotCounts, &f64)| load > load_max || slot.lone() > lone_max;
         let mut to_split: Vec<bool> = self.slots.iter().zip(loads).map(is_heavy).collect();
         let mut room = SUSPECT_SHARE_MAX * total;
         for slot in self.suspects() {
@@ -217,7 +217,7 @@ impl Sample {
         let harmful_share = (LONE_SHARE_MAX / self.nodes as f64).min(kmers_min / self.total_kmers.max(1) as f64);
         let total: i64 = self.slots.iter().map(|slot| slot.novelty.max(0)).sum();
         let novelty_max = total as f64 * harmful_share.max(SUSPECT_SLOTS_MIN / self.slots.len() as f64);
-        let is_suspect = |slot: &Sightings| slot.novelty as f64 > novelty_max && slot.lone() > EVIDENCE_MIN;
+        let is_suspect = |slot: &SlotCounts| slot.novelty as f64 > novelty_max && slot.lone() > EVIDENCE_MIN;
         let mut suspects: Vec<_> = (0..self.slots.len()).filter(|&slot| is_suspect(&self.slots[slot])).collect();
         suspects.sort_by_key(|&slot| Reverse(self.slots[slot].novelty));
         suspects
@@ -229,7 +229,7 @@ impl Sample {
     }
 
     /// Whether a slot is worth combining, and how many of its sampled records would then be sent.
-    fn combined(&self, slot: &Sightings, remedies: Remedies) -> (Heat, f64) {
+    fn combined(&self, slot: &SlotCounts, remedies: Remedies) -> (Heat, f64) {
         let window_share = (self.bases as f64 / (self.windows.max(1) * BATCH_BASES) as f64).min(1.0);
         let (all, repeated) = (f64::from(slot.all), f64::from(slot.second));
         let left = slot.lone() + repeated * window_share;
@@ -241,10 +241,10 @@ impl Sample {
     }
 }
 
-impl Sightings {
-    /// One sighting of a record that its window has had so many times before.
+impl SlotCounts {
+    /// One occurrence of a record that its window has had so many times before.
     fn of(kmers: usize, before: u8) -> Self {
-        // Later sightings take no more away, or adapter dimers would hide the reads that run into the adapter.
+        // Later occurrences take no more away, or adapter dimers would hide the reads that run into the adapter.
         let novelty = kmers as i64 * [1, -1 - VARIANTS_PER_REPEAT, 0][usize::from(before.min(2))];
         Self { all: 1, first: u32::from(before == 0), second: u32::from(before == 1), novelty }
     }
@@ -282,16 +282,16 @@ impl Sightings {
 mod tests {
     use super::*;
 
-    fn sightings(records: usize, times: u8) -> Sightings {
-        let mut sum = Sightings::default();
-        (0..records).for_each(|_| (0..times).for_each(|before| sum.add(Sightings::of(12, before))));
+    fn occurrences(records: usize, times: u8) -> SlotCounts {
+        let mut sum = SlotCounts::default();
+        (0..records).for_each(|_| (0..times).for_each(|before| sum.add(SlotCounts::of(12, before))));
         sum
     }
 
-    /// The slots that are split, if the first few have these sightings on top of the usual hundred.
-    fn split(extras: impl Iterator<Item = Sightings>) -> Vec<usize> {
+    /// The slots that are split, if the first few have these occurrences on top of the usual hundred.
+    fn split(extras: impl Iterator<Item = SlotCounts>) -> Vec<usize> {
         let mut sample = Sample::new(31, 16_000_000_000, 1000);
-        sample.slots.fill(sightings(100, 1));
+        sample.slots.fill(occurrences(100, 1));
         sample.slots.iter_mut().zip(extras).for_each(|(slot, extra)| slot.add(extra));
         let heat = sample.into_plan(Remedies::default()).heat;
         (0..heat.len()).filter(|&slot| matches!(heat[slot], Heat::Split(_))).collect()
@@ -300,14 +300,14 @@ mod tests {
     #[test]
     fn only_the_likeliest_suspects_are_split() {
         // There is room for about 5,000 records: twelve slots of nearly 400, and one that fits in what is left.
-        assert_eq!(split((0..200).map(|slot| sightings(300 - slot, 1))), Vec::from_iter((0..12).chain([99])));
+        assert_eq!(split((0..200).map(|slot| occurrences(300 - slot, 1))), Vec::from_iter((0..12).chain([99])));
     }
 
     #[test]
     fn repeats_account_for_their_variants_but_one_hot_record_hides_nothing() {
-        let mut extras = [sightings(200, 1); 2];
-        extras[0].add(sightings(50, 3));
-        extras[1].add(sightings(1, 150));
+        let mut extras = [occurrences(200, 1); 2];
+        extras[0].add(occurrences(50, 3));
+        extras[1].add(occurrences(1, 150));
         assert_eq!(split(extras.into_iter()), [1]);
     }
 }

@@ -11,15 +11,15 @@ use std::sync::{Arc, OnceLock};
 use thresh_dna::{Kmer, Solid};
 use thresh_rules::Around;
 
-use crate::allowance::Claim;
-use crate::anchors::{self, Buckets, Filed, Finder};
-use crate::budget::{Budget, Lease, Purpose};
+use crate::budget::{Budget, Purpose, Reservation};
 use crate::hash_table::{FLAG_BITS, State, hash};
+use crate::kmer_counter::{KmerCounter, solid_of, solids_bytes, state_of_solid};
 use crate::plan::Place;
-use crate::record::{Stream, word_at};
-use crate::stash::Stash;
+use crate::quota::Claim;
+use crate::record::{RecordSlice, word_at};
+use crate::seed_index::{self, HashIndex, IndexEntry, JunctionFinder};
+use crate::spill_buffer::SpillBuffer;
 use crate::tally::Tallier;
-use crate::unroll::{Unroller, solid_of, solids_bytes, state_of_solid};
 
 /// What stays of a shard once it has been counted, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,12 +84,12 @@ impl Shard {
         min_count: u64,
         mut on_partition: impl FnMut(&[Solid<W>]),
     ) -> io::Result<(u64, u64)> {
-        let (mut tallier, mut unroller) = (Tallier::new(), Unroller::new());
+        let (mut tallier, mut kmer_counter) = (Tallier::new(), KmerCounter::new());
         for partition in &self.partitions {
             let (mut claim, mut filtered) = (Claim::default(), Vec::new());
             let solids = if self.kept_min.is_none_or(|kept_min| min_count < kept_min) {
-                unroller.solids(
-                    Stream { padded: &partition.records.bytes()?, k: self.k },
+                kmer_counter.solids(
+                    RecordSlice { padded: &partition.records.bytes()?, k: self.k },
                     min_count,
                     &self.budget,
                     &mut tallier,
@@ -177,11 +177,11 @@ impl Shard {
     fn with_records<const W: usize>(
         &self,
         partition: &Partition,
-        visit: impl FnOnce(&mut Finder<W>),
+        visit: impl FnOnce(&mut JunctionFinder<W>),
     ) -> io::Result<()> {
-        let index = |padded: &[u8]| anchors::index::<W>(Stream { padded, k: self.k });
+        let index = |padded: &[u8]| seed_index::index::<W>(RecordSlice { padded, k: self.k });
         partition.records.with_index(&self.budget, index, |padded, index| {
-            visit(&mut Finder::new(Stream { padded, k: self.k }, index))
+            visit(&mut JunctionFinder::new(RecordSlice { padded, k: self.k }, index))
         })
     }
 }
@@ -194,20 +194,20 @@ fn row<const W: usize>(bytes: &[u8]) -> (Kmer<W>, State) {
     (Kmer(std::array::from_fn(|at| word_at(bytes, 8 * at))), word_at(bytes, 8 * W))
 }
 
-fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<Buckets> {
+fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<HashIndex> {
     let hashes = rows.chunks_exact(row_bytes::<W>()).map(|bytes| hash(&row::<W>(bytes).0));
-    Ok(Buckets::new(&hashes.zip(0..).map(|(hash, row)| Filed::new(hash, row)).collect::<Vec<_>>()))
+    Ok(HashIndex::new(&hashes.zip(0..).map(|(hash, row)| IndexEntry::new(hash, row)).collect::<Vec<_>>()))
 }
 
 /// Bytes under the budget, and their index once there is one.
 struct Stored {
-    content: Stash,
-    index: OnceLock<(Buckets, Lease)>,
+    content: SpillBuffer,
+    index: OnceLock<(HashIndex, Reservation)>,
 }
 
 impl Stored {
     fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        Ok(Self { content: Stash::new(bytes, budget)?, index: OnceLock::new() })
+        Ok(Self { content: SpillBuffer::new(bytes, budget)?, index: OnceLock::new() })
     }
 
     fn bytes(&self) -> io::Result<Arc<Vec<u8>>> {
@@ -217,8 +217,8 @@ impl Stored {
     fn with_index(
         &self,
         budget: &Arc<Budget>,
-        build: impl FnOnce(&[u8]) -> io::Result<Buckets>,
-        visit: impl FnOnce(&[u8], &Buckets),
+        build: impl FnOnce(&[u8]) -> io::Result<HashIndex>,
+        visit: impl FnOnce(&[u8], &HashIndex),
     ) -> io::Result<()> {
         let bytes = self.bytes()?;
         if let Some((index, _)) = self.index.get() {
@@ -227,8 +227,8 @@ impl Stored {
         }
         let index = build(&bytes)?;
         visit(&bytes, &index);
-        if let Some(lease) = budget.lease(Purpose::Keeping, index.bytes()) {
-            self.index.get_or_init(|| (index, lease));
+        if let Some(reservation) = budget.reserve(Purpose::Keeping, index.bytes()) {
+            self.index.get_or_init(|| (index, reservation));
         }
         Ok(())
     }

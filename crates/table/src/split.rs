@@ -21,8 +21,8 @@ impl Plan {
         match self.heat[self.layout.slot_of(home)] {
             Heat::Cold | Heat::Combined => self.place_of(home),
             Heat::Split(_) => {
-                let ranks: Vec<_> = self.layout.ranks(|at| junction.base(at), self.layout.window()).collect();
-                locate_each(self, &ranks, |_| junction).next().expect("there is one junction").1
+                let hashes: Vec<_> = self.layout.mmer_hashes(|at| junction.base(at), self.layout.window()).collect();
+                locate_each(self, &hashes, |_| junction).next().expect("there is one junction").1
             }
         }
     }
@@ -31,37 +31,37 @@ impl Plan {
 /// The first and the last of the least m-mers of a junction.
 #[derive(Clone, Copy, Default)]
 struct Minimizer {
-    rank: u32,
+    hash: u32,
     first: usize,
     last: usize,
 }
 
 impl Minimizer {
     #[inline(always)]
-    fn of(ranks: &[u32], start: usize) -> Self {
-        let rank = ranks.iter().copied().fold(u32::MAX, u32::min);
-        let is_least = |&other: &u32| other == rank;
-        let [first, last] = [ranks.iter().position(is_least), ranks.iter().rposition(is_least)];
-        Self { rank, first: start + first.expect("it is there"), last: start + last.expect("it is there") }
+    fn of(hashes: &[u32], start: usize) -> Self {
+        let hash = hashes.iter().copied().fold(u32::MAX, u32::min);
+        let is_least = |&other: &u32| other == hash;
+        let [first, last] = [hashes.iter().position(is_least), hashes.iter().rposition(is_least)];
+        Self { hash, first: start + first.expect("it is there"), last: start + last.expect("it is there") }
     }
 }
 
-/// The home and the place of each junction of a sequence, given the ranks of its m-mers.
+/// The home and the place of each junction of a sequence, given the hashes of its m-mers.
 #[inline(always)]
 pub fn locate_each<const W: usize>(
     plan: &Plan,
-    ranks: &[u32],
+    hashes: &[u32],
     junction: impl Fn(usize) -> Kmer<W>,
 ) -> impl Iterator<Item = (u32, Place)> {
     let (layout, window) = (plan.layout, plan.layout.window());
     let (mut minimizer, mut heat, mut located, mut valid_before) =
         (Minimizer::default(), Heat::Cold, Default::default(), 0);
-    ranks.windows(window).enumerate().map(
+    hashes.windows(window).enumerate().map(
         #[inline(always)]
-        move |(at, ranks)| {
-            if at == 0 || at > minimizer.first || ranks[window - 1] <= minimizer.rank {
-                (minimizer, valid_before) = (Minimizer::of(ranks, at), at);
-                let home = layout.home_of_rank(minimizer.rank);
+        move |(at, hashes)| {
+            if at == 0 || at > minimizer.first || hashes[window - 1] <= minimizer.hash {
+                (minimizer, valid_before) = (Minimizer::of(hashes, at), at);
+                let home = layout.home_of_hash(minimizer.hash);
                 (heat, located) = (plan.heat[layout.slot_of(home)], (home, plan.place_of(home)));
             }
             if let Heat::Split(run) = heat
@@ -113,8 +113,8 @@ mod tests {
         let plan = Plan { layout, heat, weights: Vec::new(), combine: true, split_partitions: 9, shard_bytes: 0 };
         let junctions: Vec<_> = letters.windows(k - 1).map(|bases| Kmer::<W>::from_letters(bases).unwrap()).collect();
         let base_at = |at| thresh_dna::base_of(letters[at]).unwrap();
-        let ranks: Vec<_> = layout.ranks(base_at, letters.len() + 1 - layout.m).collect();
-        let places: Vec<_> = locate_each(&plan, &ranks, |at| junctions[at]).map(|(_, place)| place).collect();
+        let hashes: Vec<_> = layout.mmer_hashes(base_at, letters.len() + 1 - layout.m).collect();
+        let places: Vec<_> = locate_each(&plan, &hashes, |at| junctions[at]).map(|(_, place)| place).collect();
         assert_eq!(places.len(), junctions.len());
         for (junction, &place) in junctions.into_iter().zip(&places) {
             assert_eq!([junction, junction.reverse_complement(k - 1)].map(|it| plan.locate_junction(it)), [place; 2]);

@@ -56,7 +56,7 @@ impl<const W: usize> Tallier<W> {
         self.tally.inserts += inserts as u64;
     }
 
-    /// Notes a sighting of any k-mer, solid or not.
+    /// Notes an occurrence of any k-mer, solid or not.
     #[inline(always)]
     pub fn add_count(&mut self, count: u64, owned: bool) {
         match self.common.get_mut(count as usize) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use thresh_dna::Kmer;
 use thresh_reads::Batch;
 use thresh_simulate::{Profile, Recipe};
-use thresh_table::{Pile, Remedies, Sample, Tally};
+use thresh_table::{Bins, Remedies, Sample, Tally};
 
 const OWNERS: usize = 64;
 
@@ -16,10 +16,10 @@ const OWNERS: usize = 64;
 fn run(batches: &[Batch], remedies: Remedies) -> ([f64; 2], Tally) {
     let plan = job::plan(batches, 31, OWNERS, remedies);
     let placed = job::place(&plan, OWNERS);
-    let piles = job::scatter(&plan, batches, &placed, Pile::add).unwrap();
-    let (tallies, mut total) = (job::count(&plan, &piles, &placed).unwrap(), Tally::default());
+    let all_bins = job::scatter(&plan, batches, &placed, Bins::add).unwrap();
+    let (tallies, mut total) = (job::count(&plan, &all_bins, &placed).unwrap(), Tally::default());
     tallies.iter().for_each(|tally| total.merge(tally));
-    let bytes = job::imbalance(piles.iter().map(Pile::bytes));
+    let bytes = job::imbalance(all_bins.iter().map(Bins::bytes));
     ([bytes, job::imbalance(tallies.iter().map(|tally| tally.inserts))], Tally { inserts: 0, ..total })
 }
 
@@ -47,8 +47,8 @@ fn a_minimizer_of_many_distinct_kmers_is_spread() {
 fn sorted_reads_are_spread_over_a_thousand_owners() {
     let batches = job::batches(&Recipe::new(Profile::Sorted, 8_000_000, 1));
     let plan = job::plan(&batches, 31, 1000, Remedies::default());
-    let piles = job::scatter(&plan, &batches, &job::place(&plan, 1000), Pile::add).unwrap();
-    let imbalance = job::imbalance(piles.iter().map(Pile::bytes));
+    let all_bins = job::scatter(&plan, &batches, &job::place(&plan, 1000), Bins::add).unwrap();
+    let imbalance = job::imbalance(all_bins.iter().map(Bins::bytes));
     assert!(imbalance <= 2.0, "{imbalance}");
 }
 
@@ -57,8 +57,8 @@ fn a_split_minimizer_adds_little_to_the_bytes_sent() {
     let batches = job::batches(&Recipe::new(Profile::Motif, 500_000, 1));
     let bytes = |split| {
         let plan = job::plan(&batches, 31, OWNERS, Remedies { split, ..Remedies::default() });
-        let piles = job::scatter(&plan, &batches, &job::place(&plan, OWNERS), Pile::add).unwrap();
-        piles.iter().map(Pile::bytes).sum::<u64>() as f64
+        let all_bins = job::scatter(&plan, &batches, &job::place(&plan, OWNERS), Bins::add).unwrap();
+        all_bins.iter().map(Bins::bytes).sum::<u64>() as f64
     };
     let growth = bytes(true) / bytes(false);
     assert!(growth != 1.0 && growth < 1.15, "{growth}");

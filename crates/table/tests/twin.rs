@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
-use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Shard, Tally};
+use thresh_table::{Bins, Budget, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Tally};
 
 const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
 
@@ -100,28 +100,31 @@ fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, reme
     sample.into_plan(remedies)
 }
 
-/// Scatters in two passes over three lanes, as a job does that loses some shards, and gives each shard's pile.
-fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Pile>> {
+/// Scatters in two passes over three destinations, as a job does that loses some shards, and gives each shard's bins.
+fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Bins>> {
     let shards = 0..plan.shards() as u32;
-    let pile = |lane| Pile::new(plan, &shards.clone().filter(|shard| shard % 3 == lane).collect::<Vec<_>>(), budget);
-    let piles = [0, 1, 2].map(pile).map(Arc::new);
+    let bins = |destination| {
+        Bins::new(plan, &shards.clone().filter(|shard| shard % 3 == destination).collect::<Vec<_>>(), budget)
+    };
+    let all_bins = [0, 1, 2].map(bins).map(Arc::new);
     let (mut cutter, mut counter) = (Cutter::new(plan), Counter::<W>::new(plan));
     for lost in [false, true] {
-        let lanes: Vec<_> = shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
-        let routes = Routes::new(plan, &lanes, 3);
+        let destinations: Vec<_> =
+            shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
+        let routes = Routes::new(plan, &destinations, 3);
         for batch in batches {
             let mut emitted = Vec::new();
-            let Ok(()) = cutter.cut(batch.stretches(), batch.origin, &routes, |lane, parcel| {
-                emitted.push(lane);
-                piles[lane as usize].add(parcel).unwrap();
+            let Ok(()) = cutter.cut(batch.stretches(), batch.origin, &routes, |destination, message| {
+                emitted.push(destination);
+                all_bins[destination as usize].add(message).unwrap();
                 Ok::<_, Infallible>(())
             });
             assert_eq!(emitted, [0, 1, 2]);
-            // The last pile is never condensed.
-            piles[..2].iter().for_each(|pile| counter.condense(pile).unwrap());
+            // The last bins is never condensed.
+            all_bins[..2].iter().for_each(|bins| counter.condense(bins).unwrap());
         }
     }
-    shards.map(|shard| piles[shard as usize % 3].clone()).collect()
+    shards.map(|shard| all_bins[shard as usize % 3].clone()).collect()
 }
 
 /// The solid k-mers of each partition that has any, in order.
@@ -199,10 +202,10 @@ fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_
     let twin = twin_of::<W>(batches, plan.k());
     let (mut counter, mut tally) = (Counter::<W>::new(plan), Tally::default());
     let (mut partitions, mut shards) = (Vec::new(), Vec::new());
-    for (shard, pile) in (0..).zip(scatter::<W>(plan, batches, &budget)) {
+    for (shard, bins) in (0..).zip(scatter::<W>(plan, batches, &budget)) {
         let keep = if shard % 3 == 0 { Keep::Records } else { Keep::RecordsAndSolids };
-        let counted = counter.count(&pile, shard, min_count, keep, |solids| partitions.push(sorted(solids))).unwrap();
-        assert!(counter.count(&pile, shard, min_count, Keep::Nothing, |_| ()).is_err(), "a shard is counted once");
+        let counted = counter.count(&bins, shard, min_count, keep, |solids| partitions.push(sorted(solids))).unwrap();
+        assert!(counter.count(&bins, shard, min_count, Keep::Nothing, |_| ()).is_err(), "a shard is counted once");
         tally.merge(&counted.tally);
         shards.push(counted.kept.unwrap());
     }
@@ -248,23 +251,23 @@ fn counts_are_exact_on_disk() {
 }
 
 #[test]
-fn a_pile_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
+fn a_bins_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
     let (batches, dir) = (hostile_batches(31, &mut Rng::with_seed(8)), tempfile::tempdir().unwrap());
     let plan = plan_from(&[], 31, 3_000_000, 1, Remedies::default());
     let shards: Vec<_> = (0..plan.shards() as u32).collect();
     let routes = Routes::new(&plan, &vec![Some(0); shards.len()], 1);
     let [plain, condensed] = [false, true].map(|condenses| {
         let budget = Arc::new(Budget::new(3_000_000, dir.path()).with_tables_of(1 << 20));
-        let (pile, mut cutter) = (Pile::new(&plan, &shards, &budget), Cutter::new(&plan));
+        let (bins, mut cutter) = (Bins::new(&plan, &shards, &budget), Cutter::new(&plan));
         let (mut counter, mut solids) = (Counter::<1>::new(&plan), Vec::new());
         for batch in batches.iter().cycle().take(1000) {
-            cutter.cut(batch.stretches(), batch.origin, &routes, |_, parcel| pile.add(parcel)).unwrap();
+            cutter.cut(batch.stretches(), batch.origin, &routes, |_, message| bins.add(message)).unwrap();
             if condenses {
-                counter.condense(&pile).unwrap();
+                counter.condense(&bins).unwrap();
             }
         }
         for &shard in &shards {
-            counter.count(&pile, shard, 1, Keep::Nothing, |more| solids.push(sorted(more))).unwrap();
+            counter.count(&bins, shard, 1, Keep::Nothing, |more| solids.push(sorted(more))).unwrap();
         }
         (budget.spilled_bytes() > 0, solids)
     });

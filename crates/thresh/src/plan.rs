@@ -138,7 +138,7 @@ fn most_saved(volumes: &[Volume], nodes: usize) -> u64 {
     read + (total - read) / (nodes as u64 - 1).max(1)
 }
 
-/// Satellites and adapters take next to no room in a pile, since senders combine their repeats.
+/// Satellites and adapters take next to no room in a bins, since senders combine their repeats.
 fn share_spared(volumes: &[Volume], options: &Options) -> f64 {
     let kmers = |k| volumes.iter().map(|volume| volume.kmers(k)).sum();
     let k = options.first_k(kmers);

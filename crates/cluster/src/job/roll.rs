@@ -206,11 +206,11 @@ impl<'a> Registrar<'a> {
 
 /// One exchange of small records. Gives those for this member.
 fn send<T: Serialize + DeserializeOwned>(team: &Team, records: impl IntoIterator<Item = (usize, T)>) -> Result<Vec<T>> {
-    let parcels = team.exchange(|post| {
+    let messages = team.exchange(|post| {
         let encode = |record| postcard::to_stdvec(&record).expect("records can be encoded");
         records.into_iter().try_for_each(|(to, record)| post.send(to, 0, &encode(record)))
     })?;
-    Ok(parcels.iter().map(|parcel| postcard::from_bytes(&parcel.bytes).expect("a member encoded it")).collect())
+    Ok(messages.iter().map(|message| postcard::from_bytes(&message.bytes).expect("a member encoded it")).collect())
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! What nodes and clients say to each other, besides the parcels of a team. It is all plain data.
+//! What nodes and clients say to each other, besides the messages of a team. It is all plain data.
 //!
 //! Every request may be repeated, delayed or overtaken without harm.
 

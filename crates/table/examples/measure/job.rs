@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use thresh_dna::{Stretches, with_width};
 use thresh_reads::Batch;
 use thresh_simulate::{Recipe, Shard, Simulation};
-use thresh_table::{Budget, Counter, Cutter, Keep, Origin, Pile, Plan, Remedies, Routes, Sample, Tally};
+use thresh_table::{Bins, Budget, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Tally};
 
 const BATCH_BASES: u64 = 4_000_000;
 
@@ -48,35 +48,36 @@ pub fn place(plan: &Plan, owners: usize) -> Vec<Vec<u32>> {
     placed
 }
 
-/// Cuts all batches for the shards that are placed, and lets `deliver` add each parcel to its owner's pile.
+/// Cuts all batches for the shards that are placed, and lets `deliver` add each message to its owner's bins.
 pub fn scatter(
     plan: &Plan,
     batches: &[Batch],
     placed: &[Vec<u32>],
-    mut deliver: impl FnMut(&Pile, &[u8]) -> io::Result<()>,
-) -> io::Result<Vec<Pile>> {
-    let mut lanes = vec![None; plan.shards()];
+    mut deliver: impl FnMut(&Bins, &[u8]) -> io::Result<()>,
+) -> io::Result<Vec<Bins>> {
+    let mut destinations = vec![None; plan.shards()];
     for (owner, shards) in (0..).zip(placed) {
-        shards.iter().for_each(|&shard| lanes[shard as usize] = Some(owner));
+        shards.iter().for_each(|&shard| destinations[shard as usize] = Some(owner));
     }
     let budget = Arc::new(Budget::new(u64::MAX, std::env::temp_dir()));
-    let piles: Vec<_> = placed.iter().map(|shards| Pile::new(plan, shards, &budget)).collect();
-    let (routes, mut cutter, mut spans) = (Routes::new(plan, &lanes, placed.len()), Cutter::new(plan), Vec::new());
+    let all_bins: Vec<_> = placed.iter().map(|shards| Bins::new(plan, shards, &budget)).collect();
+    let (routes, mut cutter, mut spans) =
+        (Routes::new(plan, &destinations, placed.len()), Cutter::new(plan), Vec::new());
     for batch in batches {
-        let emit = |owner: u32, parcel: &[u8]| deliver(&piles[owner as usize], parcel);
+        let emit = |owner: u32, message: &[u8]| deliver(&all_bins[owner as usize], message);
         cutter.cut(batch.stretches(&mut spans), Origin::Reads, &routes, emit)?;
     }
-    Ok(piles)
+    Ok(all_bins)
 }
 
 /// The tally of each owner.
-pub fn count(plan: &Plan, piles: &[Pile], placed: &[Vec<u32>]) -> io::Result<Vec<Tally>> {
-    let mut tallies = vec![Tally::default(); piles.len()];
+pub fn count(plan: &Plan, all_bins: &[Bins], placed: &[Vec<u32>]) -> io::Result<Vec<Tally>> {
+    let mut tallies = vec![Tally::default(); all_bins.len()];
     with_width!(plan.k(), W => {
         let mut counter = Counter::<W>::new(plan);
-        for ((pile, shards), tally) in piles.iter().zip(placed).zip(&mut tallies) {
+        for ((bins, shards), tally) in all_bins.iter().zip(placed).zip(&mut tallies) {
             for &shard in shards {
-                tally.merge(&counter.count(pile, shard, 2, Keep::Nothing, |_| ())?.tally);
+                tally.merge(&counter.count(bins, shard, 2, Keep::Nothing, |_| ())?.tally);
             }
         }
     });

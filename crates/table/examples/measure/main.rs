@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use thresh_simulate::{Profile, Recipe};
-use thresh_table::{Pile, Remedies, Tally};
+use thresh_table::{Bins, Remedies, Tally};
 
 #[derive(Parser)]
 struct Args {
@@ -41,21 +41,21 @@ fn main() -> std::io::Result<()> {
     let lost = [(0..plan.shards() as u32).step_by(16).collect()];
     let (rescanned, rescanning) = timed(|| job::scatter(&plan, &batches, &lost, |_, _| Ok(())));
     rescanned?;
-    let mut piling = Duration::ZERO;
-    let deliver = |pile: &Pile, parcel: &[u8]| {
-        let (added, time) = timed(|| pile.add(parcel));
-        piling += time;
+    let mut binning = Duration::ZERO;
+    let deliver = |bins: &Bins, message: &[u8]| {
+        let (added, time) = timed(|| bins.add(message));
+        binning += time;
         added
     };
-    let (piles, scattering) = timed(|| job::scatter(&plan, &batches, &placed, deliver));
-    let piles = piles?;
-    let (tallies, counting) = timed(|| job::count(&plan, &piles, &placed));
+    let (all_bins, scattering) = timed(|| job::scatter(&plan, &batches, &placed, deliver));
+    let all_bins = all_bins?;
+    let (tallies, counting) = timed(|| job::count(&plan, &all_bins, &placed));
     let (tallies, mut total) = (tallies?, Tally::default());
     tallies.iter().for_each(|tally| total.merge(tally));
 
-    let (kmers, cutting) = (total.spectrum.occurrences(), scattering - piling);
-    let bytes_per_kmer = piles.iter().map(Pile::bytes).sum::<u64>() as f64 / kmers as f64;
-    let bytes = job::imbalance(piles.iter().map(Pile::bytes));
+    let (kmers, cutting) = (total.spectrum.occurrences(), scattering - binning);
+    let bytes_per_kmer = all_bins.iter().map(Bins::bytes).sum::<u64>() as f64 / kmers as f64;
+    let bytes = job::imbalance(all_bins.iter().map(Bins::bytes));
     let inserts = job::imbalance(tallies.iter().map(|tally| tally.inserts));
     println!(
         "{kmers} k-mers, {} distinct, {} solid, {} inserts",
@@ -64,7 +64,7 @@ fn main() -> std::io::Result<()> {
         total.inserts
     );
     println!(
-        "plan {planning:.1?}, cut {cutting:.1?}, pile {piling:.1?}, count {counting:.1?}, rescan {rescanning:.1?}"
+        "plan {planning:.1?}, cut {cutting:.1?}, bins {binning:.1?}, count {counting:.1?}, rescan {rescanning:.1?}"
     );
     println!("{bytes_per_kmer:.3} bytes a k-mer; busiest owner over the mean: bytes {bytes:.2}, inserts {inserts:.2}");
     Ok(())

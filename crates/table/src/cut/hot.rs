@@ -45,13 +45,13 @@ impl<const W: usize> Combiner<W> {
     /// sorted reads need several flushes, and each would send an adapter's commonest pieces to the same owner again.
     #[inline(never)]
     pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, u64)) {
-        let (pieces, mut ranks) = (&mut self.pieces_by_shard, Vec::new());
+        let (pieces, mut hashes) = (&mut self.pieces_by_shard, Vec::new());
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
             let Heat::Split(usual_run) = plan.heat[plan.layout.slot_of(home)] else {
                 return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
             };
-            split(plan, (home, usual_run.into()), &mut ranks, record, |shard, piece| {
+            split(plan, (home, usual_run.into()), &mut hashes, record, |shard, piece| {
                 pieces.add(Addressed(piece, shard.into()), state)
             });
             if pieces.len_bound() > held_max(plan) {
@@ -72,18 +72,18 @@ fn held_max(plan: &Plan) -> usize {
 fn split<const W: usize>(
     plan: &Plan,
     (home, usual_run): (u32, usize),
-    ranks: &mut Vec<u32>,
+    hashes: &mut Vec<u32>,
     record: Record<W>,
     mut visit: impl FnMut(u32, Record<W>),
 ) {
     let (bytes, header) = (record.bytes(), record.header());
     let junction = |at: usize| bases_at::<W>(&bytes, HEADER_BASES + at, plan.k() - 1);
     let base_at = |at: usize| bytes[(HEADER_BASES + at) / 4] >> (at % 4 * 2) & 3;
-    ranks.clear();
-    ranks.extend(plan.layout.ranks(base_at, header.kmers() + plan.layout.window()));
+    hashes.clear();
+    hashes.extend(plan.layout.mmer_hashes(base_at, header.kmers() + plan.layout.window()));
     // `None` is a junction that the neighbouring run answers for.
     let (mut homes, mut places) = ([0; 64], [None; 64]);
-    for (at, (home, place)) in locate_each(plan, ranks, junction).enumerate() {
+    for (at, (home, place)) in locate_each(plan, hashes, junction).enumerate() {
         (homes[at], places[at]) = (home, Some(place));
     }
     let (mut first, mut last) = (0, header.kmers());

@@ -1,4 +1,4 @@
-//! The sender's side: cuts a batch into super-k-mers and sorts them into one parcel for each lane.
+//! The sender's side: cuts a batch into super-k-mers and sorts them into one message for each destination.
 
 mod hot;
 
@@ -7,7 +7,7 @@ use thresh_dna::{Stretches, with_width};
 use self::hot::Combiner;
 use crate::instructions::Instructions;
 use crate::layout::wire_bytes;
-use crate::parcel;
+use crate::message;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
 use crate::scan::{BLOCK, Block};
@@ -41,31 +41,31 @@ const SKIPPED: u8 = 0;
 const COLD: u8 = 1;
 const HOT: u8 = 2;
 
-/// Which shards are wanted, and in which lane each travels.
+/// Which shards are wanted, and in which destination each travels.
 #[derive(Clone, Debug)]
 pub struct Routes {
-    shards_of_lane: Vec<Vec<u32>>,
+    shards_of_destination: Vec<Vec<u32>>,
     routed: Vec<bool>,
     /// [`SKIPPED`], [`COLD`] or [`HOT`] for each slot, and for `nowhere`.
     fates: Vec<u8>,
 }
 
 impl Routes {
-    /// Shards whose lane is `None` are skipped.
-    pub fn new(plan: &Plan, lane_of_shard: &[Option<u32>], lanes: usize) -> Self {
-        assert_eq!(lane_of_shard.len(), plan.shards(), "every shard has a lane or is skipped");
-        let mut shards_of_lane = vec![Vec::new(); lanes];
-        for (shard, lane) in (0..).zip(lane_of_shard) {
-            lane.inspect(|&lane| shards_of_lane[lane as usize].push(shard));
+    /// Shards whose destination is `None` are skipped.
+    pub fn new(plan: &Plan, destination_of_shard: &[Option<u32>], destinations: usize) -> Self {
+        assert_eq!(destination_of_shard.len(), plan.shards(), "every shard has a destination or is skipped");
+        let mut shards_of_destination = vec![Vec::new(); destinations];
+        for (shard, destination) in (0..).zip(destination_of_shard) {
+            destination.inspect(|&destination| shards_of_destination[destination as usize].push(shard));
         }
-        let routed: Vec<bool> = lane_of_shard.iter().map(Option::is_some).collect();
+        let routed: Vec<bool> = destination_of_shard.iter().map(Option::is_some).collect();
         let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
             (Heat::Cold, true) => COLD,
             (Heat::Combined, true) | (Heat::Split(_), _) => HOT,
             (_, false) => SKIPPED,
         };
         let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
-        Self { shards_of_lane, routed, fates }
+        Self { shards_of_destination, routed, fates }
     }
 
     /// Lists the cold and the hot runs of a block. It does not branch, and is all that a skipped run costs.
@@ -83,16 +83,16 @@ impl Routes {
 /// One thread's buffers for cutting batches.
 pub struct Cutter {
     sorter: Box<dyn Sort>,
-    parcel: Vec<u8>,
+    message: Vec<u8>,
 }
 
 impl Cutter {
-    /// Buffers grow with the first batch, to two or three times the size of its parcels.
+    /// Buffers grow with the first batch, to two or three times the size of its messages.
     pub fn new(plan: &Plan) -> Self {
-        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), parcel: Vec::new() }
+        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), message: Vec::new() }
     }
 
-    /// Emits exactly one parcel, possibly empty, for each lane in ascending order. Stops at the first error.
+    /// Emits exactly one message, possibly empty, for each destination in ascending order. Stops at the first error.
     pub fn cut<E>(
         &mut self,
         stretches: Stretches,
@@ -101,12 +101,12 @@ impl Cutter {
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let streams = self.sorter.sort(stretches, origin.weight(), routes);
-        for (lane, shards) in (0..).zip(&routes.shards_of_lane) {
-            self.parcel.clear();
+        for (destination, shards) in (0..).zip(&routes.shards_of_destination) {
+            self.message.clear();
             for &shard in shards {
-                parcel::append(&mut self.parcel, shard, &streams[shard as usize]);
+                message::append(&mut self.message, shard, &streams[shard as usize]);
             }
-            emit(lane, &self.parcel)?;
+            emit(destination, &self.message)?;
         }
         Ok(())
     }
@@ -122,11 +122,11 @@ struct Sorter<const W: usize> {
     block: Box<Block>,
     /// The numbers of a block's runs that are wanted: the cold ones, and the others.
     wanted: [[u16; BLOCK]; 2],
-    outlet: Outlet<W>,
+    buffers: ShardBuffers<W>,
 }
 
 /// Where runs go.
-struct Outlet<const W: usize> {
+struct ShardBuffers<const W: usize> {
     plan: Plan,
     combiner: Combiner<W>,
     streams: Vec<Vec<u8>>,
@@ -136,33 +136,33 @@ struct Outlet<const W: usize> {
 impl<const W: usize> Sorter<W> {
     fn new(plan: &Plan) -> Self {
         let streams = vec![Vec::new(); plan.shards()];
-        let outlet = Outlet { plan: plan.clone(), combiner: Combiner::default(), streams, batch_bytes_max: 0 };
-        Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], outlet }
+        let buffers = ShardBuffers { plan: plan.clone(), combiner: Combiner::default(), streams, batch_bytes_max: 0 };
+        Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], buffers }
     }
 }
 
 impl<const W: usize> Sort for Sorter<W> {
     fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
-        let Self { block, wanted, outlet } = self;
-        outlet.clear();
-        outlet.make_room(stretches, routes);
+        let Self { block, wanted, buffers } = self;
+        buffers.clear();
+        buffers.make_room(stretches, routes);
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
                 #[inline(always)]
-                || outlet.send_cold(block, cold, weight),
+                || buffers.send_cold(block, cold, weight),
             );
             block.instructions.run(
                 #[inline(always)]
-                || outlet.send_hot(block, hot, weight, routes),
+                || buffers.send_hot(block, hot, weight, routes),
             );
         });
-        outlet.flush(weight, routes, true);
-        &outlet.streams
+        buffers.flush(weight, routes, true);
+        &buffers.streams
     }
 }
 
-impl<const W: usize> Outlet<W> {
+impl<const W: usize> ShardBuffers<W> {
     /// If reads are sorted, every shard in turn has a batch in which it is heavy. The room for that is not kept.
     fn clear(&mut self) {
         let room: usize = self.streams.iter().map(Vec::capacity).sum();

@@ -1,4 +1,4 @@
-//! Long keys lie end to end in the order of their first sighting, and a sparse table holds only their numbers.
+//! Long keys lie end to end in the order of their first occurrence, and a sparse table holds only their numbers.
 //!
 //! An empty slot then costs four bytes instead of up to 72, growing moves no key out of order, and draining is one pass.
 

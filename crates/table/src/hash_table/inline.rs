@@ -1,4 +1,4 @@
-//! Short keys lie in the slots themselves, so that a sighting touches one cache line.
+//! Short keys lie in the slots themselves, so that an occurrence touches one cache line.
 //!
 //! A list of the filled slots makes draining cost only what was put in.
 

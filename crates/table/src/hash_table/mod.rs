@@ -1,8 +1,8 @@
 //! The hash table that counts super-k-mers and k-mers alike: open addressing, linear probing, reused while it is hot.
 //!
-//! A hit and a first sighting take the same path through [`Counts::add`], so only a collision can be mispredicted, and
+//! A hit and a first occurrence take the same path through [`Counts::add`], so only a collision can be mispredicted, and
 //! the table is kept sparse enough for those to be rare. Draining gives the keys back in the order of their first
-//! sighting. Short keys are kept `inline`, and long ones `dense`.
+//! occurrence. Short keys are kept `inline`, and long ones `dense`.
 
 mod dense;
 mod inline;

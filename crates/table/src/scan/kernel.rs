@@ -1,8 +1,8 @@
 //! Finds where the home changes along a block of bases.
 //!
 //! The block is laid out as a grid, with sixteen consecutive positions in each column. A vector is part of a row, so the
-//! next position is in the same lane of the next vector, and no step moves anything between lanes. The steps rank every
-//! m-mer, take the least rank of every window, list the positions at which that changes, and turn only those into
+//! next position is in the same lane of the next vector, and no step moves anything between lanes. The steps hash every
+//! m-mer, take the least hash of every window, list the positions at which that changes, and turn only those into
 //! homes. They are plain loops, which the compiler vectorises for any processor. Only the minimizer's value matters and
 //! never its position, so ties need no care.
 //!
@@ -24,8 +24,8 @@ const ROWS: usize = 16;
 const COLUMNS: usize = BLOCK / ROWS;
 /// A row has room after the block for the windows that start in it.
 const ROW: usize = COLUMNS + 16;
-/// Stands for the rank where a read's junctions end. No grade is so high.
-const NO_RANK: u32 = u32::MAX;
+/// Stands for the hash where a read's junctions end. No grade is so high.
+const NO_HASH: u32 = u32::MAX;
 
 type Lanes = [u32; LANES];
 
@@ -61,15 +61,15 @@ pub struct Runs {
 
 /// One thread's arrays.
 pub struct Kernel {
-    ranks: Grid,
-    /// The least rank of the window that starts at each position.
+    hashes: Grid,
+    /// The least hash of the window that starts at each position.
     least: Grid,
     pub runs: Runs,
 }
 
 impl Kernel {
     pub fn new() -> Self {
-        Self { ranks: Grid([0; _]), least: Grid([0; _]), runs: Runs { starts: [0; _], marks: [0; _], len: 0 } }
+        Self { hashes: Grid([0; _]), least: Grid([0; _]), runs: Runs { starts: [0; _], marks: [0; _], len: 0 } }
     }
 
     /// `junctions` has a bit for each position of the block: whether a junction starts there. The last one is clear.
@@ -86,13 +86,13 @@ impl Kernel {
             || {
                 let columns = (0..junctions.len() * 64 / ROWS).step_by(LANES);
                 for column in columns.clone() {
-                    rank_mmers(layout, strands, column, &mut self.ranks);
+                    hash_mmers(layout, strands, column, &mut self.hashes);
                 }
                 let mut changes = [0; BLOCK / 64];
                 for column in columns {
                     match layout.window() {
-                        window @ ROWS.. => take_least::<ROWS>(&self.ranks, column, window, &mut self.least),
-                        window => take_least::<2>(&self.ranks, column, window, &mut self.least),
+                        window @ ROWS.. => take_least::<ROWS>(&self.hashes, column, window, &mut self.least),
+                        window => take_least::<2>(&self.hashes, column, window, &mut self.least),
                     }
                     changes[column / 4..][..LANES / 4].copy_from_slice(&find_changes(&self.least, column));
                 }
@@ -110,7 +110,7 @@ impl Kernel {
             let preceded = junctions << 1 | carried;
             let mut ends = preceded & !junctions;
             while ends != 0 {
-                self.least.0[Grid::index((first + ends.trailing_zeros()) as usize)] = NO_RANK;
+                self.least.0[Grid::index((first + ends.trailing_zeros()) as usize)] = NO_HASH;
                 ends &= ends - 1;
             }
             let mut starts = changes & junctions | junctions ^ preceded;
@@ -136,7 +136,7 @@ impl Kernel {
             *mark = self.least.0[Grid::index(start as usize % BLOCK)];
         }
         for mark in &mut marks[1..1 + len.next_multiple_of(LANES)] {
-            *mark = if *mark == NO_RANK { layout.nowhere() << 1 } else { layout.home_of_rank(*mark) << 1 | *mark & 1 };
+            *mark = if *mark == NO_HASH { layout.nowhere() << 1 } else { layout.home_of_hash(*mark) << 1 | *mark & 1 };
         }
         if marks[1..*len].iter().zip(&*marks).fold(false, |any, (mark, before)| any | (mark ^ before <= 1)) {
             let mut kept = 1;
@@ -150,7 +150,7 @@ impl Kernel {
 }
 
 #[inline(always)]
-fn rank_mmers(layout: Layout, strands: &Strands, column: usize, ranks: &mut Grid) {
+fn hash_mmers(layout: Layout, strands: &Strands, column: usize, hashes: &mut Grid) {
     let words =
         |place| -> &[[u8; 4]; LANES] { strands.from(place).as_chunks().0.first_chunk().expect("there is slack") };
     for row in 0..ROWS {
@@ -158,29 +158,29 @@ fn rank_mmers(layout: Layout, strands: &Strands, column: usize, ranks: &mut Grid
         let [first, last] = [column, column + LANES - 1].map(|column| column * ROWS + row);
         let (forward, reverse) = (words(Strands::forward(first)), words(strands.reverse(last + layout.m)));
         let (mut lanes, mask) = ([0; LANES], layout.mmer_mask());
-        for (lane, rank) in lanes.iter_mut().enumerate() {
+        for (lane, hash) in lanes.iter_mut().enumerate() {
             let (forward, reverse) = (u32::from_le_bytes(forward[lane]), u32::from_le_bytes(reverse[LANES - 1 - lane]));
-            *rank = layout.rank(forward & mask, reverse & mask);
+            *hash = layout.mmer_hash(forward & mask, reverse & mask);
         }
-        *ranks.lanes_mut(column, row) = lanes;
+        *hashes.lanes_mut(column, row) = lanes;
     }
 }
 
 /// Takes the rows `N` at a time, for windows of at least `N`: each is then the last few of those and the first of the rest.
 #[inline(always)]
-fn take_least<const N: usize>(ranks: &Grid, column: usize, window: usize, least: &mut Grid) {
+fn take_least<const N: usize>(hashes: &Grid, column: usize, window: usize, least: &mut Grid) {
     for first in (0..ROWS).step_by(N) {
-        let mut own = [NO_RANK; LANES];
+        let mut own = [NO_HASH; LANES];
         for row in (first..first + N).rev() {
-            own = lesser(own, ranks.lanes(column, row));
+            own = lesser(own, hashes.lanes(column, row));
             *least.lanes_mut(column, row) = own;
         }
-        let mut rest = [NO_RANK; LANES];
+        let mut rest = [NO_HASH; LANES];
         for row in first + N..first + window - 1 {
-            rest = lesser(rest, ranks.lanes(column, row));
+            rest = lesser(rest, hashes.lanes(column, row));
         }
         for row in first..first + N {
-            rest = lesser(rest, ranks.lanes(column, row + window - 1));
+            rest = lesser(rest, hashes.lanes(column, row + window - 1));
             *least.lanes_mut(column, row) = lesser(rest, least.lanes(column, row));
         }
     }

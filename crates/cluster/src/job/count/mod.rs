@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::Rules;
-use thresh_table::{Budget, Counter, Plan, Shard, Stash, Tally};
+use thresh_table::{Budget, Counter, Plan, Shard, SpillBuffer, Tally};
 
 use self::placement::{IntakeStock, Means, Stock};
 use self::room::Room;
@@ -40,7 +40,7 @@ pub(super) struct Table {
     intakes: Vec<(Vec<u32>, Arc<Intake>)>,
     sealed: BTreeMap<u32, Sealed>,
     /// Encoded copies of shards that other members have sealed.
-    spares: BTreeMap<u32, Stash>,
+    spares: BTreeMap<u32, SpillBuffer>,
 }
 
 /// What the whole table holds.
@@ -108,11 +108,11 @@ impl Table {
         let room = Room::new(crew, reads.summary.bases, &plan, own_shards);
         self.take_on(crew, &room, reads, &plan, &placement)?;
 
-        let piled = || self.intakes.iter().map(|(_, intake)| intake.pile.bytes()).sum::<u64>();
-        let (piled_before, sent_before) = (piled(), crew.team.gauges().sent());
+        let binned = || self.intakes.iter().map(|(_, intake)| intake.bins.bytes()).sum::<u64>();
+        let (binned_before, sent_before) = (binned(), crew.team.gauges().sent());
         let intakes = self.intakes.iter().map(|(_, intake)| intake.clone()).collect();
         let scattered = scatter::scatter::<W>(crew, reads, &plan, &stocks, &placement, intakes);
-        crew.station.logbook.lock().note_scatter(piled() - piled_before, sent_before, crew.team.gauges().sent());
+        crew.station.logbook.lock().note_scatter(binned() - binned_before, sent_before, crew.team.gauges().sent());
         scattered?;
         Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), room))
     }
@@ -205,9 +205,9 @@ impl Table {
                 return Ok(());
             }
             let (shard, intake) = &work[index];
-            // Counting takes the shard out of its pile, even if it fails.
+            // Counting takes the shard out of its bins, even if it fails.
             table.lock().intakes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
-            let sealed = room.unless_short(sealer.seal(tools, &intake.pile, *shard))?;
+            let sealed = room.unless_short(sealer.seal(tools, &intake.bins, *shard))?;
             table.lock().sealed.extend(sealed.map(|sealed| (*shard, sealed)));
             crew.reporter.advance();
             Ok(())
@@ -274,12 +274,12 @@ impl Table {
 /// Takes in spares, each tagged with its shard.
 struct Spares {
     budget: Arc<Budget>,
-    arrived: Mutex<BTreeMap<u32, Stash>>,
+    arrived: Mutex<BTreeMap<u32, SpillBuffer>>,
 }
 
 impl Sink for Spares {
     fn accept(&self, _: usize, shard: u64, bytes: &[u8]) -> io::Result<()> {
-        let spare = Stash::new(bytes.into(), &self.budget)?;
+        let spare = SpillBuffer::new(bytes.into(), &self.budget)?;
         self.arrived.lock().insert(shard as u32, spare);
         Ok(())
     }

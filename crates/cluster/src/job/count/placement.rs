@@ -41,7 +41,7 @@ impl Stock {
 pub(super) enum Means {
     Counted,
     Spare,
-    /// From its intake of this index, which has all its parcels.
+    /// From its intake of this index, which has all its messages.
     Complete(usize),
     /// From its intake of this index, which may be a new one that follows the old.
     Incomplete(usize),

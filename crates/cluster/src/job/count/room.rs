@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_table::{Lease, Plan, Shortage};
+use thresh_table::{Plan, Reservation, Shortage};
 
 use crate::job::crew::Crew;
 use crate::memory::{Workload, mebibytes};
@@ -76,15 +76,15 @@ impl<'a> Room<'a> {
         *made = (made.0 - 1, made.1 - fragments.heap_bytes() as u64);
     }
 
-    /// Counts new fragments against the budget, for as long as the lease is held.
-    pub fn hold(&self, mut fragments: Fragments) -> (Fragments, Lease) {
+    /// Counts new fragments against the budget, for as long as the reservation is held.
+    pub fn hold(&self, mut fragments: Fragments) -> (Fragments, Reservation) {
         fragments.shrink_to_fit();
         self.note(&fragments);
         self.charge(fragments)
     }
 
     /// Like [`Room::hold`], but drops fragments that would make a [`Room::lack`].
-    pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Lease)> {
+    pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Reservation)> {
         fragments.shrink_to_fit();
         let mut made = self.made.lock();
         self.fits(made.1 + fragments.heap_bytes() as u64).then(|| {
@@ -139,9 +139,9 @@ impl<'a> Room<'a> {
         self.crew.station.budget.keep_for_later(to_come);
     }
 
-    fn charge(&self, fragments: Fragments) -> (Fragments, Lease) {
-        let lease = self.crew.station.budget.charge(fragments.heap_bytes());
-        (fragments, lease)
+    fn charge(&self, fragments: Fragments) -> (Fragments, Reservation) {
+        let reservation = self.crew.station.budget.charge(fragments.heap_bytes());
+        (fragments, reservation)
     }
 
     fn fits(&self, fragment_bytes: u64) -> bool {

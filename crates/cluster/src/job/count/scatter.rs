@@ -1,7 +1,7 @@
 //! Cuts the batches into super-k-mers, and sends those to their owners exactly once.
 //!
-//! The shards that an owner takes on at one time make an [`Intake`]. Each batch sends each intake one parcel, even an
-//! empty one, and the intake keeps a bit for each batch: it ignores a parcel that it has had, and is complete when it
+//! The shards that an owner takes on at one time make an [`Intake`]. Each batch sends each intake one message, even an
+//! empty one, and the intake keeps a bit for each batch: it ignores a message that it has had, and is complete when it
 //! has had all. So an interrupted scatter is simply done again, by whoever now holds each batch. A batch that all old
 //! intakes have had is cut only for new ones, and if there are none it is not read at all.
 
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink, Team};
-use thresh_table::{Budget, Counter, Cutter, Pile, Plan, Routes};
+use thresh_table::{Bins, Budget, Counter, Cutter, Plan, Routes};
 
 use super::placement::{Means, Stock};
 use super::relief::Offers;
@@ -21,24 +21,24 @@ use crate::job::crew::{Backlog, Crew};
 use crate::job::ingest::Reads;
 use crate::source::BatchId;
 
-/// A parcel's tag is its intake's index above its batch's number.
+/// A message's tag is its intake's index above its batch's number.
 const BATCH_BITS: u32 = 48;
 
 pub(super) struct Intake {
-    pub pile: Pile,
+    pub bins: Bins,
     had: Mutex<FixedBitSet>,
-    /// Part of a parcel may have been added, so no count from this pile can be trusted.
+    /// Part of a message may have been added, so no count from this bins can be trusted.
     is_spoilt: AtomicBool,
 }
 
 impl Intake {
     pub fn new(plan: &Plan, shards: &[u32], batches: usize, budget: &Arc<Budget>) -> Self {
         let had = Mutex::new(FixedBitSet::with_capacity(batches));
-        Self { pile: Pile::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
+        Self { bins: Bins::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
     }
 
     fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {
-        counter.condense(&self.pile).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
+        counter.condense(&self.bins).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -53,40 +53,44 @@ impl Intake {
 struct Intakes(Vec<Arc<Intake>>);
 
 impl Sink for Intakes {
-    fn accept(&self, _: usize, tag: u64, parcel: &[u8]) -> io::Result<()> {
+    fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
         let (intake, batch) = (&self.0[(tag >> BATCH_BITS) as usize], tag & ((1 << BATCH_BITS) - 1));
         if intake.had.lock().put(batch as usize) {
             return Ok(());
         }
-        intake.pile.add(parcel).inspect_err(|_| intake.is_spoilt.store(true, Relaxed))
+        intake.bins.add(message).inspect_err(|_| intake.is_spoilt.store(true, Relaxed))
     }
 }
 
-/// Where the parcels of one batch go.
-struct Lanes {
+/// Where the messages of one batch go.
+struct Destinations {
     routes: Routes,
-    /// The owner and the intake of each lane.
+    /// The owner and the intake of each destination.
     ends: Vec<(usize, usize)>,
 }
 
-impl Lanes {
+impl Destinations {
     /// To the incomplete intakes for which `wanted(owner, index)` holds.
     fn new(plan: &Plan, placement: &[(usize, Means)], wanted: impl Fn(usize, usize) -> bool) -> Self {
         let end_of = |&(owner, means): &(usize, Means)| match means {
             Means::Incomplete(intake) if wanted(owner, intake) => Some((owner, intake)),
             _ => None,
         };
-        let mut lanes: BTreeMap<_, _> = placement.iter().filter_map(end_of).map(|end| (end, 0)).collect();
-        lanes.values_mut().zip(0..).for_each(|(lane, number)| *lane = number);
-        let lane_of_shard: Vec<_> = placement.iter().map(|place| end_of(place).map(|end| lanes[&end])).collect();
-        Self { routes: Routes::new(plan, &lane_of_shard, lanes.len()), ends: lanes.into_keys().collect() }
+        let mut destinations: BTreeMap<_, _> = placement.iter().filter_map(end_of).map(|end| (end, 0)).collect();
+        destinations.values_mut().zip(0..).for_each(|(destination, number)| *destination = number);
+        let destination_of_shard: Vec<_> =
+            placement.iter().map(|place| end_of(place).map(|end| destinations[&end])).collect();
+        Self {
+            routes: Routes::new(plan, &destination_of_shard, destinations.len()),
+            ends: destinations.into_keys().collect(),
+        }
     }
 }
 
 /// Which intakes each batch has yet to reach.
 struct Itinerary {
-    to_all: Lanes,
-    to_new: Lanes,
+    to_all: Destinations,
+    to_new: Destinations,
     /// The batches that some intake of an earlier epoch has not had.
     lacking: FixedBitSet,
 }
@@ -101,12 +105,12 @@ impl Itinerary {
         placement: &[(usize, Means)],
         intakes: &[Arc<Intake>],
     ) -> Result<Option<Self>> {
-        let to_all = Lanes::new(plan, placement, |_, _| true);
+        let to_all = Destinations::new(plan, placement, |_, _| true);
         if to_all.ends.is_empty() {
             return Ok(None);
         }
         let is_old = |owner: usize, intake| intake < stocks[owner].intakes.len();
-        let to_new = Lanes::new(plan, placement, |owner, intake| !is_old(owner, intake));
+        let to_new = Destinations::new(plan, placement, |owner, intake| !is_old(owner, intake));
         let mut lacking = FixedBitSet::with_capacity(reads.batches);
         if to_all.ends.len() > to_new.ends.len() {
             for &(owner, intake) in &to_all.ends {
@@ -119,7 +123,7 @@ impl Itinerary {
         Ok(Some(Self { to_all, to_new, lacking }))
     }
 
-    fn lanes_for(&self, batch: usize) -> &Lanes {
+    fn destinations_for(&self, batch: usize) -> &Destinations {
         if self.lacking.contains(batch) { &self.to_all } else { &self.to_new }
     }
 }
@@ -135,7 +139,7 @@ pub(super) fn scatter<const W: usize>(
 ) -> Result<()> {
     let team = &*crew.team;
     let Some(itinerary) = Itinerary::agree(team, reads, plan, stocks, placement, &intakes)? else { return Ok(()) };
-    let is_needed = |number| !itinerary.lanes_for(number).ends.is_empty();
+    let is_needed = |number| !itinerary.destinations_for(number).ends.is_empty();
     let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
 
     let id = (crew.roster.epoch, reads.manifest, plan.k());
@@ -149,10 +153,10 @@ pub(super) fn scatter<const W: usize>(
         let cut = |(cutter, counter, spans): &mut (Cutter, Counter<W>, Vec<_>),
                    (number, id): (usize, BatchId)|
          -> Result<()> {
-            let (batch, lanes) = (crew.station.store.get(id)?, itinerary.lanes_for(number));
-            cutter.cut(batch.stretches(spans), reads.origin(id), &lanes.routes, |lane, parcel| {
-                let (owner, intake) = lanes.ends[lane as usize];
-                post.send(owner, (intake as u64) << BATCH_BITS | number as u64, parcel)
+            let (batch, destinations) = (crew.station.store.get(id)?, itinerary.destinations_for(number));
+            cutter.cut(batch.stretches(spans), reads.origin(id), &destinations.routes, |destination, message| {
+                let (owner, intake) = destinations.ends[destination as usize];
+                post.send(owner, (intake as u64) << BATCH_BITS | number as u64, message)
             })?;
             Ok(intakes.iter().try_for_each(|intake| intake.condense(counter))?)
         };

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use thresh_dna::{Solid, Spectrum};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
-use thresh_table::{Counter, Keep, Lease, Pile, Shard, Tally};
+use thresh_table::{Bins, Counter, Keep, Reservation, Shard, Tally};
 
 use super::room::Room;
 
@@ -21,7 +21,7 @@ use super::room::Room;
 pub(super) struct Sealed {
     pub tally: Tally,
     /// Made as soon as the threshold is known or guessed.
-    pub fragments: Option<(Fragments, Lease)>,
+    pub fragments: Option<(Fragments, Reservation)>,
     /// Whether the fragments and the tally of solid k-mers are final. If not, they are for the least threshold.
     pub is_settled: bool,
     /// Kept only if there will be lookups, by clients or by later steps.
@@ -60,7 +60,7 @@ impl<'a> Sealer<'a> {
     pub fn seal<const W: usize>(
         &self,
         (counter, compactor): &mut (Counter<W>, Compactor<W>),
-        pile: &Pile,
+        bins: &Bins,
         shard: u32,
     ) -> io::Result<Sealed> {
         let is_settled = self.options.min_count.is_some();
@@ -73,7 +73,7 @@ impl<'a> Sealer<'a> {
         let mut fragments = compacts.then(Fragments::default);
         let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
-        let counted = counter.count(pile, shard, min_count, keep, compact)?;
+        let counted = counter.count(bins, shard, min_count, keep, compact)?;
         let fragments = if is_settled {
             fragments.map(|fragments| self.room.hold(fragments))
         } else {

@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::{Kernel, Strands};
-use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, RANK_FACTOR, RANK_SALT};
+use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
 
 pub const LANES: usize = 16;
 /// The positions from a vector's first on that its windows may reach.
@@ -16,14 +16,14 @@ type Lanes = [u32; LANES];
 /// For windows of at least [`LANES`] m-mers.
 #[target_feature(enable = "popcnt,avx512vbmi2")]
 pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctions: &[u16]) {
-    let (ranks, runs) = (&mut kernel.ranks.0, &mut kernel.runs);
-    least_of_sixteen(layout, strands, &mut ranks.as_chunks_mut().0[..junctions.len()]);
+    let (hashes, runs) = (&mut kernel.hashes.0, &mut kernel.runs);
+    least_of_sixteen(layout, strands, &mut hashes.as_chunks_mut().0[..junctions.len()]);
     let (nowhere, one, last) = (splat(layout.nowhere() << 1), splat(1), (layout.window() - LANES) % 128);
     let (mut len, mut previous, mut positions) = (1, nowhere, multiples(1));
     for (group, &junctions) in junctions.iter().enumerate() {
-        let ranks: &[u32; OVERHANG] = ranks[group * LANES..].first_chunk().expect("there is an overhang");
+        let hashes: &[u32; OVERHANG] = hashes[group * LANES..].first_chunk().expect("there is an overhang");
         let load =
-            |at: usize| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&ranks[at..at + LANES])) };
+            |at: usize| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&hashes[at..at + LANES])) };
         let mut least = _mm512_min_epu32(load(0), load(last));
         let mut at = LANES;
         while at < last {
@@ -43,7 +43,7 @@ pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctio
     runs.len = len;
 }
 
-/// Gives each position the least rank of the sixteen m-mers from there on. It goes backwards, so that the lanes that
+/// Gives each position the least hash of the sixteen m-mers from there on. It goes backwards, so that the lanes that
 /// follow are still in registers.
 #[target_feature(enable = "avx512vbmi2")]
 fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
@@ -59,8 +59,8 @@ fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
             _mm512_and_si512(_mm512_shrdv_epi32(forward, forward_later, multiples(2)), splat(layout.mmer_mask()));
         let others = _mm512_shldv_epi32(reverse, reverse_earlier, multiples(2));
         let others = _mm512_srlv_epi32(others, splat(32 - 2 * layout.m as u32));
-        let salted = _mm512_xor_si512(_mm512_min_epu32(mmers, others), splat(RANK_SALT));
-        let hashes = _mm512_srli_epi32::<GRADE_BITS>(_mm512_mullo_epi32(salted, splat(RANK_FACTOR)));
+        let salted = _mm512_xor_si512(_mm512_min_epu32(mmers, others), splat(MMER_HASH_SALT));
+        let hashes = _mm512_srli_epi32::<GRADE_BITS>(_mm512_mullo_epi32(salted, splat(MMER_HASH_FACTOR)));
         let graded = [mmers, others].map(|strand| _mm512_and_si512(strand, splat(layout.graded_bits())));
         let grades = _mm512_sllv_epi32(_mm512_add_epi32(graded[0], graded[1]), splat(layout.grade_shift()));
         let even = _mm512_or_si512(grades, _mm512_andnot_si512(splat(1), hashes));

@@ -147,7 +147,7 @@ impl Job {
 
     pub fn start_node(&mut self, node: usize) {
         let Setup { hosts, racks, assembly, threads, pause_limit, args } = &self.setup;
-        // The send buffer is small so that parcels are under way in the middle of a phase.
+        // The send buffer is small so that messages are under way in the middle of a phase.
         let common = format!(
             "thresh node --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
              --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir state --log debug -o",

@@ -8,7 +8,7 @@ use crate::grid::Hop;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    /// This node has posted its last parcel.
+    /// This node has posted its last message.
     Posted,
     /// A link has brought its last frame.
     Ended(Hop),
@@ -24,13 +24,13 @@ pub(crate) enum Effect {
 
 /// What one step still waits for.
 #[derive(Default)]
-pub(crate) struct Ends {
+pub(crate) struct Termination {
     posted: bool,
     first_hops: usize,
     second_hops: usize,
 }
 
-impl Ends {
+impl Termination {
     pub fn new(first_hops: usize, second_hops: usize) -> Self {
         Self { posted: false, first_hops, second_hops }
     }
@@ -66,9 +66,9 @@ mod tests {
 
     #[test]
     fn second_hops_stay_open_while_anything_may_need_relaying() {
-        let mut ends = Ends::new(1, 1);
-        assert_eq!(ends.on(Event::Ended(Hop::Second)), []);
-        assert_eq!(ends.on(Event::Posted), [Effect::End(Hop::First)]);
-        assert_eq!(ends.on(Event::Ended(Hop::First)), [Effect::End(Hop::Second), Effect::Finish]);
+        let mut termination = Termination::new(1, 1);
+        assert_eq!(termination.on(Event::Ended(Hop::Second)), []);
+        assert_eq!(termination.on(Event::Posted), [Effect::End(Hop::First)]);
+        assert_eq!(termination.on(Event::Ended(Hop::First)), [Effect::End(Hop::Second), Effect::Finish]);
     }
 }

@@ -1,22 +1,22 @@
 //! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
 //!
 //! K-mers of one word go into a hash table one by one. Longer ones cost too much for that, and are counted on
-//! [`Ribbons`], unless memory is so short that they have to be done in passes.
+//! [`KmerRuns`], unless memory is so short that they have to be done in passes.
 
 use std::io;
 use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
 
-use crate::allowance::{Allowance, Claim};
 use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::instructions::Instructions;
-use crate::record::{Entry, HEADER_BASES, Stream, bases_at};
-use crate::ribbons::Ribbons;
+use crate::kmer_runs::KmerRuns;
+use crate::quota::{Claim, Quota};
+use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 
-/// The sighting that a canonical k-mer and its state stand for.
+/// The occurrence that a canonical k-mer and its state stand for.
 #[inline(always)]
 pub fn solid_of<const W: usize>(kmer: Kmer<W>, state: State) -> Solid<W> {
     let foreign = [state & 1 != 0, state & 2 != 0];
@@ -41,28 +41,28 @@ pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
 }
 
 /// One thread's table of k-mers.
-pub struct Unroller<const W: usize> {
+pub struct KmerCounter<const W: usize> {
     instructions: Instructions,
-    /// At most one of the two holds memory, under the one allowance.
+    /// At most one of the two holds memory, under the one quota.
     kmers: Counts<Kmer<W>>,
-    ribbons: Ribbons<W>,
-    allowance: Allowance,
+    runs: KmerRuns<W>,
+    quota: Quota,
     solids: Vec<Solid<W>>,
     claim: Claim,
 }
 
-impl<const W: usize> Unroller<W> {
-    const USES_RIBBONS: bool = W > 1;
+impl<const W: usize> KmerCounter<W> {
+    const USES_RUNS: bool = W > 1;
 
     pub fn new() -> Self {
-        let (kmers, ribbons, allowance, claim) = Default::default();
-        Self { instructions: Instructions::best(), kmers, ribbons, allowance, solids: Vec::new(), claim }
+        let (kmers, runs, quota, claim) = Default::default();
+        Self { instructions: Instructions::best(), kmers, runs, quota, solids: Vec::new(), claim }
     }
 
     /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
     pub fn solids(
         &mut self,
-        records: Stream,
+        records: RecordSlice,
         min_count: u64,
         budget: &Arc<Budget>,
         tallier: &mut Tallier<W>,
@@ -78,8 +78,8 @@ impl<const W: usize> Unroller<W> {
                 self.instructions.run(
                     #[inline(always)]
                     || {
-                        if Self::USES_RIBBONS {
-                            self.sift_ribbons(records, min_count, tallier)
+                        if Self::USES_RUNS {
+                            self.sift_runs(records, min_count, tallier)
                         } else {
                             self.sift(0, min_count, tallier)
                         }
@@ -98,38 +98,38 @@ impl<const W: usize> Unroller<W> {
     /// Gives up the room that the last partition's solid k-mers claimed, and the table if others need its room.
     pub fn give_back(&mut self, budget: &Budget) {
         self.shed_table(budget);
-        if self.solids.len() > self.allowance.keys() + STAGE {
+        if self.solids.len() > self.quota.keys() + STAGE {
             self.solids = Vec::new();
         }
         self.claim = Claim::default();
     }
 
     fn shed_table(&mut self, budget: &Budget) {
-        if self.allowance.is_wanted_back(budget) {
-            (self.kmers, self.ribbons, self.allowance) = Default::default();
+        if self.quota.is_wanted_back(budget) {
+            (self.kmers, self.runs, self.quota) = Default::default();
         }
     }
 
     /// Returns the number of inserts.
     #[inline(always)]
-    fn count(&mut self, records: Stream, budget: &Arc<Budget>) -> Result<usize, Overflow> {
+    fn count(&mut self, records: RecordSlice, budget: &Arc<Budget>) -> Result<usize, Overflow> {
         // Two or three times too many, which keeps collisions rare.
         let expected = (records.len() / W).min(EXPECTED_MAX);
-        let is_admitted = self.allowance.admits::<Kmer<W>>(expected, budget);
-        let expected = if is_admitted { expected } else { self.allowance.keys() };
-        if Self::USES_RIBBONS {
-            self.ribbons.expect(expected)
+        let is_admitted = self.quota.admits::<Kmer<W>>(expected, budget);
+        let expected = if is_admitted { expected } else { self.quota.keys() };
+        if Self::USES_RUNS {
+            self.runs.expect(expected)
         } else {
             self.kmers.expect(expected)
         }
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
-            let held = if Self::USES_RIBBONS { self.ribbons.len } else { self.kmers.len_bound() };
-            if !self.allowance.admits::<Kmer<W>>(held, budget) || Self::USES_RIBBONS && !self.ribbons.can_take(entry) {
+            let held = if Self::USES_RUNS { self.runs.len } else { self.kmers.len_bound() };
+            if !self.quota.admits::<Kmer<W>>(held, budget) || Self::USES_RUNS && !self.runs.can_take(entry) {
                 return Err(Overflow { offset });
             }
-            if Self::USES_RIBBONS {
-                self.ribbons.add(records, entry)
+            if Self::USES_RUNS {
+                self.runs.add(records, entry)
             } else {
                 add_kmers(records, entry, &mut self.kmers)
             }
@@ -142,14 +142,14 @@ impl<const W: usize> Unroller<W> {
     #[cold]
     fn count_in_passes(
         &mut self,
-        records: Stream,
+        records: RecordSlice,
         passes: usize,
         min_count: u64,
         budget: &Arc<Budget>,
         tallier: &mut Tallier<W>,
     ) -> io::Result<usize> {
         self.kmers.drain(|_, _| ());
-        self.ribbons = Ribbons::default();
+        self.runs = KmerRuns::default();
         let (mut of_record, mut solid) = (Counts::default(), 0);
         of_record.expect(4 * STAGE);
         for pass in 0..passes as u64 {
@@ -170,17 +170,17 @@ impl<const W: usize> Unroller<W> {
                 self.solids.reserve_exact(foreseen);
             }
         }
-        if Self::USES_RIBBONS {
+        if Self::USES_RUNS {
             self.kmers = Counts::default();
         }
         Ok(solid)
     }
 
-    /// Empties the ribbons into `solids`, and returns where they end.
+    /// Empties the runs into `solids`, and returns where they end.
     #[inline(always)]
-    fn sift_ribbons(&mut self, records: Stream, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+    fn sift_runs(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>) -> usize {
         self.solids.clear();
-        self.ribbons.sift(records, min_count, tallier, &mut self.solids);
+        self.runs.sift(records, min_count, tallier, &mut self.solids);
         tallier.add_solids(&self.solids);
         self.solids.len()
     }
@@ -213,7 +213,7 @@ struct Overflow {
 
 /// Adds the canonical k-mers of a record.
 #[inline(always)]
-fn add_kmers<const W: usize>(records: Stream, entry: Entry, counts: &mut Counts<Kmer<W>>) {
+fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Counts<Kmer<W>>) {
     let (k, state, first) = (records.k, state_of(entry.weight), 4 * entry.start + HEADER_BASES);
     let mut forward = bases_at::<W>(records.padded, first, k);
     let mut reverse = forward.reverse_complement(k);

@@ -1,6 +1,6 @@
-//! Whether condensing a pile repays its cost, which is about two nanoseconds for each byte of memory that it saves.
+//! Whether condensing a bins repays its cost, which is about two nanoseconds for each byte of memory that it saves.
 //!
-//! Memory that the system has at hand costs a tenth of that. So a pile is condensed only if it would not fit otherwise,
+//! Memory that the system has at hand costs a tenth of that. So a bins is condensed only if it would not fit otherwise,
 //! or if fresh pages prove dear, as they do in a virtual machine whose host must first find them.
 
 use std::time::Duration;
@@ -11,8 +11,8 @@ const DEAR_NANOS_PER_BYTE: u128 = 2;
 /// Condensing goes on after so many shards only if it has halved their records.
 const TRIALS: usize = 4;
 
-/// What a pile has seen of both costs.
-pub struct Payoff {
+/// What a bins has seen of both costs.
+pub struct MergePolicy {
     is_short: bool,
     /// Dear chunks less cheap ones. A thread that is held up once does not decide it, as it would decide a mean.
     dearness: isize,
@@ -21,8 +21,8 @@ pub struct Payoff {
     bytes_left: usize,
 }
 
-impl Payoff {
-    /// For a pile that is expected to outgrow its budget, or not.
+impl MergePolicy {
+    /// For a bins that is expected to outgrow its budget, or not.
     pub fn new(is_short: bool) -> Self {
         Self { is_short, dearness: 0, condensed: 0, bytes_taken: 0, bytes_left: 0 }
     }
@@ -50,17 +50,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pile_is_condensed_if_memory_is_short_or_dear_and_its_records_repeat() {
-        let mut payoff = Payoff::new(false);
+    fn a_bins_is_condensed_if_memory_is_short_or_dear_and_its_records_repeat() {
+        let mut policy = MergePolicy::new(false);
         let verdicts = [1000, 0, 0, 9, 9].map(|millis| {
-            payoff.note_chunk(1 << 20, Duration::from_millis(millis));
-            payoff.condenses()
+            policy.note_chunk(1 << 20, Duration::from_millis(millis));
+            policy.condenses()
         });
         assert_eq!(verdicts, [true, false, false, false, true]);
         for (bytes_left, goes_on) in [(30, true), (70, false)] {
-            let mut payoff = Payoff::new(true);
-            (0..TRIALS).for_each(|_| payoff.note_condensed(100, bytes_left));
-            assert_eq!(payoff.condenses(), goes_on);
+            let mut policy = MergePolicy::new(true);
+            (0..TRIALS).for_each(|_| policy.note_condensed(100, bytes_left));
+            assert_eq!(policy.condenses(), goes_on);
         }
     }
 }

@@ -1,20 +1,20 @@
 //! Counts a partition's long k-mers without storing one, and without looking at most of their occurrences.
 //!
-//! A *ribbon* is a stretch of a record whose k-mers were all new when it was read, so each distinct k-mer lies on exactly
+//! A *run* is a stretch of a record whose k-mers were all new when it was read, so each distinct k-mer lies on exactly
 //! one, and the hash table says only where. Records of one place in the genome overlap, nearly always on the same strand.
-//! So once a k-mer is found, comparing bases tells how many of the next ones follow it on its ribbon, and one addition
+//! So once a k-mer is found, comparing bases tells how many of the next ones follow it on its run, and one addition
 //! and one subtraction count them all.
 
 use thresh_dna::{Kmer, Solid, reverse_complement_word};
 
 use crate::hash_table::STAGE;
 use crate::pages::Pages;
-use crate::record::{CARRIED, Entry, HEADER_BASES, Stream, bases_at};
+use crate::record::{CARRIED, Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 
-/// A ribbon has at most as many k-mers as a word has bases, so that one word of each says how far two stretches agree.
-const RIBBON_KMERS: usize = 32;
-/// With no more k-mers than this, a slot can name any ribbon and a place on it.
+/// A run has at most as many k-mers as a word has bases, so that one word of each says how far two stretches agree.
+const RUN_KMERS: usize = 32;
+/// With no more k-mers than this, a slot can name any run and a place on it.
 const KMERS_MAX: usize = 1 << 25;
 const SLOTS_PER_KMER: usize = 3;
 /// Growing hashes every k-mer again, so it is done seldom. Even just afterwards, a k-mer takes no more than it would in
@@ -23,7 +23,7 @@ const GROWTH: usize = 4;
 
 /// Consecutive k-mers of one record.
 #[derive(Clone, Copy)]
-struct Ribbon {
+struct KmerRun {
     /// In the stream.
     first_base: u32,
     /// The number of its first k-mer.
@@ -35,34 +35,34 @@ struct Ribbon {
     foreign: [bool; 2],
 }
 
-/// Consecutive k-mers of one ribbon.
+/// Consecutive k-mers of one run.
 #[derive(Clone, Copy)]
 struct Overlap {
-    ribbon: usize,
+    run: usize,
     place: usize,
     kmers: usize,
 }
 
 /// The distinct k-mers of one stream of records, for a k above 32.
-pub struct Ribbons<const W: usize> {
-    /// Each is zero, or one more than a k-mer's ribbon and place, below as many bits of its hash as fit. Only
+pub struct KmerRuns<const W: usize> {
+    /// Each is zero, or one more than a k-mer's run and place, below as many bits of its hash as fit. Only
     /// [`SLOTS_PER_KMER`] times the capacity are in use; the rest are zero.
     slots: Pages<u32>,
     capacity: usize,
-    ribbons: Vec<Ribbon>,
+    runs: Vec<KmerRun>,
     /// By how much each k-mer's count exceeds that of the one before, modulo 2^64. There is one more than k-mers.
     rises: Vec<u64>,
     /// The number of k-mers.
     pub len: usize,
 }
 
-impl<const W: usize> Default for Ribbons<W> {
+impl<const W: usize> Default for KmerRuns<W> {
     fn default() -> Self {
-        Self { slots: Pages::zeroed(0), capacity: 0, ribbons: Vec::new(), rises: Vec::new(), len: 0 }
+        Self { slots: Pages::zeroed(0), capacity: 0, runs: Vec::new(), rises: Vec::new(), len: 0 }
     }
 }
 
-impl<const W: usize> Ribbons<W> {
+impl<const W: usize> KmerRuns<W> {
     /// Makes room for so many k-mers. No slot may be filled. The table still grows if it must.
     pub fn expect(&mut self, kmers: usize) {
         self.capacity = kmers.max(STAGE);
@@ -72,7 +72,7 @@ impl<const W: usize> Ribbons<W> {
         self.rises.resize(self.rises.len().max(self.capacity + 1), 0);
     }
 
-    /// Whether the numbers in slots and ribbons suffice for a record.
+    /// Whether the numbers in slots and runs suffice for a record.
     #[inline(always)]
     pub fn can_take(&self, entry: Entry) -> bool {
         self.len < KMERS_MAX && entry.end < u32::MAX as usize / 4
@@ -80,7 +80,7 @@ impl<const W: usize> Ribbons<W> {
 
     /// Counts the k-mers of a record.
     #[inline(always)]
-    pub fn add(&mut self, records: Stream, entry: Entry) {
+    pub fn add(&mut self, records: RecordSlice, entry: Entry) {
         let (first, foreign) = (4 * entry.start + HEADER_BASES, entry.header.foreign());
         if self.len + entry.header.kmers() > self.capacity {
             self.grow(records);
@@ -91,8 +91,8 @@ impl<const W: usize> Ribbons<W> {
             if laid > 0 {
                 let foreign = [foreign[0] & (at == first), foreign[1] & (at + laid == end)];
                 let (first_base, first_kmer) = (at as u32, self.len as u32);
-                self.ribbons.push(Ribbon { first_base, first_kmer, carried: 0, kmers: laid as u8, foreign });
-                self.count(Overlap { ribbon: self.ribbons.len() - 1, place: 0, kmers: laid }, entry.weight);
+                self.runs.push(KmerRun { first_base, first_kmer, carried: 0, kmers: laid as u8, foreign });
+                self.count(Overlap { run: self.runs.len() - 1, place: 0, kmers: laid }, entry.weight);
                 (self.len, at) = (self.len + laid, at + laid);
             }
             if let Some(known) = known {
@@ -102,68 +102,65 @@ impl<const W: usize> Ribbons<W> {
         }
     }
 
-    /// Files k-mers from the base `first` on as those of the next ribbon, until one is known or `most` are filed. Gives
+    /// Files k-mers from the base `first` on as those of the next run, until one is known or `most` are filed. Gives
     /// how many were new, and where the next ones lie.
     #[inline(always)]
-    fn lay(&mut self, records: Stream, first: usize, most: usize) -> (usize, Option<Overlap>) {
+    fn lay(&mut self, records: RecordSlice, first: usize, most: usize) -> (usize, Option<Overlap>) {
         let (mut halves, tag_bits) = (Halves::<W>::at(records, first), self.tag_bits());
-        let (slots, ribbons) = (&mut self.slots[..SLOTS_PER_KMER * self.capacity], &self.ribbons[..]);
-        for laid in 0..most.min(RIBBON_KMERS) {
+        let (slots, runs) = (&mut self.slots[..SLOTS_PER_KMER * self.capacity], &self.runs[..]);
+        for laid in 0..most.min(RUN_KMERS) {
             let hash = halves.hash();
             let (mut slot, tag) = (slot_of(hash, slots), hash as u32 & tag_bits);
             while slots[slot] != 0 {
                 if slots[slot] & tag_bits == tag {
                     let filed = (slots[slot] - tag - 1) as usize;
-                    let (ribbon, place) = (filed / RIBBON_KMERS, filed % RIBBON_KMERS);
-                    // In a tandem repeat, it can be the ribbon that is being laid.
-                    let extent = |ribbon: &Ribbon| (ribbon.first_base as usize, ribbon.kmers.into());
-                    let (start, len) = ribbons.get(ribbon).map_or((first, laid), extent);
+                    let (run, place) = (filed / RUN_KMERS, filed % RUN_KMERS);
+                    // In a tandem repeat, it can be the run that is being laid.
+                    let extent = |run: &KmerRun| (run.first_base as usize, run.kmers.into());
+                    let (start, len) = runs.get(run).map_or((first, laid), extent);
                     let shared = shared_kmers::<W>(records, first + laid, start + place);
                     if shared > 0 {
-                        return (
-                            laid,
-                            Some(Overlap { ribbon, place, kmers: shared.min(most - laid).min(len - place) }),
-                        );
+                        return (laid, Some(Overlap { run, place, kmers: shared.min(most - laid).min(len - place) }));
                     }
                 }
                 slot = slot_after(slot, slots);
             }
-            slots[slot] = tag + (ribbons.len() * RIBBON_KMERS + laid) as u32 + 1;
+            slots[slot] = tag + (runs.len() * RUN_KMERS + laid) as u32 + 1;
             halves.advance();
         }
-        (most.min(RIBBON_KMERS), None)
+        (most.min(RUN_KMERS), None)
     }
 
     #[inline(always)]
-    fn count(&mut self, Overlap { ribbon, place, kmers }: Overlap, weight: u64) {
-        let ribbon = &mut self.ribbons[ribbon];
+    fn count(&mut self, Overlap { run, place, kmers }: Overlap, weight: u64) {
+        let run = &mut self.runs[run];
         if weight == CARRIED {
-            ribbon.carried |= u32::MAX >> (RIBBON_KMERS - kmers) << place;
+            run.carried |= u32::MAX >> (RUN_KMERS - kmers) << place;
         }
-        let first = ribbon.first_kmer as usize + place;
+        let first = run.first_kmer as usize + place;
         self.rises[first] = self.rises[first].wrapping_add(weight);
         self.rises[first + kmers] = self.rises[first + kmers].wrapping_sub(weight);
     }
 
-    /// The bits of a slot that no ribbon's number reaches.
+    /// The bits of a slot that no run's number reaches.
     #[inline(always)]
     fn tag_bits(&self) -> u32 {
-        u32::MAX.unbounded_shl((self.capacity * RIBBON_KMERS).ilog2() + 1)
+        u32::MAX.unbounded_shl((self.capacity * RUN_KMERS).ilog2() + 1)
     }
 
     #[cold]
-    fn grow(&mut self, records: Stream) {
+    fn grow(&mut self, records: RecordSlice) {
         self.slots[..SLOTS_PER_KMER * self.capacity].fill(0);
         self.expect(GROWTH * self.capacity);
         let (tag_bits, slots) = (self.tag_bits(), &mut self.slots[..SLOTS_PER_KMER * self.capacity]);
-        for (number, ribbon) in self.ribbons.iter().enumerate() {
-            let mut halves = Halves::<W>::at(records, ribbon.first_base as usize);
-            for place in 0..usize::from(ribbon.kmers) {
+        for (number, run) in self.runs.iter().enumerate() {
+            let mut halves = Halves::<W>::at(records, run.first_base as usize);
+            for place in 0..usize::from(run.kmers) {
                 let mut slot = slot_of(halves.hash(), slots);
                 while slots[slot] != 0 {
                     slot = slot_after(slot, slots);
                 }
-                slots[slot] = (halves.hash() as u32 & tag_bits) + (number * RIBBON_KMERS + place) as u32 + 1;
+                slots[slot] = (halves.hash() as u32 & tag_bits) + (number * RUN_KMERS + place) as u32 + 1;
                 halves.advance();
             }
         }
@@ -171,20 +168,20 @@ impl<const W: usize> Ribbons<W> {
 
     /// Empties the table. Appends the k-mers that are carried or seen `min_count` times, and tallies the counts of all.
     #[inline(always)]
-    pub fn sift(&mut self, records: Stream, min_count: u64, tallier: &mut Tallier<W>, solids: &mut Vec<Solid<W>>) {
+    pub fn sift(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>, solids: &mut Vec<Solid<W>>) {
         let (counts, mut count) = (&mut self.rises[..=std::mem::take(&mut self.len)], 0u64);
-        for ribbon in self.ribbons.drain(..) {
-            let counts = &mut counts[ribbon.first_kmer as usize..][..ribbon.kmers.into()];
-            let mut solid = ribbon.carried;
+        for run in self.runs.drain(..) {
+            let counts = &mut counts[run.first_kmer as usize..][..run.kmers.into()];
+            let mut solid = run.carried;
             for (place, rise) in counts.iter_mut().enumerate() {
                 count = count.wrapping_add(*rise);
                 *rise = count;
                 solid |= u32::from(count >= min_count) << place;
             }
-            let disowned = ribbon.disowned::<W>(records);
+            let disowned = run.disowned::<W>(records);
             while solid != 0 {
                 let place = solid.trailing_zeros() as usize;
-                solids.push(ribbon.spell(records, place, counts[place]));
+                solids.push(run.spell(records, place, counts[place]));
                 solid &= solid - 1;
             }
             counts[0] *= u64::from(!disowned[0]);
@@ -196,17 +193,17 @@ impl<const W: usize> Ribbons<W> {
     }
 }
 
-impl Ribbon {
+impl KmerRun {
     /// Whether its first and its last k-mer are another partition's, which they are if they begin, in canonical form,
     /// with a foreign junction.
     #[inline(always)]
-    fn disowned<const W: usize>(&self, records: Stream) -> [bool; 2] {
+    fn disowned<const W: usize>(&self, records: RecordSlice) -> [bool; 2] {
         let (first, last) = (self.first_base as usize, self.first_base as usize + usize::from(self.kmers) - 1);
         [self.foreign[0] & !is_flipped::<W>(records, first), self.foreign[1] & is_flipped::<W>(records, last)]
     }
 
     #[inline(always)]
-    fn spell<const W: usize>(&self, records: Stream, place: usize, count: u64) -> Solid<W> {
+    fn spell<const W: usize>(&self, records: RecordSlice, place: usize, count: u64) -> Solid<W> {
         let forward = bases_at::<W>(records.padded, self.first_base as usize + place, records.k);
         let flipped = is_flipped::<W>(records, self.first_base as usize + place);
         let kmer = forward.replaced_if(flipped, forward.reverse_complement(records.k));
@@ -228,13 +225,13 @@ fn slot_after(slot: usize, slots: &[u32]) -> usize {
 
 /// The 32 bases from one on.
 #[inline(always)]
-fn word_from(records: Stream, first: usize) -> u64 {
+fn word_from(records: RecordSlice, first: usize) -> u64 {
     bases_at::<1>(records.padded, first, 32).0[0]
 }
 
 /// Whether the other strand of the k-mer at a base is the lesser. Their last 32 bases nearly always decide.
 #[inline(always)]
-fn is_flipped<const W: usize>(records: Stream, first: usize) -> bool {
+fn is_flipped<const W: usize>(records: RecordSlice, first: usize) -> bool {
     let forward = word_from(records, first + records.k - 32);
     let reverse = reverse_complement_word(word_from(records, first));
     if forward == reverse {
@@ -248,8 +245,8 @@ fn is_flipped<const W: usize>(records: Stream, first: usize) -> bool {
 /// How many k-mers in a row, up to 33, are the same from two bases on, whether or not their records go so far. On
 /// opposite strands only the first is looked at.
 #[inline(always)]
-fn shared_kmers<const W: usize>(records: Stream, one: usize, other: usize) -> usize {
-    let Stream { padded, k } = records;
+fn shared_kmers<const W: usize>(records: RecordSlice, one: usize, other: usize) -> usize {
+    let RecordSlice { padded, k } = records;
     let (own, others) = (bases_at::<W>(padded, one, k), bases_at::<W>(padded, other, k));
     if (0..W).fold(0, |bits, at| bits | own.0[at] ^ others.0[at]) != 0 {
         std::hint::cold_path();
@@ -268,7 +265,7 @@ struct Halves<const W: usize> {
 
 impl<const W: usize> Halves<W> {
     #[inline(always)]
-    fn at(Stream { padded, k }: Stream, first: usize) -> Self {
+    fn at(RecordSlice { padded, k }: RecordSlice, first: usize) -> Self {
         let Kmer([a, b, c]) = bases_at(padded, first + k - if W > 2 { 64 } else { 32 }, 96);
         let [a, b, c] = [reverse_complement_word(a), reverse_complement_word(b), reverse_complement_word(c)];
         Self { forward: bases_at(padded, first, 96).0, reverse: if W > 2 { [c, b, a] } else { [b, a, 0] } }
@@ -308,7 +305,7 @@ mod tests {
                 reverse_complement_word(bases_at::<1>(words.map(u64::to_le_bytes).as_flattened(), k - 32, 32).0[0]);
             let bytes = words.map(u64::to_le_bytes);
             let kmer = bases_at::<3>(bytes.as_flattened(), 0, k);
-            assert_eq!(is_flipped::<3>(Stream { padded: bytes.as_flattened(), k }, 0), kmer.canonical(k) != kmer);
+            assert_eq!(is_flipped::<3>(RecordSlice { padded: bytes.as_flattened(), k }, 0), kmer.canonical(k) != kmer);
         }
     }
 }

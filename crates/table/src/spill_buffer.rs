@@ -6,31 +6,32 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::budget::{Budget, Extent, Lease, Purpose, Tenant};
+use crate::budget::{Budget, Extent, Purpose, Reservation, Spillable};
 
-/// What a [`Stash`] of so many bytes asks of the budget. Stashes are many, and last long among buffers that do not, so
+/// What a [`SpillBuffer`] of so many bytes asks of the budget. Spill buffers are many, and last long among buffers that do not, so
 /// the allocator is left with pages that are only partly in use.
-pub fn stashed_bytes(bytes: u64) -> u64 {
+pub fn buffered_bytes(bytes: u64) -> u64 {
     bytes + bytes / 4
 }
 
 /// Bytes in memory if the budget allows, and on disk if not.
-pub struct Stash(Arc<Mutex<Content>>);
+pub struct SpillBuffer(Arc<Mutex<Content>>);
 
 enum Content {
-    Memory { bytes: Arc<Vec<u8>>, _lease: Lease },
+    Memory { bytes: Arc<Vec<u8>>, _reservation: Reservation },
     Disk(Arc<Extent>),
 }
 
-impl Stash {
+impl SpillBuffer {
     /// Fails only if the disk does.
     pub fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        let size = stashed_bytes(bytes.len() as u64) as usize;
-        let lease = if size == 0 { Some(budget.charge(0)) } else { budget.lease(Purpose::Keeping, size) };
-        let Some(lease) = lease else {
+        let size = buffered_bytes(bytes.len() as u64) as usize;
+        let reservation = if size == 0 { Some(budget.charge(0)) } else { budget.reserve(Purpose::Keeping, size) };
+        let Some(reservation) = reservation else {
             return Ok(Self(Arc::new(Mutex::new(Content::Disk(budget.spill(&bytes)?.into())))));
         };
-        let content = Arc::new(Mutex::new(Content::Memory { bytes: bytes.into_owned().into(), _lease: lease }));
+        let content =
+            Arc::new(Mutex::new(Content::Memory { bytes: bytes.into_owned().into(), _reservation: reservation }));
         if size > 0 {
             budget.admit(&content);
         }
@@ -49,7 +50,7 @@ impl Stash {
     }
 }
 
-impl Tenant for Mutex<Content> {
+impl Spillable for Mutex<Content> {
     fn evict(&self, budget: &Arc<Budget>) -> io::Result<()> {
         let mut content = self.lock();
         if let Content::Memory { bytes, .. } = &*content {

@@ -1,11 +1,11 @@
 //! Finds a junction in a partition's distinct super-k-mers, without a table of their k-mers.
 //!
-//! An *anchor* is a junction less seven bases, and every eighth one of a record is indexed. Whichever junction of the
-//! record is sought, one of its eight anchors is in the index. An index by minimizer would be smaller, but all the
-//! copies of a repeat share their minimizers, and few share an anchor.
+//! A *seed* is a junction less seven bases, and every eighth one of a record is indexed. Whichever junction of the
+//! record is sought, one of its eight seeds is in the index. An index by minimizer would be smaller, but all the
+//! copies of a repeat share their minimizers, and few share a seed.
 //!
 //! In a satellite, though, thousands of records differ only by errors elsewhere and do share one. Such a *crowded*
-//! anchor is scanned once for all the questions of a [`Finder`], which thus never cost more than unrolling the partition.
+//! seed is scanned once for all the questions of a [`JunctionFinder`], which thus never cost more than unrolling the partition.
 //! The scan leaves its few [`Variant`]s, since a walk asks for each of its eight junctions in turn.
 
 use std::io;
@@ -16,18 +16,18 @@ use thresh_rules::Around;
 use crate::hash_table::hash;
 use crate::instructions::Instructions;
 use crate::pages::prefetch;
-use crate::record::{CARRIED, HEADER_BASES, SLACK, Stream, bases_at, word_at};
+use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
 
 const STRIDE: usize = 8;
-/// An anchor whose bucket has this many entries is crowded.
+/// A seed whose bucket has this many entries is crowded.
 const CROWD: usize = 64;
 
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
-/// A number below the high half of its hash, which is all of it that [`Buckets`] use.
-pub struct Filed(u64);
+/// A number below the high half of its hash, which is all of it that [`HashIndex`] use.
+pub struct IndexEntry(u64);
 
-impl Filed {
+impl IndexEntry {
     pub fn new(hash: u64, value: u32) -> Self {
         Self(hash >> 32 << 32 | u64::from(value))
     }
@@ -38,7 +38,7 @@ impl Filed {
 }
 
 /// Numbers filed by a hash, in buckets that lie end to end.
-pub struct Buckets {
+pub struct HashIndex {
     starts: Vec<u32>,
     values: Vec<u32>,
     /// A byte of each value's hash, which spares most looks at what the value points to. Eight more follow, since they
@@ -46,16 +46,16 @@ pub struct Buckets {
     tags: Vec<u8>,
 }
 
-impl Buckets {
-    pub fn new(entries: &[Filed]) -> Self {
+impl HashIndex {
+    pub fn new(entries: &[IndexEntry]) -> Self {
         let starts = vec![0; entries.len() / 4 + 2];
         let mut buckets = Self { starts, values: vec![0; entries.len()], tags: vec![0; entries.len() + 8] };
-        for (hash, _) in entries.iter().map(Filed::unpack) {
+        for (hash, _) in entries.iter().map(IndexEntry::unpack) {
             let bucket = buckets.bucket(hash);
             buckets.starts[bucket] += 1;
         }
         (1..buckets.starts.len()).for_each(|bucket| buckets.starts[bucket] += buckets.starts[bucket - 1]);
-        for (hash, value) in entries.iter().map(Filed::unpack) {
+        for (hash, value) in entries.iter().map(IndexEntry::unpack) {
             let bucket = buckets.bucket(hash);
             buckets.starts[bucket] -= 1;
             let at = buckets.starts[bucket] as usize;
@@ -68,7 +68,7 @@ impl Buckets {
         4 * self.starts.len() + 5 * self.values.len()
     }
 
-    /// Starts the cache misses of several calls of [`Buckets::candidates`] together.
+    /// Starts the cache misses of several calls of [`HashIndex::candidates`] together.
     pub fn prefetch(&self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| prefetch(&self.starts[self.bucket(hash)]));
         for &hash in hashes {
@@ -125,12 +125,12 @@ fn bytes_equal_to(byte: u8, word: u64) -> u64 {
 }
 
 #[inline(always)]
-fn anchor_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
+fn seed_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
     hash(&bases_at::<W>(packed, first, k - STRIDE))
 }
 
-/// Files each indexed anchor as its record's offset and its number within the record.
-pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
+/// Files each indexed seed as its record's offset and its number within the record.
+pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
     if records.len() > u32::MAX as usize / STRIDE {
         return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
     }
@@ -142,29 +142,29 @@ pub fn index<const W: usize>(records: Stream) -> io::Result<Buckets> {
             for (offset, entry) in records.entries() {
                 for number in 0..=entry.header.kmers() / STRIDE {
                     let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
-                    entries.push(Filed::new(
-                        anchor_hash::<W>(records.padded, first, records.k),
+                    entries.push(IndexEntry::new(
+                        seed_hash::<W>(records.padded, first, records.k),
                         (offset * STRIDE + number) as u32,
                     ));
                 }
             }
         },
     );
-    Ok(Buckets::new(&entries))
+    Ok(HashIndex::new(&entries))
 }
 
 /// Answers questions about the junctions of one partition.
-pub struct Finder<'a, const W: usize> {
-    records: Stream<'a>,
-    index: &'a Buckets,
-    /// Of crowded anchors, by hash.
+pub struct JunctionFinder<'a, const W: usize> {
+    records: RecordSlice<'a>,
+    index: &'a HashIndex,
+    /// Of crowded seeds, by hash.
     variants: HashMap<u64, Vec<Variant>>,
-    /// What was found at crowded anchors, by the anchor's hash and its place in the junction.
+    /// What was found at crowded seeds, by the seed's hash and its place in the junction.
     crowds: HashMap<(u64, usize), HashMap<Kmer<W>, Around>>,
 }
 
-impl<'a, const W: usize> Finder<'a, W> {
-    pub fn new(records: Stream<'a>, index: &'a Buckets) -> Self {
+impl<'a, const W: usize> JunctionFinder<'a, W> {
+    pub fn new(records: RecordSlice<'a>, index: &'a HashIndex) -> Self {
         Self { records, index, variants: HashMap::default(), crowds: HashMap::default() }
     }
 
@@ -179,7 +179,7 @@ impl<'a, const W: usize> Finder<'a, W> {
     #[inline(always)]
     fn around_both_strands(&mut self, junction: Kmer<W>) -> Around {
         let (k, other) = (self.records.k, junction.reverse_complement(self.records.k - 1));
-        let hashes = [anchor_hashes(junction, k), anchor_hashes(other, k)];
+        let hashes = [seed_hashes(junction, k), seed_hashes(other, k)];
         self.index.prefetch(hashes.as_flattened());
         let [forward, reverse] = [self.around_strand(junction, hashes[0]), self.around_strand(other, hashes[1])];
         // What enters one strand leaves the other, with the complementary base.
@@ -193,14 +193,15 @@ impl<'a, const W: usize> Finder<'a, W> {
     fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
         let (records, index) = (self.records, self.index);
         let mut around = Around::default();
-        for (skipped, anchor) in hashes.into_iter().enumerate() {
-            if index.bucket_len(anchor) < CROWD {
-                for filed in index.candidates(anchor) {
-                    if let Some(seen) = Sighting::at(records, filed, skipped).filter(|seen| seen.junction == junction) {
+        for (skipped, seed) in hashes.into_iter().enumerate() {
+            if index.bucket_len(seed) < CROWD {
+                for filed in index.candidates(seed) {
+                    if let Some(seen) = Occurrence::at(records, filed, skipped).filter(|seen| seen.junction == junction)
+                    {
                         seen.add_to(&mut around);
                     }
                 }
-            } else if let Some(found) = self.crowd(anchor, skipped).get(&junction) {
+            } else if let Some(found) = self.crowd(seed, skipped).get(&junction) {
                 around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
                 around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
             }
@@ -208,15 +209,15 @@ impl<'a, const W: usize> Finder<'a, W> {
         around
     }
 
-    fn crowd(&mut self, anchor: u64, skipped: usize) -> &HashMap<Kmer<W>, Around> {
+    fn crowd(&mut self, seed: u64, skipped: usize) -> &HashMap<Kmer<W>, Around> {
         let Self { records, index, variants, crowds } = self;
-        crowds.entry((anchor, skipped)).or_insert_with(|| {
+        crowds.entry((seed, skipped)).or_insert_with(|| {
             let mut crowd = HashMap::<_, Around>::default();
             for &Variant { filed, weight } in
-                &*variants.entry(anchor).or_insert_with(|| Variant::all::<W>(*records, index, anchor))
+                &*variants.entry(seed).or_insert_with(|| Variant::all::<W>(*records, index, seed))
             {
-                if let Some(seen) = Sighting::at(*records, filed, skipped) {
-                    Sighting { weight, ..seen }.add_to(crowd.entry(seen.junction).or_default());
+                if let Some(seen) = Occurrence::at(*records, filed, skipped) {
+                    Occurrence { weight, ..seen }.add_to(crowd.entry(seen.junction).or_default());
                 }
             }
             crowd
@@ -224,19 +225,19 @@ impl<'a, const W: usize> Finder<'a, W> {
     }
 }
 
-/// Stands for all the records that agree in the junctions of an anchor, and in the k-mers that touch those.
+/// Stands for all the records that agree in the junctions of a seed, and in the k-mers that touch those.
 struct Variant {
-    /// The anchor in one of them.
+    /// The seed in one of them.
     filed: usize,
     /// Of them all.
     weight: u64,
 }
 
 impl Variant {
-    fn all<const W: usize>(records: Stream, index: &Buckets, anchor: u64) -> Vec<Self> {
+    fn all<const W: usize>(records: RecordSlice, index: &HashIndex, seed: u64) -> Vec<Self> {
         let mut variants = HashMap::default();
-        for filed in index.candidates(anchor) {
-            let first = Sighting::<W>::at(records, filed, STRIDE - 1).expect("an indexed anchor has a first junction");
+        for filed in index.candidates(seed) {
+            let first = Occurrence::<W>::at(records, filed, STRIDE - 1).expect("an indexed seed has a first junction");
             let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE);
             let further = (entry.header.kmers() - at).min(STRIDE);
             let after = bases_at::<1>(records.padded, 4 * entry.start + HEADER_BASES + at + records.k - 1, further);
@@ -248,27 +249,27 @@ impl Variant {
 }
 
 #[inline(always)]
-fn anchor_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
+fn seed_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
     let mut packed = [0; SLACK];
     packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
     std::array::from_fn(
         #[inline(always)]
-        |skipped| anchor_hash::<W>(&packed, skipped, k),
+        |skipped| seed_hash::<W>(&packed, skipped, k),
     )
 }
 
 /// A junction within one record.
-struct Sighting<const W: usize> {
+struct Occurrence<const W: usize> {
     junction: Kmer<W>,
     /// The record's k-mers that enter it and leave it, numbered as in [`Around`].
     touching: [Option<usize>; 2],
     weight: u64,
 }
 
-impl<const W: usize> Sighting<W> {
-    /// The junction that starts `skipped` bases before an indexed anchor, if the record reaches that far.
+impl<const W: usize> Occurrence<W> {
+    /// The junction that starts `skipped` bases before an indexed seed, if the record reaches that far.
     #[inline(always)]
-    fn at(records: Stream, filed: usize, skipped: usize) -> Option<Self> {
+    fn at(records: RecordSlice, filed: usize, skipped: usize) -> Option<Self> {
         let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
         let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE + STRIDE - 1 - skipped);
         let (first, kmers) = (4 * entry.start + HEADER_BASES + at, entry.header.kmers());
