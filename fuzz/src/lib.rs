@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use thresh_cluster::{Client, Config, Declared, FileFacts, Folder, Network, Node, Platform, Supply, Terms};
+use thresh_cluster::{Client, Config, Declared, FileFacts, Folder, Network, Node, Platform, Supply, JobSpec};
 use thresh_council::BoxFuture;
 use thresh_dna::Kmer;
 use thresh_exchange::{Routing, Threads};
@@ -47,7 +47,7 @@ impl Job {
         let (folder, wire) = (tempfile::tempdir().unwrap(), Arc::new(Wire::default()));
         let platform = Platform::new(wire.clone(), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
         let config = configure(folder.path());
-        let client = Client::new(wire.clone(), &config.terms.peers, config.pause_limit);
+        let client = Client::new(wire.clone(), &config.spec.peers, config.pause_limit);
         let node = Node::start(config, platform).await.unwrap();
         wire.node.get_or_init(|| Arc::downgrade(&node));
         let runner = node.clone();
@@ -107,7 +107,7 @@ pub fn configure(folder: &Path) -> Config {
     std::fs::write(&path, READS).unwrap();
     let supply = Supply::File(FileFacts::of(&path, batch_size, None).unwrap());
     Config {
-        terms: Terms {
+        spec: JobSpec {
             options: Options { ks: vec![K], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false },
             peers: vec!["node:1".to_owned()],
             own_inputs: false,
@@ -115,8 +115,8 @@ pub fn configure(folder: &Path) -> Config {
             parts: false,
             routing: Routing::Auto,
             remedies: Remedies::default(),
-            relief_from: None,
-            spare_shards: true,
+            work_stealing_from: None,
+            replicate_shards: true,
         },
         node: 0,
         incarnation: 1,

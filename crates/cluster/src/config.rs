@@ -13,7 +13,7 @@ use crate::source::{Declared, hash_of};
 
 /// What all nodes of a job must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct JobSpec {
     /// What to assemble.
     pub options: Options,
     /// Every node's `host:port`. A node's number is its place in this list.
@@ -30,21 +30,21 @@ pub struct Terms {
     pub remedies: Remedies,
     /// Given this many batches for each member, those that are done cut batches for those that are not. Given as
     /// many for each thread, slow members also get fewer shards.
-    pub relief_from: Option<usize>,
+    pub work_stealing_from: Option<usize>,
     /// Keep a copy of each counted shard on another node.
-    pub spare_shards: bool,
+    pub replicate_shards: bool,
 }
 
-impl Terms {
+impl JobSpec {
     /// Each term as text, so that a difference can be named. The peers are cut down to a digest.
     pub(crate) fn by_name(&self) -> BTreeMap<String, String> {
         let fields =
             |value| if let Ok(serde_json::Value::Object(fields)) = value { fields } else { unreachable!("a struct") };
-        let mut terms = fields(serde_json::to_value(self));
-        terms.remove("options");
-        terms.extend(fields(serde_json::to_value(&self.options)));
-        terms["peers"] = format!("{} addresses with digest {:x}", self.peers.len(), hash_of(&self.peers)).into();
-        terms.into_iter().map(|(name, value)| (name, value.to_string())).collect()
+        let mut spec = fields(serde_json::to_value(self));
+        spec.remove("options");
+        spec.extend(fields(serde_json::to_value(&self.options)));
+        spec["peers"] = format!("{} addresses with digest {:x}", self.peers.len(), hash_of(&self.peers)).into();
+        spec.into_iter().map(|(name, value)| (name, value.to_string())).collect()
     }
 
     /// The copies kept of each batch.
@@ -82,8 +82,8 @@ impl Location {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
     /// What the job is.
-    pub terms: Terms,
-    /// This node's place in [`Terms::peers`].
+    pub spec: JobSpec,
+    /// This node's place in [`JobSpec::peers`].
     pub node: usize,
     /// Drawn at random for each process, so that a node that restarts is never taken for its former self.
     pub incarnation: u64,

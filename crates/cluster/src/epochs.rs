@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::control::progress::{Progress, Reporter};
-use crate::job::crew::{Crew, Station};
+use crate::job::context::{EpochContext, NodeContext};
 use crate::job::{self, Kept};
 use crate::platform::Network;
 use crate::protocol::Purpose;
@@ -60,7 +60,7 @@ impl Lobby {
 }
 
 pub(crate) struct Epochs {
-    pub station: Arc<Station>,
+    pub node_context: Arc<NodeContext>,
     pub network: Arc<dyn Network>,
     pub lobby: Arc<Lobby>,
     pub progress: Arc<Progress>,
@@ -78,7 +78,7 @@ impl Drop for Membership {
 impl Epochs {
     /// Never returns.
     pub async fn run(self) {
-        let mut bulletins = self.station.bulletin.clone();
+        let mut bulletins = self.node_context.bulletin.clone();
         // The program of one epoch hands what it has kept to that of the next.
         let mut kept: BoxFuture<Kept> = async { Kept::default() }.boxed();
         let mut epoch = 0;
@@ -87,8 +87,8 @@ impl Epochs {
                 return std::future::pending().await;
             };
             epoch = bulletin.roster.epoch;
-            self.station.store.fence(epoch);
-            self.station.desk.send_replace(None);
+            self.node_context.store.fence(epoch);
+            self.node_context.desk.send_replace(None);
             if bulletin.admitted {
                 let superseded = async { drop(bulletins.wait_for(|it| it.roster.epoch > epoch).await) };
                 tokio::select! { biased; () = superseded => {}, () = self.take_part(bulletin, &mut kept) => {} }
@@ -99,7 +99,7 @@ impl Epochs {
     /// Never returns, and may be cancelled at any point.
     async fn take_part(&self, bulletin: Bulletin, kept: &mut BoxFuture<'static, Kept>) {
         let reporter = self.progress.begin_epoch(bulletin.roster.epoch);
-        let members = bulletin.roster.members(self.station.config.terms.peers.len());
+        let members = bulletin.roster.members(self.node_context.config.spec.peers.len());
         let (team, _links) = match self.form_team(&bulletin, &members).await {
             Ok(team) => (Some(Membership(Arc::new(team))), Vec::new()),
             Err((state, links)) => {
@@ -118,14 +118,14 @@ impl Epochs {
 
     /// Lower node numbers dial higher ones. On failure, gives whom to accuse and the links that were made.
     async fn form_team(&self, bulletin: &Bulletin, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
-        let (config, epoch, patience) = (&self.station.config, bulletin.roster.epoch, bulletin.roster.patience);
+        let (config, epoch, patience) = (&self.node_context.config, bulletin.roster.epoch, bulletin.roster.patience);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
-        let grid = Grid::new(members.len(), config.terms.routing);
+        let grid = Grid::new(members.len(), config.spec.routing);
         let link = |node: usize| async move {
             let linked = async {
                 if node > config.node {
                     let purpose = Purpose::Link { job: bulletin.job, epoch, from: config.node };
-                    return rpc::connect(&*self.network, &config.terms.peers[node], purpose)
+                    return rpc::connect(&*self.network, &config.spec.peers[node], purpose)
                         .await
                         .map_err(|it| it.to_string());
                 }
@@ -144,7 +144,7 @@ impl Epochs {
             let cause = format!("no link to node {node}: {cause}");
             return Err((State::Broken { accused: failures.iter().map(|&(node, _)| node).collect(), cause }, links));
         }
-        let (scheduler, gauges) = (self.station.scheduler.clone(), self.station.gauges.clone());
+        let (scheduler, gauges) = (self.node_context.scheduler.clone(), self.node_context.gauges.clone());
         let (threads, send_budget) = (config.threads, config.send_budget);
         Ok(Team::new(Setup { rank, grid, threads, send_budget, link_timeout: patience, scheduler, gauges }, links))
     }
@@ -156,16 +156,16 @@ impl Epochs {
         reporter: Reporter,
         mut kept: Kept,
     ) -> BoxFuture<'static, Kept> {
-        let station = self.station.clone();
+        let node_context = self.node_context.clone();
         let program = move || {
-            let crew = Crew::muster(station, team.clone(), roster, reporter);
-            if let Err(cause) = crew.and_then(|crew| job::assemble(&crew, &mut kept)) {
+            let context = EpochContext::new(node_context, team.clone(), roster, reporter);
+            if let Err(cause) = context.and_then(|context| job::assemble(&context, &mut kept)) {
                 team.interrupter().interrupt(cause);
             }
             kept
         };
         let progress = self.progress.clone();
-        self.station.scheduler.offload_apart(move || progress.while_program_runs(program)).boxed()
+        self.node_context.scheduler.offload_apart(move || progress.while_program_runs(program)).boxed()
     }
 }
 

@@ -30,7 +30,7 @@ mod source;
 mod store;
 
 pub use client::{Client, ClientError, Submission};
-pub use config::{Config, Location, Terms};
+pub use config::{Config, JobSpec, Location};
 pub use memory::{Workload, mebibytes};
 pub use node::Node;
 pub use out::{CONTIGS, GRAPH, MANIFEST};

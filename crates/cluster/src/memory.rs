@@ -88,9 +88,9 @@ pub struct Workload {
 impl Workload {
     /// That of a node whose job has so many bases.
     pub fn of(config: &Config, bases: u64) -> Self {
-        let nodes = config.terms.peers.len();
-        let links = Grid::new(nodes, config.terms.routing).peers(0).len();
-        let options = config.terms.options.clone();
+        let nodes = config.spec.peers.len();
+        let links = Grid::new(nodes, config.spec.routing).peers(0).len();
+        let options = config.spec.options.clone();
         Self {
             bases,
             share_spared: 0.0,

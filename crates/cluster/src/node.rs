@@ -22,7 +22,7 @@ use crate::control::leader::Leader;
 use crate::control::progress::Progress;
 use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
-use crate::job::crew::{Logbook, Shelf, Station};
+use crate::job::context::{NodeContext, QueryIndex, RunStats};
 use crate::memory::Workload;
 use crate::out;
 use crate::platform::Platform;
@@ -43,7 +43,7 @@ const MOST_BATCHES: u64 = 1 << 26;
 
 /// One process of a job. Give it its connections with [`Node::accept`], while [`Node::run`] runs.
 pub struct Node {
-    station: Arc<Station>,
+    context: Arc<NodeContext>,
     platform: Platform,
     council: Arc<dyn Council<Ledger>>,
     leader: Arc<Leader>,
@@ -72,19 +72,19 @@ impl Node {
         };
         let (store, diary) = platform.scheduler.offload(open).await?;
 
-        let caller = Arc::new(Caller::new(platform.network.clone(), &config.terms.peers));
+        let caller = Arc::new(Caller::new(platform.network.clone(), &config.spec.peers));
         let seat = thresh_council::Config {
             rank: config.node as u32,
             incarnation,
-            nodes: config.terms.peers.len() as u32,
-            seeds: seeds(&config.terms.peers).into_iter().map(|seed| seed as u32).collect(),
+            nodes: config.spec.peers.len() as u32,
+            seeds: seeds(&config.spec.peers).into_iter().map(|seed| seed as u32).collect(),
             job: config.job_id,
         };
         let council_file = Arc::new(CouncilFile::open(platform.clone())?);
         let council = council(seat, Arc::new(CouncilCalls(caller.clone())), council_file.clone());
 
         let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());
-        let station = Arc::new(Station {
+        let context = Arc::new(NodeContext {
             config: config.clone(),
             store,
             network: platform.network.clone(),
@@ -95,15 +95,15 @@ impl Node {
             observer: platform.observer.clone(),
             desk: watch::Sender::new(None),
             backlog: Mutex::default(),
-            shelf: Mutex::default(),
-            logbook: Mutex::new(Logbook::new()),
+            query_index: Mutex::default(),
+            run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });
         let leader =
-            Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), station.leader_messages.clone()));
+            Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), context.leader_messages.clone()));
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
         let follower = Follower {
-            store: station.store.clone(),
+            store: context.store.clone(),
             found: out::Found::look(&config),
             diary,
             config,
@@ -114,30 +114,30 @@ impl Node {
             bulletin,
             job: OnceLock::new(),
         };
-        Ok(Arc::new(Self { station, platform, council, leader, follower, lobby: Arc::default() }))
+        Ok(Arc::new(Self { context, platform, council, leader, follower, lobby: Arc::default() }))
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
     pub async fn run(&self, on_end: impl FnOnce(&Outcome)) -> Outcome {
         let epochs = Epochs {
-            station: self.station.clone(),
+            node_context: self.context.clone(),
             network: self.platform.network.clone(),
             lobby: self.lobby.clone(),
             progress: self.follower.progress.clone(),
         };
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(self.leader.clone().run(self.station.bulletin.clone()));
-        tasks.spawn(self.follower.diary.clone().keep(self.station.bulletin.clone()));
+        tasks.spawn(self.leader.clone().run(self.context.bulletin.clone()));
+        tasks.spawn(self.follower.diary.clone().keep(self.context.bulletin.clone()));
         tasks.spawn(epochs.run());
-        let peers = &self.station.config.terms.peers;
+        let peers = &self.context.config.spec.peers;
         let outcome = self.follower.run(seeds(peers)).await;
         if outcome == Outcome::Published {
-            out::unmark(&self.station.config, self.station.bulletin.borrow().job);
+            out::unmark(&self.context.config, self.context.bulletin.borrow().job);
         }
         on_end(&outcome);
-        let is_voter = self.council.watch().borrow().voters.contains(&(self.station.config.node as u32));
+        let is_voter = self.council.watch().borrow().voters.contains(&(self.context.config.node as u32));
         if is_voter && peers.len() > 1 {
-            let was_turned_away = self.station.bulletin.borrow().edition == 0;
+            let was_turned_away = self.context.bulletin.borrow().edition == 0;
             tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
         }
         outcome
@@ -146,8 +146,8 @@ impl Node {
     /// A node that misses the end of a job that serves lookups cannot tell it from a loss, and fails. So those that are
     /// absent, perhaps only just reconnected, get as long as a link may be silent.
     fn lingering(&self) -> Duration {
-        let roster = &self.station.bulletin.borrow().roster;
-        if self.station.config.terms.serve && !roster.absent.is_empty() { roster.patience.max(LINGER) } else { LINGER }
+        let roster = &self.context.bulletin.borrow().roster;
+        if self.context.config.spec.serve && !roster.absent.is_empty() { roster.patience.max(LINGER) } else { LINGER }
     }
 
     /// Serves a connection from another node or a client.
@@ -160,10 +160,10 @@ impl Node {
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let station = &self.station;
+        let context = &self.context;
         match request {
             Request::Ping => Response::Done,
-            Request::Bulletin => Response::Bulletin(station.bulletin.borrow().clone()),
+            Request::Bulletin => Response::Bulletin(context.bulletin.borrow().clone()),
             Request::Council(message) => Response::Council(self.council.handle(message.into()).await.into()),
             Request::Beat(beat) => self.leader.beat(*beat).await,
             Request::Status => self.direct(self.leader.status()),
@@ -175,33 +175,33 @@ impl Node {
                 self.hold_copy(Stamp { id, epoch, first: false }, batch, care).await
             }
             Request::Witness(pledge) => self.witness(pledge).await,
-            Request::Relieve { scatter, batch, rank } => match &*station.backlog.lock() {
+            Request::Steal { scatter, batch, rank } => match &*context.backlog.lock() {
                 Some(backlog) if backlog.grant(scatter, batch, rank) => Response::Done,
                 _ => Response::Refused("the batch is taken".to_owned()),
             },
-            Request::Reach(source) => Response::Reach(station.store.reach(source)),
-            Request::Directory | Request::Lookup { .. } if !station.config.terms.serve => {
+            Request::Reach(source) => Response::Reach(context.store.reach(source)),
+            Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
-            Request::Directory => {
-                self.shelf().map_or_else(Response::Later, |shelf| Response::Directory(shelf.directory.clone()))
-            }
+            Request::Directory => self
+                .query_index()
+                .map_or_else(Response::Later, |query_index| Response::Directory(query_index.directory.clone())),
             Request::Lookup { plan, keys } => {
                 self.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
             }
         }
     }
 
-    fn shelf(&self) -> Result<Arc<Shelf>, String> {
-        self.station.shelf.lock().clone().ok_or_else(|| "counting is not over".to_owned())
+    fn query_index(&self) -> Result<Arc<QueryIndex>, String> {
+        self.context.query_index.lock().clone().ok_or_else(|| "counting is not over".to_owned())
     }
 
     async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {
-        let shelf = self.shelf()?;
-        let asked = shelf.clone();
-        let counts = self.station.scheduler.offload(move || asked.look_up(plan, &keys)).await;
-        if let (Err(cause), Some(desk)) = (&counts, &*self.station.desk.borrow())
-            && shelf.is_damaged.load(Relaxed)
+        let query_index = self.query_index()?;
+        let asked = query_index.clone();
+        let counts = self.context.scheduler.offload(move || asked.look_up(plan, &keys)).await;
+        if let (Err(cause), Some(desk)) = (&counts, &*self.context.desk.borrow())
+            && query_index.is_damaged.load(Relaxed)
         {
             desk.interrupter.interrupt(Interrupted::Local(cause.clone()));
         }
@@ -210,8 +210,8 @@ impl Node {
 
     /// Only voters hear of the leader from the council. Without this, a client could ask hundreds of nodes in vain.
     fn direct(&self, answer: Response) -> Response {
-        let heard = self.station.bulletin.borrow();
-        let is_news = heard.edition != 0 && heard.leader != self.station.config.node;
+        let heard = self.context.bulletin.borrow();
+        let is_news = heard.edition != 0 && heard.leader != self.context.config.node;
         match answer {
             Response::NotLeader(None) if is_news => Response::NotLeader(Some(heard.leader)),
             answer => answer,
@@ -219,13 +219,13 @@ impl Node {
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
-        let mut desks = self.station.desk.subscribe();
+        let mut desks = self.context.desk.subscribe();
         let opened = desks.wait_for(|desk| desk.as_ref().is_some_and(|desk| desk.copier.epoch >= epoch));
         let Ok(Some(desk)) = timeout(DESK_WAIT, async { opened.await.ok()?.clone() }).await else {
             return Response::Later("the team is not ready".to_owned());
         };
         let is_trusted = self.await_trust(desk.copier.epoch).await;
-        let sources = self.station.sources();
+        let sources = self.context.sources();
         match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
             (None, _) => Response::Refused("the job has no such stream".to_owned()),
             (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
@@ -237,7 +237,7 @@ impl Node {
     }
 
     async fn await_trust(&self, epoch: u64) -> bool {
-        let mut bulletins = self.station.bulletin.clone();
+        let mut bulletins = self.context.bulletin.clone();
         let news = bulletins.wait_for(|it| it.roster.trusted == epoch || it.roster.epoch > epoch);
         matches!(timeout(DESK_WAIT, news).await, Ok(Ok(latest)) if latest.roster.trusted == epoch)
     }
@@ -246,11 +246,11 @@ impl Node {
         let Ok(batch) = Batch::decode(batch) else {
             return Response::Later("a copy was damaged on its way".to_owned());
         };
-        self.keep(stamp.epoch, |limit| self.station.store.take(stamp, batch, care, limit)).await
+        self.keep(stamp.epoch, |limit| self.context.store.take(stamp, batch, care, limit)).await
     }
 
     async fn witness(&self, pledge: Pledge) -> Response {
-        self.keep(pledge.epoch, |limit| self.station.store.write(move |store| store.pledge(pledge), true, limit)).await
+        self.keep(pledge.epoch, |limit| self.context.store.write(move |store| store.pledge(pledge), true, limit)).await
     }
 
     /// Writes for a fellow member. The store's fence is not enough, since that of a new process may be behind.
@@ -260,7 +260,7 @@ impl Node {
         write: impl FnOnce(Duration) -> F,
     ) -> Response {
         let (is_member, limit) = {
-            let heard = self.station.bulletin.borrow();
+            let heard = self.context.bulletin.borrow();
             (heard.admitted && heard.roster.epoch == epoch, heard.roster.disk_patience())
         };
         match if is_member { write(limit).await } else { Ok(false) } {
@@ -268,7 +268,7 @@ impl Node {
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {
                 // The sender accuses the link, and of its two ends the leader could pick the wrong one.
-                if let Some(desk) = self.station.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == epoch) {
+                if let Some(desk) = self.context.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == epoch) {
                     desk.interrupter.interrupt(Interrupted::Local(error.to_string()));
                 }
                 Response::Later(error.to_string())

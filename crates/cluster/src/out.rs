@@ -39,7 +39,7 @@ pub fn withdraw(out: &Path) {
 
 /// Kept state can be run again with other options, which is the same job but another assembly.
 pub(crate) fn mark(config: &Config, job: u64) -> String {
-    format!("{:016x}\n", hash_of(&(job, &config.terms.options, config.terms.parts)))
+    format!("{:016x}\n", hash_of(&(job, &config.spec.options, config.spec.parts)))
 }
 
 fn read_mark(out: &Path) -> Option<String> {
@@ -52,7 +52,7 @@ pub(crate) struct Found(Option<String>);
 impl Found {
     /// It is noted at once, since the mark may be gone by the time that a leader answers.
     pub fn look(config: &Config) -> Self {
-        Self((config.terms.serve && is_finished(&config.out)).then(|| read_mark(&config.out)).flatten())
+        Self((config.spec.serve && is_finished(&config.out)).then(|| read_mark(&config.out)).flatten())
     }
 
     /// Makes sure that the node takes no other job's assembly into `job`.

@@ -5,7 +5,7 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_rules::rank;
+use thresh_rules::sort_key;
 
 use crate::census::Census;
 use crate::mail::{self, Routes};
@@ -33,7 +33,7 @@ impl Contigs {
         let routes = Routes::for_lists(team, &lists)?;
         let (_, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
             Piece::read_all(list).try_for_each(|contig| {
-                let (digest, _) = rank::<W>(contig.sequence.kmer(0, k));
+                let (digest, _) = sort_key::<W>(contig.sequence.kmer(0, k));
                 outbox.push_by_hash(evened(digest), contig.record)
             })
         })?;
@@ -74,12 +74,12 @@ impl Chunk {
         let first_kmer = |offset: usize| Piece::read(&unsorted[offset..]).sequence.kmer::<W>(0, k);
         let (mut order, mut offset) = (Vec::new(), 0);
         for contig in Piece::read_all(&unsorted) {
-            order.push((rank::<W>(contig.sequence.kmer(0, k)).0, offset));
+            order.push((sort_key::<W>(contig.sequence.kmer(0, k)).0, offset));
             offset += contig.record.len();
         }
         order.sort_unstable_by_key(|&(digest, _)| digest);
         for tied in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|tied| tied.len() > 1) {
-            tied.sort_unstable_by_key(|&(_, offset)| rank(first_kmer(offset)));
+            tied.sort_unstable_by_key(|&(_, offset)| sort_key(first_kmer(offset)));
         }
         let mut records = Vec::with_capacity(unsorted.len());
         order.iter().for_each(|&(_, offset)| records.extend_from_slice(Piece::read(&unsorted[offset..]).record));

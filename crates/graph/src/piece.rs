@@ -91,8 +91,14 @@ pub(crate) fn write(
 /// Appends the record of a whole unitig that is not a cycle, on its canonical strand.
 #[inline]
 pub(crate) fn write_linear<const W: usize>(out: &mut Vec<Word>, sequence: Sequence, total_count: u64, k: usize) {
-    let rank = |reverse| thresh_rules::rank::<W>(sequence.reversed_if(reverse).kmer(0, k));
-    write(out, [false; 2], total_count, sequence.bases(), sequence.reversed_if(rank(true) < rank(false)).words());
+    let sort_key = |reverse| thresh_rules::sort_key::<W>(sequence.reversed_if(reverse).kmer(0, k));
+    write(
+        out,
+        [false; 2],
+        total_count,
+        sequence.bases(),
+        sequence.reversed_if(sort_key(true) < sort_key(false)).words(),
+    );
 }
 
 /// Appends the record of a cycle in canonical form. `sequence` spells its `period` k-mers, and may go on beyond them.
@@ -105,8 +111,8 @@ pub(crate) fn write_cycle<const W: usize>(
     k: usize,
 ) {
     let first_kmer_on = |reverse| {
-        let rank = |at| thresh_rules::rank::<W>(sequence.reversed_if(reverse).kmer(at, k));
-        (0..period).map(|at| (rank(at), at, reverse)).min().expect("a cycle has a k-mer")
+        let sort_key = |at| thresh_rules::sort_key::<W>(sequence.reversed_if(reverse).kmer(at, k));
+        (0..period).map(|at| (sort_key(at), at, reverse)).min().expect("a cycle has a k-mer")
     };
     let ((_, first), start, reverse) = first_kmer_on(false).min(first_kmer_on(true));
     let mut packer = Packer::default();

@@ -1,7 +1,7 @@
 //! Paths of the graph, and their canonical form.
 
 use thresh_dna::{Kmer, LETTERS};
-use thresh_rules::{Weight, rank};
+use thresh_rules::{Weight, sort_key};
 
 /// The k-mers of a sequence of bases, in order and on its strand.
 pub fn kmers<const W: usize>(bases: impl Iterator<Item = u8>, k: usize) -> impl Iterator<Item = Kmer<W>> {
@@ -59,7 +59,7 @@ impl Unitig {
 
     /// The canonical form of a path whose last k-mer leads back to its first.
     pub fn into_canonical_cycle<const W: usize>(self, k: usize) -> Self {
-        let least = |strand: &Self| strand.kmers::<W>(k).map(rank).zip(0..).min().expect("a unitig holds a k-mer");
+        let least = |strand: &Self| strand.kmers::<W>(k).map(sort_key).zip(0..).min().expect("a unitig holds a k-mer");
         let strands = [self.clone().reversed(), self];
         let strand = strands.into_iter().min_by_key(least).expect("there are two strands");
         let circle = &strand.bases[..strand.bases.len() + 1 - k];

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 use thresh_dna::Kmer;
-use thresh_rules::rank;
+use thresh_rules::sort_key;
 
 use crate::junctions::{End, Junctions};
 use crate::unitig::Unitig;
@@ -63,10 +63,10 @@ pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig
         }
         walk
     };
-    let inward_rank = |end: End| rank(pieces[end.path()].inward(end.is_last(), k));
+    let inward_key = |end: End| sort_key(pieces[end.path()].inward(end.is_last(), k));
     let is_canonical_start = |&start: &End| {
         let far_end = || mates.walk(start).last().expect("a walk holds its start").opposite();
-        mates.get(start).is_none() && inward_rank(start) < inward_rank(far_end())
+        mates.get(start).is_none() && inward_key(start) < inward_key(far_end())
     };
 
     let ends = (0..pieces.len()).into_par_iter().flat_map_iter(End::both);
@@ -74,7 +74,7 @@ pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig
     // What no walk from a free end has reached lies on a cycle.
     let unreached = (0..pieces.len()).filter(|&piece| !visited[piece].load(Relaxed));
     unitigs.extend(unreached.map(|piece| spell(End::both(piece)[0]).into_canonical_cycle::<W>(k)));
-    unitigs.par_sort_by_cached_key(|unitig| rank(unitig.first::<W>(k)));
+    unitigs.par_sort_by_cached_key(|unitig| sort_key(unitig.first::<W>(k)));
     unitigs
 }
 

@@ -9,10 +9,10 @@
 //!
 //! # Canonical form
 //!
-//! - A linear contig is written on the strand whose first k-mer has the lesser [`rank`].
-//! - A cycle of n k-mers is written as n + k - 1 letters, starting with the k-mer of least [`rank`] among all of its
+//! - A linear contig is written on the strand whose first k-mer has the lesser [`sort_key`].
+//! - A cycle of n k-mers is written as n + k - 1 letters, starting with the k-mer of least [`sort_key`] among all of its
 //!   k-mers on both strands.
-//! - Contigs are sorted by the [`rank`] of their first k-mer, and named 0, 1, 2 and so on. Ranks are hashes, so equal
+//! - Contigs are sorted by the [`sort_key`] of their first k-mer, and named 0, 1, 2 and so on. Sort keys are hashes, so equal
 //!   ranges of them hold equal shares of any assembly, and nodes can sort without sampling.
 //!
 //! # Contigs
@@ -70,6 +70,6 @@ pub struct Options {
 
 /// The place of a k-mer, on the given strand, in the order that makes output canonical.
 #[inline]
-pub fn rank<const W: usize>(kmer: Kmer<W>) -> (u64, Kmer<W>) {
+pub fn sort_key<const W: usize>(kmer: Kmer<W>) -> (u64, Kmer<W>) {
     (kmer.digest(), kmer)
 }

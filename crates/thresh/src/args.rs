@@ -157,9 +157,11 @@ pub enum Mechanism {
     /// Large teams send in two hops
     Relaying,
     /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table
-    Relief,
+    #[value(name = "relief")]
+    WorkStealing,
     /// Counted shards are copied to a second node
-    Spares,
+    #[value(name = "spares")]
+    ShardReplicas,
 }
 
 #[derive(Args)]

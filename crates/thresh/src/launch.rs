@@ -117,7 +117,7 @@ fn resume_or_discard(
     nodes: usize,
 ) -> Result<Option<Launch>> {
     let Some(earlier) = earlier else { return Ok(None) };
-    let before = earlier.config.terms.peers.len();
+    let before = earlier.config.spec.peers.len();
     if job.assembly.force && (before != nodes || !inputs::are_same(&earlier.first_inputs, inputs)) {
         state.remove_nodes(0..before);
         return Ok(None);

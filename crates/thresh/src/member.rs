@@ -21,7 +21,7 @@ use crate::{Refit, machine};
 /// A node that no launcher looks after.
 pub struct Member {
     pub config: Config,
-    pub rank: usize,
+    pub node_id: usize,
     pub state: StateDir,
     pub listener: TcpListener,
     pub secret_file: PathBuf,
@@ -31,18 +31,18 @@ pub struct Member {
 impl Member {
     /// Works until the job ends, and clears away its state unless that is of further use.
     pub fn serve(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
-        let Self { config, rank, state, listener, secret_file, shows_progress } = self;
+        let Self { config, node_id, state, listener, secret_file, shows_progress } = self;
         let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
-        let client = Arc::new(Client::new(gate.clone(), &config.terms.peers, config.pause_limit));
+        let client = Arc::new(Client::new(gate.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
-            let working = own_pipes.feed_beside(&client, run(config, rank, &state, listener, gate, refit, |_| ()));
+            let working = own_pipes.feed_beside(&client, run(config, node_id, &state, listener, gate, refit, |_| ()));
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
         })?;
         if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
-            state.remove_nodes(rank..rank + 1);
+            state.remove_nodes(node_id..node_id + 1);
             state.remove_idle_nodes();
         }
         Ok(outcome)

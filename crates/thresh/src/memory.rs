@@ -56,7 +56,7 @@ impl Observer for Thrift {
 ///
 /// Nodes that outnumber the cores gain little by them, and spend more time than that making the kernel find so many.
 pub fn prepare_children(config: &Config) {
-    if is_short(config) || config.terms.peers.len() > machine::cores() {
+    if is_short(config) || config.spec.peers.len() > machine::cores() {
         shun_huge_pages();
     }
 }

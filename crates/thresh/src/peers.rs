@@ -13,20 +13,20 @@ use crate::{Refit, inputs, output, setup};
 /// One of the nodes of `--peers`.
 pub fn run(job: &Job, refit: Refit) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
-    let rank = job.cluster.rank.filter(|&rank| rank < peers.len());
-    let rank = rank.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
+    let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
+    let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     output::check(&job.assembly, job.cluster.serve)?;
     let state = setup::state_dir(job)?;
-    let _claim = state.claim_for(rank, &job.assembly.out)?;
-    let own = StateDir(state.node(rank));
+    let _claim = state.claim_for(node_id, &job.assembly.out)?;
+    let own = StateDir(state.node(node_id));
     let earlier = own.first_inputs();
     let (inputs, own_pipes) =
-        inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {rank}"))?;
-    let listener = listen_as_peer(&peers[rank])?;
+        inputs::declare(job, earlier.as_deref().unwrap_or_default(), &format!(" of node {node_id}"))?;
+    let listener = listen_as_peer(&peers[node_id])?;
     if job.assembly.force && earlier.as_ref().is_some_and(|earlier| !inputs::are_same(earlier, &inputs)) {
-        state.remove_nodes(rank..rank + 1);
+        state.remove_nodes(node_id..node_id + 1);
     }
-    let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[rank])).count();
+    let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
     state.ensure_room(&inputs, 1, peers.len())?;
     let secret_file = setup::secret_file(job, &state)?;
     let config = setup::configure(job, peers, inputs, &std::fs::read(&secret_file)?, setup::Share::among(neighbours))?;
@@ -34,8 +34,8 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
 
     output::prepare(&job.assembly, job.cluster.serve)?;
     StateDir::create(&own.0)?.note_inputs(&config.inputs)?;
-    state.write(PEERS, &config.terms.peers.join("\n"))?;
-    let member = Member { config, rank, state, listener, secret_file, shows_progress: rank == 0 };
+    state.write(PEERS, &config.spec.peers.join("\n"))?;
+    let member = Member { config, node_id, state, listener, secret_file, shows_progress: node_id == 0 };
     member::conclude(member.serve(job, own_pipes, refit)?)
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, Location, Terms, Workload};
+use thresh_cluster::{Config, Declared, JobSpec, Location, Workload};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
 use thresh_transport::Secret;
@@ -14,7 +14,7 @@ use crate::state::{SECRET, STATE, StateDir};
 use crate::{machine, memory};
 
 /// With fewer batches for each node, asking to help costs more than it can save.
-const RELIEF_FROM_BATCHES: usize = 64;
+const WORK_STEALING_FROM_BATCHES: usize = 64;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 pub fn state_dir(job: &Job) -> Result<StateDir> {
@@ -56,7 +56,7 @@ pub fn configure(
     );
     let mut config = Config {
         job_id: xxhash_rust::xxh3::xxh3_64_with_seed(identity, peers.len() as u64),
-        terms: terms(job, peers)?,
+        spec: spec(job, peers)?,
         node: 0,
         incarnation: 0,
         location: Location {
@@ -77,7 +77,7 @@ pub fn configure(
     memory::check(&config).map(|()| config)
 }
 
-fn terms(job: &Job, peers: Vec<String>) -> Result<Terms> {
+fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     let cluster = &job.cluster;
     let uses = |mechanism| !cluster.without.contains(&mechanism);
     let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
@@ -90,7 +90,7 @@ fn terms(job: &Job, peers: Vec<String>) -> Result<Terms> {
         split: uses(Mechanism::Splitting),
         weigh: uses(Mechanism::Weighing),
     };
-    Ok(Terms {
+    Ok(JobSpec {
         options: job.assembly.options()?,
         peers,
         own_inputs: cluster.peers.is_some(),
@@ -98,7 +98,7 @@ fn terms(job: &Job, peers: Vec<String>) -> Result<Terms> {
         parts: cluster.parts,
         routing,
         remedies,
-        relief_from: uses(Mechanism::Relief).then_some(RELIEF_FROM_BATCHES),
-        spare_shards: uses(Mechanism::Spares),
+        work_stealing_from: uses(Mechanism::WorkStealing).then_some(WORK_STEALING_FROM_BATCHES),
+        replicate_shards: uses(Mechanism::ShardReplicas),
     })
 }

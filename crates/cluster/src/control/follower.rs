@@ -177,7 +177,7 @@ impl Follower {
         if seconds < REMINDER_SECONDS {
             return None;
         }
-        if self.progress.report().published && !self.config.terms.serve {
+        if self.progress.report().published && !self.config.spec.serve {
             return Some(Ok(Bulletin { outcome: Some(Outcome::Published), ..self.bulletin.borrow().clone() }));
         }
         if let Some(complaint) = other_version {
@@ -193,12 +193,12 @@ impl Follower {
     }
 
     async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
-        let Config { terms, location, inputs, node, incarnation, out, .. } = &*self.config;
+        let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.bulletin.borrow().clone();
         let job = self.job.get().copied();
         let hello = hello.then(|| Hello {
             job,
-            terms: terms.by_name(),
+            spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),
             out: hash_of(&out.as_os_str().as_encoded_bytes()),
@@ -256,6 +256,6 @@ impl Follower {
     }
 
     fn nodes(&self) -> usize {
-        self.config.terms.peers.len()
+        self.config.spec.peers.len()
     }
 }

@@ -190,7 +190,7 @@ impl Leader {
         }
         let news = bulletin.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.edition != edition));
         // With no news in time, the same bulletin shows that the leader is alive.
-        let _ = timeout(beat_interval(self.config.terms.peers.len()), async { drop(news.await) }).await;
+        let _ = timeout(beat_interval(self.config.spec.peers.len()), async { drop(news.await) }).await;
 
         let office = self.office.lock();
         let (Some(office), Some(mut latest)) = (office.as_ref(), bulletin.borrow().clone()) else {

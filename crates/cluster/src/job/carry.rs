@@ -8,8 +8,8 @@ use thresh_exchange::Result;
 use thresh_graph::{Chunk, Contigs};
 use thresh_reads::{Batch, BatchBuilder};
 
+use super::context::EpochContext;
 use super::copies::Copies;
-use super::crew::Crew;
 use super::findings::Findings;
 use super::ingest::Reads;
 use super::roll;
@@ -27,12 +27,17 @@ pub(super) struct Milestone {
 }
 
 /// Saves a round's contigs on two nodes. Gives the milestone, and the next round's input.
-pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Findings) -> Result<(Milestone, Reads)> {
-    let (team, epoch) = (&*crew.team, crew.roster.epoch);
+pub(super) fn save(
+    context: &EpochContext,
+    reads: &Reads,
+    contigs: &Contigs,
+    findings: Findings,
+) -> Result<(Milestone, Reads)> {
+    let (team, epoch) = (&*context.team, context.roster.epoch);
     let source = hash_of(&(
-        crew.station.bulletin.borrow().job,
+        context.node.bulletin.borrow().job,
         reads.manifest,
-        &crew.config().terms.options,
+        &context.config().spec.options,
         contigs.k(),
         epoch,
     ));
@@ -40,27 +45,31 @@ pub(super) fn save(crew: &Crew, reads: &Reads, contigs: &Contigs, findings: Find
     let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
     let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
 
-    let (copies, next_k) = (Copies::new(crew), findings.next_k());
+    let (copies, next_k) = (Copies::new(context), findings.next_k());
     let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk, next_k)).map(|()| id))?;
     copies.finish()?;
-    crew.barrier()?;
+    context.barrier()?;
     let milestone = Milestone { findings, manifest: reads.manifest, source, epoch, batches: counts.iter().sum() };
     let input = milestone.input(reads, own);
     Ok((milestone, input))
 }
 
 /// Takes up the furthest milestone that any member remembers, if the team holds all of its contigs.
-pub(super) fn recall(crew: &Crew, reads: &Reads, own: Option<Milestone>) -> Result<Option<(Findings, Reads)>> {
+pub(super) fn recall(
+    context: &EpochContext,
+    reads: &Reads,
+    own: Option<Milestone>,
+) -> Result<Option<(Findings, Reads)>> {
     let own = own.filter(|milestone| milestone.manifest == reads.manifest);
     let further = |a, b| {
         std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)))
     };
-    let Some(milestone) = crew.team.all_reduce(own, further)? else { return Ok(None) };
-    let roll = roll::call(crew, &crew.station.store.holdings(milestone.source), &[])?;
+    let Some(milestone) = context.team.all_reduce(own, further)? else { return Ok(None) };
+    let roll = roll::call(context, &context.node.store.holdings(milestone.source), &[])?;
     if roll.totals.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {
         return Ok(None);
     }
-    Copies::restore(crew, &roll.to_copy)?;
+    Copies::restore(context, &roll.to_copy)?;
     let input = milestone.input(reads, roll.to_scan);
     Ok(Some((milestone.findings, input)))
 }

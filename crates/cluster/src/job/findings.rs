@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use thresh_report::Round;
 use thresh_table::Tally;
 
+use super::context::EpochContext;
 use super::count::Counted;
-use super::crew::Crew;
 use super::ingest::Reads;
 
 /// What the rounds so far have found.
@@ -19,8 +19,8 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    pub fn first(crew: &Crew, reads: &Reads, counted: &Counted) -> Self {
-        let later_ks = crew.config().terms.options.later_ks(|k| reads.summary.kmers(k), &counted.tally.spectrum);
+    pub fn first(context: &EpochContext, reads: &Reads, counted: &Counted) -> Self {
+        let later_ks = context.config().spec.options.later_ks(|k| reads.summary.kmers(k), &counted.tally.spectrum);
         Self { tally: counted.tally.clone(), later_ks, rounds: Vec::new() }
     }
 

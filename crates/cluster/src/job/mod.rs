@@ -10,12 +10,12 @@
 //!             +- carry +      once for each further k
 //! ```
 //!
-//! Every step works with a `crew`. `ingest` and `carry` both save batches, by `copies` and a `roll` call.
+//! Every step works with a `context`. `ingest` and `carry` both save batches, by `copies` and a `roll` call.
 
 mod carry;
+pub mod context;
 mod copies;
 mod count;
-pub mod crew;
 mod findings;
 mod ingest;
 mod publish;
@@ -29,8 +29,8 @@ use thresh_exchange::Result;
 use thresh_graph::Contigs;
 
 use self::carry::Milestone;
+use self::context::EpochContext;
 use self::count::Table;
-use self::crew::Crew;
 use self::findings::Findings;
 use self::ingest::{Reads, Unchanged};
 use crate::protocol::ledger::Outcome;
@@ -48,49 +48,49 @@ pub(crate) struct Kept {
 }
 
 /// Runs the job as far as this team can take it.
-pub(crate) fn assemble(crew: &Crew, kept: &mut Kept) -> Result<()> {
-    let terms = &crew.config().terms;
-    let reads = ingest::ingest(crew, &mut kept.unchanged)?;
-    let first_k = terms.options.first_k(|k| reads.summary.kmers(k));
+pub(crate) fn assemble(context: &EpochContext, kept: &mut Kept) -> Result<()> {
+    let spec = &context.config().spec;
+    let reads = ingest::ingest(context, &mut kept.unchanged)?;
+    let first_k = spec.options.first_k(|k| reads.summary.kmers(k));
     // Lookups need the first table to be whole in every epoch, even after its round is over.
-    if terms.serve {
-        if crew.station.shelf.lock().take_if(|shelf| shelf.is_damaged.load(Relaxed)).is_some() {
+    if spec.serve {
+        if context.node.query_index.lock().take_if(|query_index| query_index.is_damaged.load(Relaxed)).is_some() {
             kept.first_table = Table::default();
         }
-        with_width!(first_k, W => kept.first_table.count::<W>(crew, &reads, first_k))?;
+        with_width!(first_k, W => kept.first_table.count::<W>(context, &reads, first_k))?;
     }
     // A job that serves lookups goes on losing nodes after it has published.
-    if !crew.team.all_reduce(kept.is_published, |a, b| a || b)? {
-        let (contigs, findings) = run_rounds(crew, kept, &reads, first_k)?;
-        with_width!(contigs.k(), W => publish::publish::<W>(crew, &reads, &contigs, &findings))?;
+    if !context.team.all_reduce(kept.is_published, |a, b| a || b)? {
+        let (contigs, findings) = run_rounds(context, kept, &reads, first_k)?;
+        with_width!(contigs.k(), W => publish::publish::<W>(context, &reads, &contigs, &findings))?;
         kept.is_published = true;
     }
-    crew.reporter.finish_at(Phase::Publish);
-    crew.reporter.set_state(State::Reached(Outcome::Published));
+    context.reporter.finish_at(Phase::Publish);
+    context.reporter.set_state(State::Reached(Outcome::Published));
     Ok(())
 }
 
 /// Assembles at each k in turn, beginning after the last round whose contigs the team still holds.
-fn run_rounds(crew: &Crew, kept: &mut Kept, reads: &Reads, first_k: usize) -> Result<(Contigs, Findings)> {
-    let terms = &crew.config().terms;
-    let mut before: Option<(Findings, Reads)> = carry::recall(crew, reads, kept.milestone.clone())?;
+fn run_rounds(context: &EpochContext, kept: &mut Kept, reads: &Reads, first_k: usize) -> Result<(Contigs, Findings)> {
+    let spec = &context.config().spec;
+    let mut before: Option<(Findings, Reads)> = carry::recall(context, reads, kept.milestone.clone())?;
     loop {
         let (table, input, k) = match &before {
             None => (&mut kept.first_table, reads, first_k),
             Some((findings, input)) => (&mut kept.later_table, input, findings.next_k()),
         };
-        let counted = with_width!(k, W => table.count::<W>(crew, input, k))?;
-        let mut findings = before.map_or_else(|| Findings::first(crew, reads, &counted), |(findings, _)| findings);
+        let counted = with_width!(k, W => table.count::<W>(context, input, k))?;
+        let mut findings = before.map_or_else(|| Findings::first(context, reads, &counted), |(findings, _)| findings);
         let is_last = findings.rounds.len() == findings.later_ks.len();
-        let (contigs, round) = with_width!(k, W => walk::walk::<W>(crew, table, &counted, is_last))?;
+        let (contigs, round) = with_width!(k, W => walk::walk::<W>(context, table, &counted, is_last))?;
         findings.rounds.push(round);
         if is_last {
             return Ok((contigs, findings));
         }
-        let (milestone, input) = carry::save(crew, reads, &contigs, findings.clone())?;
+        let (milestone, input) = carry::save(context, reads, &contigs, findings.clone())?;
         kept.milestone = Some(milestone);
         kept.later_table = Table::default();
-        if !terms.serve {
+        if !spec.serve {
             kept.first_table = Table::default();
         }
         before = Some((findings, input));

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 
-use super::crew::Crew;
+use super::context::EpochContext;
 use crate::config::Location;
 use crate::protocol::registrar;
 use crate::source::{BatchId, Extent, Pledge, SourceId};
@@ -99,8 +99,8 @@ impl Totals {
 }
 
 /// The whole team must call this, each member with the copies and the pledges that it has.
-pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result<Roll> {
-    let (team, rank) = (&*crew.team, crew.team.rank());
+pub(super) fn call(context: &EpochContext, holdings: &[Held], pledges: &[Pledge]) -> Result<Roll> {
+    let (team, rank) = (&*context.team, context.team.rank());
     let copies = holdings.iter().map(|&Held { stamp, digest, is_last, .. }| Claim {
         rank,
         role: Role::Holder { first: stamp.first },
@@ -113,9 +113,9 @@ pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result
     let (most, all) = team.all_reduce((firsts, firsts), |a, b| (a.0.max(b.0), a.1 + b.1))?;
     // No member has taken in much over 5% more than its share.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
-    let streams = crew.station.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
+    let streams = context.node.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
     let Registrar { register, totals, orders, .. } =
-        Registrar::new(&crew.locations, crew.roster.epoch, streams, firsts_are_even).decide(claims);
+        Registrar::new(&context.locations, context.roster.epoch, streams, firsts_are_even).decide(claims);
 
     let mut roll = Roll { register, ..Roll::default() };
     for (order, id) in send(team, orders)? {
@@ -123,7 +123,7 @@ pub(super) fn call(crew: &Crew, holdings: &[Held], pledges: &[Pledge]) -> Result
             Order::Scan => roll.to_scan.push(id),
             Order::Assist(scanner) => roll.to_assist.push((id, scanner)),
             Order::Copy => roll.to_copy.push(id),
-            Order::Forget => crew.station.store.forget(id),
+            Order::Forget => context.node.store.forget(id),
             Order::Witness(pledge) => roll.to_witness.push(pledge),
         }
     }

@@ -9,26 +9,26 @@ use thresh_report::Round;
 use thresh_rules::Around;
 use thresh_table::{Place, Plan};
 
+use super::context::EpochContext;
 use super::count::{Counted, Table};
-use super::crew::Crew;
 use crate::protocol::messages::Phase;
 
 /// Only the contigs of the last round are filtered: the next round can use the others.
 pub(super) fn walk<const W: usize>(
-    crew: &Crew,
+    context: &EpochContext,
     table: &Table,
     counted: &Counted,
     is_last: bool,
 ) -> Result<(Contigs, Round)> {
-    let (team, Counted { rules, tally, .. }) = (&*crew.team, counted);
-    crew.enter(rules.k, Phase::Link);
+    let (team, Counted { rules, tally, .. }) = (&*context.team, counted);
+    context.enter(rules.k, Phase::Link);
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
-    crew.enter(rules.k, Phase::Join);
+    context.enter(rules.k, Phase::Join);
     let mut contigs = thresh_graph::join::<W>(team, linked)?;
 
     let mut changes = Changes::default();
-    if !crew.config().terms.options.unitigs {
-        crew.enter(rules.k, Phase::Clean);
+    if !context.config().spec.options.unitigs {
+        context.enter(rules.k, Phase::Clean);
         let resident = Resident { table, plan: table.plan(), counted };
         (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
     }
@@ -36,7 +36,11 @@ pub(super) fn walk<const W: usize>(
     let own = (contigs.census(team)?, changes, contigs.count());
     let (census, changes, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
     let graph = Census { kmers: tally.solid, checksum: tally.solid_checksum };
-    crew.verify("the k-mers in the contigs, with those removed,", census + changes.removed, graph + changes.rescued)?;
+    context.verify(
+        "the k-mers in the contigs, with those removed,",
+        census + changes.removed,
+        graph + changes.rescued,
+    )?;
     let round = Round {
         k: rules.k,
         min_count: rules.min_count,
@@ -72,6 +76,6 @@ impl<const W: usize> Counts<W> for Resident<'_> {
     }
 
     fn make_room(&self, fragment_bytes: u64) -> Result<()> {
-        self.counted.room.admit_rescued(fragment_bytes)
+        self.counted.memory_plan.admit_rescued(fragment_bytes)
     }
 }

@@ -56,7 +56,7 @@ impl fmt::Display for Phase {
 pub(crate) struct Hello {
     /// The first job that this process has heard of, which is the only one that it will join.
     pub job: Option<u64>,
-    pub terms: BTreeMap<String, String>,
+    pub spec: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.

@@ -71,7 +71,7 @@ pub(crate) enum Request {
     /// To a member of the pledge's epoch: sync it.
     Witness(Pledge),
     /// To a batch's scanner: leave it to the member of this rank.
-    Relieve { scatter: ScatterId, batch: usize, rank: usize },
+    Steal { scatter: ScatterId, batch: usize, rank: usize },
     /// To any node: who owns which k-mers.
     Directory,
     /// To an owner: the counts of k-mers, each with its place under that plan.

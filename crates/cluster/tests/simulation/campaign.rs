@@ -84,7 +84,7 @@ fn simulate(seed: u64, plant: Option<Plant>) -> Verdict {
     let (mut workload, schedule) = (Workload::draw(), schedule::draw());
     if let Some(Plant::LostRead) = plant {
         workload.reads.push(workload.reads[0].clone());
-        workload.expected = workload::assemble(&workload.reads, &workload.terms.options);
+        workload.expected = workload::assemble(&workload.reads, &workload.spec.options);
     }
     let judge = Arc::new(Judge::new(Arc::new(workload)));
     if let Some(Plant::LyingDisks) = plant {
@@ -92,9 +92,9 @@ fn simulate(seed: u64, plant: Option<Plant>) -> Verdict {
     }
     log_if_asked(&judge);
     fail_on_panic(&judge);
-    let Workload { terms, pause_limit, inputs, .. } = &*judge.workload;
+    let Workload { spec, pause_limit, inputs, .. } = &*judge.workload;
     let inputs: Vec<_> = inputs.iter().map(|it| (&it.declared.name, it.named_by, it.batches.len())).collect();
-    tracing::info!("{terms:?}, {inputs:?}, pausing for up to {pause_limit:?}");
+    tracing::info!("{spec:?}, {inputs:?}, pausing for up to {pause_limit:?}");
     let digest = World::new(judge.clone(), schedule).run();
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }

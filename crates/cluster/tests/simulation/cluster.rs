@@ -72,7 +72,7 @@ impl Cluster {
         let workload = &judge.workload;
         let mut roles = vec![Role::Node; workload.nodes()];
         roles.extend(workload.streams().map(|(input, _)| Role::Submitter(input)));
-        roles.extend(workload.terms.serve.then_some(Role::Querier));
+        roles.extend(workload.spec.serve.then_some(Role::Querier));
         roles.extend(workload.streams().next().map(|_| Role::Forger));
         Self {
             network: Network::new(pick(&[200, 4 << 10, 1 << 20])),
@@ -132,7 +132,7 @@ impl Cluster {
     fn client(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
         let (role, judge, is_calm) = (self.roles[port], self.judge.clone(), self.is_calm.clone());
         let dialler = Arc::new(Dialler(self.network.clone(), port));
-        let client = Arc::new(Client::new(dialler, &judge.workload.terms.peers, CLIENT_PATIENCE));
+        let client = Arc::new(Client::new(dialler, &judge.workload.spec.peers, CLIENT_PATIENCE));
         async move {
             let result = match role {
                 Role::Submitter(input) => clients::submit(client, judge, input).await,

@@ -126,7 +126,7 @@ pub fn need_of(cluster: &Cluster, gone: &BTreeSet<Port>) -> Option<&'static str>
         Some("one host is left")
     } else if workload.inputs.iter().any(|input| input.named_by.is_some_and(|node| gone.contains(&node))) {
         Some("the only node that names an input is gone")
-    } else if workload.terms.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0) {
+    } else if workload.spec.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0) {
         Some("a node is gone that may not have named its inputs")
     } else {
         None

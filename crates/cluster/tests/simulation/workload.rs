@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
-use thresh_cluster::{Config, Declared, FileFacts, Location, Supply, Terms};
+use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, Supply};
 use thresh_exchange::Routing;
 use thresh_reads::{Batch, InputError};
 use thresh_reference::{Assembly, Reads};
@@ -22,7 +22,7 @@ pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
 const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Workload {
-    pub terms: Terms,
+    pub spec: JobSpec,
     /// Of each node.
     pub hosts: Vec<usize>,
     pub inputs: Vec<Input>,
@@ -47,7 +47,7 @@ impl Workload {
         let nodes = pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10, 12]);
         let host_count = pick(&[1, 2, 3, nodes]).min(nodes);
         let hosts: Vec<usize> = (0..nodes).map(|node| node * host_count / nodes).collect();
-        let terms = Terms {
+        let spec = JobSpec {
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),
             own_inputs: one_in(2),
@@ -55,15 +55,15 @@ impl Workload {
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             remedies: Remedies::default(),
-            relief_from: Some(0),
-            spare_shards: one_in(2),
+            work_stealing_from: Some(0),
+            replicate_shards: one_in(2),
         };
         let reads = draw_reads();
         let shares = reads.chunks(reads.len().div_ceil(fastrand::usize(1..=3)));
-        let inputs = shares.enumerate().map(|(number, share)| Input::draw(number, share, &terms)).collect();
-        let expected = assemble(&reads, &terms.options);
+        let inputs = shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec)).collect();
+        let expected = assemble(&reads, &spec.options);
         let workload = Self {
-            terms,
+            spec,
             hosts,
             inputs,
             reads,
@@ -102,7 +102,7 @@ impl Workload {
         fs::create_dir(&spill_dir).unwrap();
         let named = self.inputs.iter().filter(|input| input.named_by.is_none_or(|only| only == node));
         Config {
-            terms: self.terms.clone(),
+            spec: self.spec.clone(),
             node,
             incarnation,
             job_id: 1,
@@ -131,11 +131,11 @@ impl Workload {
 }
 
 impl Input {
-    fn draw(number: usize, reads: &[Vec<u8>], terms: &Terms) -> Self {
+    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec) -> Self {
         let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
         let (name, batch_size) = (format!("reads-{number}"), pick(&[300, 700, 2000]));
         let batches = Mutex::new(Vec::new());
-        let supply = if terms.peers.len() > 1 && one_in(2) {
+        let supply = if spec.peers.len() > 1 && one_in(2) {
             let keep = |_, batch| {
                 batches.lock().push(batch);
                 Ok::<_, InputError>(())
@@ -146,7 +146,7 @@ impl Input {
             write_file(Path::new(&name), &text, one_in(3));
             Supply::File(FileFacts::of(Path::new(&name), batch_size, None).unwrap())
         };
-        let named_by = (terms.own_inputs && one_in(2)).then(|| fastrand::usize(..terms.peers.len()));
+        let named_by = (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len()));
         Self { declared: Declared { name, supply, batch_size }, named_by, batches: batches.into_inner() }
     }
 }

@@ -183,7 +183,7 @@ fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
 fn write_kmers<const W: usize>(mut junction: Kmer<W>, steps: &[Word], k: usize, out: &mut Vec<Word>) {
     for step in steps.iter().map(|&step| u64::from_le_bytes(step)) {
         let kmer = extended(junction, step as u8 & 3, k);
-        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| thresh_rules::rank(strand));
+        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| thresh_rules::sort_key(strand));
         piece::write(out, [false; 2], step >> 2, k, written.0.into_iter());
         junction = kmer.suffix();
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use thresh_dna::{Kmer, LETTERS, base_of};
 use thresh_rules::format::{GFA_HEADER, Label, Link};
-use thresh_rules::rank;
+use thresh_rules::sort_key;
 
 /// Counts by k-mer, with both strands present.
 pub type Counts = BTreeMap<Vec<u8>, u64>;
@@ -35,12 +35,12 @@ fn step(counts: &Counts, kmer: &[u8]) -> Option<Vec<u8>> {
 
 /// The unitigs in canonical form and order.
 fn unitigs<const W: usize>(counts: &Counts) -> Vec<Vec<u8>> {
-    let mut ranked: Vec<_> = counts.keys().collect();
-    ranked.sort_by_cached_key(|kmer| rank(Kmer::<W>::from_letters(kmer).unwrap()));
+    let mut sorted: Vec<_> = counts.keys().collect();
+    sorted.sort_by_cached_key(|kmer| sort_key(Kmer::<W>::from_letters(kmer).unwrap()));
     let (mut seen, mut found) = (BTreeSet::new(), BTreeMap::new());
     // Once the linear unitigs are taken, each from its lesser end, what is left are cycles.
     for cycles in [false, true] {
-        for (place, &first) in ranked.iter().enumerate() {
+        for (place, &first) in sorted.iter().enumerate() {
             if seen.contains(first) || (!cycles && step(counts, &reverse_complement(first)).is_some()) {
                 continue;
             }

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, base_of, with_width};
-use thresh_rules::rank;
+use thresh_rules::sort_key;
 
 use crate::hostile::{KS, hostile_read, random_letters, round};
 use crate::naive::{self, reverse_complement};
@@ -79,7 +79,7 @@ fn a_cycle_of_one_megabase_is_joined_in_logarithmic_rounds_and_cut_at_its_least_
     let strands = [reverse_complement(&cycle), cycle];
     let starts = strands.iter().flat_map(|strand| {
         let read = round(strand, k);
-        (0..strand.len()).map(move |at| (rank(Kmer::<1>::from_letters(&read[at..at + k]).unwrap()), at, strand))
+        (0..strand.len()).map(move |at| (sort_key(Kmer::<1>::from_letters(&read[at..at + k]).unwrap()), at, strand))
     });
     let (_, at, strand) = starts.min_by_key(|start| start.0).unwrap();
     assert!(only_contig(&round(&strands[1], k), k) == round(&[&strand[at..], &strand[..at]].concat(), k));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 use thresh_dna::{Kmer, with_width};
 use thresh_reference::{Reads, assemble};
-use thresh_rules::{Options, rank};
+use thresh_rules::{Options, sort_key};
 
 use crate::letters::{canonical, contigs, count, kmers, other_strand, random};
 
@@ -43,8 +43,8 @@ fn continuation(kmer: &str, solid: &BTreeMap<String, u64>) -> Option<String> {
         .filter(|_| junction != other_strand(junction))
 }
 
-fn rank_of(kmer: &str) -> u64 {
-    with_width!(kmer.len(), W => rank(Kmer::<W>::from_letters(kmer.as_bytes()).unwrap()).0)
+fn key_of(kmer: &str) -> u64 {
+    with_width!(kmer.len(), W => sort_key(Kmer::<W>::from_letters(kmer.as_bytes()).unwrap()).0)
 }
 
 /// Checks that a contig is one whole unitig in canonical form, and tells whether it is a cycle.
@@ -55,10 +55,10 @@ fn check_unitig(letters: &str, k: usize, solid: &BTreeMap<String, u64>) -> bool 
     let beyond = continuation(path[path.len() - 1], solid);
     if let Some(next) = &beyond {
         assert_eq!(next, path[0], "it could go on");
-        assert_eq!(kmers(letters, k).chain(kmers(&reverse, k)).min_by_key(|kmer| rank_of(kmer)), Some(path[0]));
+        assert_eq!(kmers(letters, k).chain(kmers(&reverse, k)).min_by_key(|kmer| key_of(kmer)), Some(path[0]));
     } else {
         assert_eq!(continuation(&reverse[reverse.len() - k..], solid), None, "it could start earlier");
-        assert!(rank_of(path[0]) < rank_of(&reverse[..k]));
+        assert!(key_of(path[0]) < key_of(&reverse[..k]));
     }
     beyond.is_some()
 }
@@ -100,7 +100,7 @@ fn the_output_is_every_maximal_unitig_in_canonical_form() {
             cycles += u32::from(check_unitig(letters, k, &solid));
             assert_eq!(total_count, kmers(letters, k).map(|kmer| solid[&canonical(kmer)]).sum::<u64>());
         }
-        assert!(contigs.is_sorted_by_key(|(letters, _)| rank_of(&letters[..k])));
+        assert!(contigs.is_sorted_by_key(|(letters, _)| key_of(&letters[..k])));
         check_links(str::from_utf8(assembly.gfa.as_ref().unwrap()).unwrap(), &contigs, k);
     }
     assert!(cycles > 50, "the reads made only {cycles} cycles");

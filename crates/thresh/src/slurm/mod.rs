@@ -56,7 +56,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     }
 
     let config = configure(job, step, roster, inputs, &secret)?;
-    let member = Member { config, rank: step.task, state, listener, secret_file, shows_progress };
+    let member = Member { config, node_id: step.task, state, listener, secret_file, shows_progress };
     let outcome = member.serve(job, Pipes::default(), refit)?;
     meeting.clear();
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {

@@ -52,8 +52,8 @@ impl Coordinator {
         if hello.job.is_none() && has_predecessor && self.outcome() == Some(&Outcome::Published) {
             return Err(Unheard::Early);
         }
-        if let Some((name, ours)) = self.terms.iter().find(|&(name, ours)| hello.terms.get(name) != Some(ours)) {
-            let theirs = hello.terms.get(name).map_or("not set", String::as_str);
+        if let Some((name, ours)) = self.spec.iter().find(|&(name, ours)| hello.spec.get(name) != Some(ours)) {
+            let theirs = hello.spec.get(name).map_or("not set", String::as_str);
             let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", self.config.node);
             return Err(Unheard::Refused(format!("node {node} cannot join: {difference}; give all the same options")));
         }
@@ -85,7 +85,7 @@ impl Coordinator {
         let refusal = if !self.ledger.declarations.contains_key(&self.slot(node)) {
             let absent = inputs.iter().find(|input| input.supply == Supply::AbsentFile);
             absent.map(|input| format!("node {node} cannot find `{}`; check the path", input.name))
-        } else if inputs.is_empty() && self.config.terms.own_inputs {
+        } else if inputs.is_empty() && self.config.spec.own_inputs {
             // A blank replacement for a lost host can still do its share of the work.
             None
         } else {
@@ -116,7 +116,7 @@ impl Coordinator {
     }
 
     pub(super) fn slot(&self, node: usize) -> usize {
-        if self.config.terms.own_inputs { node } else { 0 }
+        if self.config.spec.own_inputs { node } else { 0 }
     }
 
     pub(super) fn undeclared(&self) -> Vec<u64> {

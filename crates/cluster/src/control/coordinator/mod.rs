@@ -79,7 +79,7 @@ struct Follower {
 
 pub(crate) struct Coordinator {
     config: Arc<Config>,
-    terms: BTreeMap<String, String>,
+    spec: BTreeMap<String, String>,
     ledger: Arc<Ledger>,
     followers: BTreeMap<usize, Follower>,
     /// All that nodes have said they heard from earlier leaders. Only old disks can leave the ledger behind it.
@@ -113,12 +113,12 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     /// Takes over a job. Its members have from now until the time-out to find their new leader.
     pub fn new(now: Duration, config: Arc<Config>, ledger: Arc<Ledger>, former: Option<usize>) -> (Self, Vec<Effect>) {
-        let mut liveness = Liveness::new(now, beat_interval(config.terms.peers.len()));
+        let mut liveness = Liveness::new(now, beat_interval(config.spec.peers.len()));
         ledger.view.members.keys().for_each(|&node| liveness.expect(node, now));
         let former = former.filter(|&node| node != config.node && ledger.view.members.contains_key(&node));
         former.inspect(|&node| liveness.expect(node, now.saturating_sub(FORMER_LEADER_SILENCE)));
         let coordinator = Self {
-            terms: config.terms.by_name(),
+            spec: config.spec.by_name(),
             config,
             ledger,
             followers: BTreeMap::new(),
@@ -220,7 +220,7 @@ impl Coordinator {
     }
 
     fn nodes(&self) -> usize {
-        self.config.terms.peers.len()
+        self.config.spec.peers.len()
     }
 
     /// What a member has said of the present epoch.

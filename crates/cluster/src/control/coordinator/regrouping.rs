@@ -94,7 +94,7 @@ impl Coordinator {
         let latest = heard_of.fold(old.epoch, u64::max);
         let is_behind = latest > old.epoch || self.forgotten_trust().is_some();
         let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || is_behind;
-        if !is_due || members.len() < self.config.terms.copies() {
+        if !is_due || members.len() < self.config.spec.copies() {
             return None;
         }
         // What breaks sooner than any time-out, such as a failing disk, would not be helped by a longer one.
@@ -109,7 +109,7 @@ impl Coordinator {
     /// Only all of a job's nodes together can show that it has moved to one host. Of those that have never been seen,
     /// the addresses are all that is known.
     fn spans_hosts(&self) -> bool {
-        let (view, peers) = (&self.ledger.view, &self.config.terms.peers);
+        let (view, peers) = (&self.ledger.view, &self.config.spec.peers);
         let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
         let addresses: BTreeSet<_> = self.followers.keys().map(|&node| host_part(&peers[node])).collect();
         let awaits_host = view.epoch == 0 && peers.iter().any(|peer| !addresses.contains(host_part(peer)));

@@ -46,7 +46,7 @@ impl Coordinator {
     pub(super) fn ending(&self, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
         let limit = self.config.pause_limit.as_secs();
         let reached = self.reports().find_map(|(_, report)| match &report.state {
-            State::Reached(outcome) if *outcome != Outcome::Published || !self.config.terms.serve => {
+            State::Reached(outcome) if *outcome != Outcome::Published || !self.config.spec.serve => {
                 Some(outcome.clone())
             }
             _ => None,
@@ -73,7 +73,7 @@ impl Coordinator {
 
     /// A job that serves lookups is stopped only once it has published, unless it is waiting for something.
     pub fn may_stop(&self) -> bool {
-        !self.config.terms.serve || self.is_published() || self.pause.is_some() || !self.open_streams().is_empty()
+        !self.config.spec.serve || self.is_published() || self.pause.is_some() || !self.open_streams().is_empty()
     }
 
     pub(super) fn time_left(&self, now: Duration) -> Duration {

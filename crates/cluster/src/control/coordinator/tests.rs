@@ -5,14 +5,14 @@ use thresh_exchange::Routing;
 use thresh_rules::Options;
 
 use super::*;
-use crate::config::Terms;
+use crate::config::JobSpec;
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Beat, GATHERING, Hello, State};
 
 const NODES: usize = 4;
 
 fn config() -> Config {
-    let terms = Terms {
+    let spec = JobSpec {
         options: Options { ks: vec![31], min_count: None, unitigs: true, min_contig_len: 1, gfa: false },
         peers: (0..NODES).map(|node| format!("host:{node}")).collect(),
         own_inputs: true,
@@ -20,11 +20,11 @@ fn config() -> Config {
         parts: false,
         routing: Routing::Direct,
         remedies: Default::default(),
-        relief_from: None,
-        spare_shards: false,
+        work_stealing_from: None,
+        replicate_shards: false,
     };
     Config {
-        terms,
+        spec,
         node: 0,
         incarnation: 0,
         job_id: 0,
@@ -59,7 +59,7 @@ fn recall(
         out: 0,
         recollection,
         job: coordinator.ledger().job,
-        terms: coordinator.terms.clone(),
+        spec: coordinator.spec.clone(),
         location: Location::default(),
         inputs: vec![],
     };

@@ -8,9 +8,9 @@ use thresh_exchange::Result;
 use thresh_table::{Cutter, Plan, Routes};
 use tokio::time::Instant;
 
-use super::placement::{FULL_SHARE, Stock};
+use super::placement::{FULL_SHARE, Inventory};
 use crate::config::Location;
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
 use crate::memory::Workload;
 
@@ -23,20 +23,25 @@ const SLOW_BELOW: f64 = 0.75;
 const SHED_MAX: f64 = 1.0 / 9.0;
 
 /// Each member's share, out of [`FULL_SHARE`]. The whole team must call this.
-pub(super) fn shares(crew: &Crew, reads: &Reads, plan: &Plan, stocks: &[Stock]) -> Result<Vec<u64>> {
-    let even = vec![FULL_SHARE; crew.team.size()];
-    let is_placed = stocks.iter().map(Stock::shards).sum::<usize>() >= plan.shards();
-    let may_help = !is_placed && Location::span_hosts(&crew.locations);
-    let Some(least) = crew.config().terms.relief_from.filter(|_| may_help) else { return Ok(even) };
-    let (config, own_batches) = (crew.config(), reads.batches / crew.team.size());
+pub(super) fn shares(
+    context: &EpochContext,
+    reads: &Reads,
+    plan: &Plan,
+    inventories: &[Inventory],
+) -> Result<Vec<u64>> {
+    let even = vec![FULL_SHARE; context.team.size()];
+    let is_placed = inventories.iter().map(Inventory::shards).sum::<usize>() >= plan.shards();
+    let may_help = !is_placed && Location::span_hosts(&context.locations);
+    let Some(least) = context.config().spec.work_stealing_from.filter(|_| may_help) else { return Ok(even) };
+    let (config, own_batches) = (context.config(), reads.batches / context.team.size());
     let has_room = config.memory >= Workload::of(config, reads.summary.bases).liked();
     let is_willing = has_room && own_batches >= least * config.threads && !reads.to_scan.is_empty();
-    if !crew.team.all_reduce(is_willing, |a, b| a && b)? {
+    if !context.team.all_reduce(is_willing, |a, b| a && b)? {
         return Ok(even);
     }
     let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * config.threads);
-    let shares = shares_at(&crew.team.all_gather(trial(crew, reads, plan, batches)?)?);
-    let own = shares[crew.team.rank()];
+    let shares = shares_at(&context.team.all_gather(trial(context, reads, plan, batches)?)?);
+    let own = shares[context.team.rank()];
     if own < FULL_SHARE {
         let percent = 100 * own / FULL_SHARE;
         tracing::info!("node {} is slower than most, and gets {percent}% of the usual share", config.node);
@@ -45,12 +50,12 @@ pub(super) fn shares(crew: &Crew, reads: &Reads, plan: &Plan, stocks: &[Stock]) 
 }
 
 /// Cuts so many batches to no purpose, and gives the bases a microsecond.
-fn trial(crew: &Crew, reads: &Reads, plan: &Plan, batches: usize) -> Result<f64> {
+fn trial(context: &EpochContext, reads: &Reads, plan: &Plan, batches: usize) -> Result<f64> {
     let (routes, began) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Instant::now());
     let tools = || (0, Cutter::new(plan), Vec::new());
-    let workers = crew.team.for_each(batches, tools, |(bases, cutter, spans), index| {
+    let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
         let id = reads.to_scan[index % reads.to_scan.len()].1;
-        let batch = crew.station.store.get(id)?;
+        let batch = context.node.store.get(id)?;
         *bases += batch.summary().bases;
         cutter.cut(batch.stretches(spans), reads.origin(id), &routes, |_, _| Ok(()))
     })?;

@@ -14,25 +14,25 @@ pub(super) const FULL_SHARE: u64 = 1000;
 
 /// What one member holds of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Stock {
+pub(super) struct Inventory {
     /// The digest of the plan that the rest was made under.
     pub plan: Option<u64>,
     pub counted: Vec<u32>,
     /// Copies of shards that other members counted.
-    pub spares: Vec<u32>,
-    pub intakes: Vec<IntakeStock>,
+    pub replicas: Vec<u32>,
+    pub inboxes: Vec<InboxInventory>,
 }
 
 /// Shards whose super-k-mers arrive together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct IntakeStock {
+pub(super) struct InboxInventory {
     pub shards: Vec<u32>,
     pub is_complete: bool,
 }
 
-impl Stock {
+impl Inventory {
     pub fn shards(&self) -> usize {
-        self.counted.len() + self.intakes.iter().map(|intake| intake.shards.len()).sum::<usize>()
+        self.counted.len() + self.inboxes.iter().map(|inbox| inbox.shards.len()).sum::<usize>()
     }
 }
 
@@ -40,31 +40,31 @@ impl Stock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Means {
     Counted,
-    Spare,
-    /// From its intake of this index, which has all its messages.
+    Replica,
+    /// From its inbox of this index, which has all its messages.
     Complete(usize),
-    /// From its intake of this index, which may be a new one that follows the old.
+    /// From its inbox of this index, which may be a new one that follows the old.
     Incomplete(usize),
 }
 
 /// The owner of each shard, and its means. Each member has a share, out of [`FULL_SHARE`].
-pub(super) fn place(stocks: &[Stock], weights: &[u64], shares: &[u64]) -> Vec<(usize, Means)> {
+pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) -> Vec<(usize, Means)> {
     let mut placed: Vec<Option<(usize, Means)>> = vec![None; weights.len()];
-    for (rank, stock) in stocks.iter().enumerate() {
+    for (rank, inventory) in inventories.iter().enumerate() {
         let mut offer = |shards: &[u32], means| {
             for &shard in shards {
                 let place = &mut placed[shard as usize];
                 *place = place.filter(|&(_, best)| best <= means).or(Some((rank, means)));
             }
         };
-        offer(&stock.counted, Means::Counted);
-        offer(&stock.spares, Means::Spare);
-        for (index, intake) in stock.intakes.iter().enumerate() {
-            offer(&intake.shards, if intake.is_complete { Means::Complete(index) } else { Means::Incomplete(index) });
+        offer(&inventory.counted, Means::Counted);
+        offer(&inventory.replicas, Means::Replica);
+        for (index, inbox) in inventory.inboxes.iter().enumerate() {
+            offer(&inbox.shards, if inbox.is_complete { Means::Complete(index) } else { Means::Incomplete(index) });
         }
     }
     let burden = |rank: usize, weight: u64| weight * FULL_SHARE / shares[rank];
-    let mut loads = vec![0; stocks.len()];
+    let mut loads = vec![0; inventories.len()];
     for (place, weight) in placed.iter().zip(weights) {
         if let Some((rank, Means::Complete(_) | Means::Incomplete(_))) = place {
             loads[*rank] += burden(*rank, *weight);
@@ -75,7 +75,7 @@ pub(super) fn place(stocks: &[Stock], weights: &[u64], shares: &[u64]) -> Vec<(u
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
     for shard in unplaced {
         let (load, Reverse((share, rank))) = by_load.pop_first().expect("a team has members");
-        placed[shard] = Some((rank, Means::Incomplete(stocks[rank].intakes.len())));
+        placed[shard] = Some((rank, Means::Incomplete(inventories[rank].inboxes.len())));
         by_load.insert((load + burden(rank, weights[shard].max(1)), Reverse((share, rank))));
     }
     placed.into_iter().flatten().collect()
@@ -87,22 +87,28 @@ mod tests {
 
     #[test]
     fn only_lost_shards_move_and_they_go_to_the_least_busy() {
-        let intake = |shards: &[u32]| IntakeStock { shards: shards.to_vec(), is_complete: true };
-        let stocks = [
-            Stock { counted: vec![0], intakes: vec![intake(&[1, 2])], ..Stock::default() },
-            Stock { counted: vec![2], spares: vec![0, 3], ..Stock::default() },
-            Stock::default(),
+        let inbox = |shards: &[u32]| InboxInventory { shards: shards.to_vec(), is_complete: true };
+        let inventories = [
+            Inventory { counted: vec![0], inboxes: vec![inbox(&[1, 2])], ..Inventory::default() },
+            Inventory { counted: vec![2], replicas: vec![0, 3], ..Inventory::default() },
+            Inventory::default(),
         ];
         let new = Means::Incomplete(0);
-        let expected =
-            [(0, Means::Counted), (0, Means::Complete(0)), (1, Means::Counted), (1, Means::Spare), (1, new), (2, new)];
-        assert_eq!(place(&stocks, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3]), expected);
+        let expected = [
+            (0, Means::Counted),
+            (0, Means::Complete(0)),
+            (1, Means::Counted),
+            (1, Means::Replica),
+            (1, new),
+            (2, new),
+        ];
+        assert_eq!(place(&inventories, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3]), expected);
     }
 
     #[test]
     fn a_slow_member_gets_its_share_and_not_the_heaviest_shard() {
         let weights = [[20].as_slice(), &[10; 88]].concat();
-        let placement = place(&vec![Stock::default(); 3], &weights, &[FULL_SHARE, FULL_SHARE, FULL_SHARE / 4]);
+        let placement = place(&vec![Inventory::default(); 3], &weights, &[FULL_SHARE, FULL_SHARE, FULL_SHARE / 4]);
         assert_ne!(placement[0].0, 2);
         assert_eq!(placement.iter().filter(|place| place.0 == 2).count(), 10);
     }

@@ -1,9 +1,9 @@
 //! Cuts the batches into super-k-mers, and sends those to their owners exactly once.
 //!
-//! The shards that an owner takes on at one time make an [`Intake`]. Each batch sends each intake one message, even an
-//! empty one, and the intake keeps a bit for each batch: it ignores a message that it has had, and is complete when it
+//! The shards that an owner takes on at one time make an [`Inbox`]. Each batch sends each inbox one message, even an
+//! empty one, and the inbox keeps a bit for each batch: it ignores a message that it has had, and is complete when it
 //! has had all. So an interrupted scatter is simply done again, by whoever now holds each batch. A batch that all old
-//! intakes have had is cut only for new ones, and if there are none it is not read at all.
+//! inboxes have had is cut only for new ones, and if there are none it is not read at all.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,23 +15,23 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink, Team};
 use thresh_table::{Bins, Budget, Counter, Cutter, Plan, Routes};
 
-use super::placement::{Means, Stock};
-use super::relief::Offers;
-use crate::job::crew::{Backlog, Crew};
+use super::placement::{Inventory, Means};
+use super::work_stealing::Offers;
+use crate::job::context::{Backlog, EpochContext};
 use crate::job::ingest::Reads;
 use crate::source::BatchId;
 
-/// A message's tag is its intake's index above its batch's number.
+/// A message's tag is its inbox's index above its batch's number.
 const BATCH_BITS: u32 = 48;
 
-pub(super) struct Intake {
+pub(super) struct Inbox {
     pub bins: Bins,
     had: Mutex<FixedBitSet>,
     /// Part of a message may have been added, so no count from this bins can be trusted.
     is_spoilt: AtomicBool,
 }
 
-impl Intake {
+impl Inbox {
     pub fn new(plan: &Plan, shards: &[u32], batches: usize, budget: &Arc<Budget>) -> Self {
         let had = Mutex::new(FixedBitSet::with_capacity(batches));
         Self { bins: Bins::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
@@ -50,30 +50,30 @@ impl Intake {
     }
 }
 
-struct Intakes(Vec<Arc<Intake>>);
+struct Inboxes(Vec<Arc<Inbox>>);
 
-impl Sink for Intakes {
+impl Sink for Inboxes {
     fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
-        let (intake, batch) = (&self.0[(tag >> BATCH_BITS) as usize], tag & ((1 << BATCH_BITS) - 1));
-        if intake.had.lock().put(batch as usize) {
+        let (inbox, batch) = (&self.0[(tag >> BATCH_BITS) as usize], tag & ((1 << BATCH_BITS) - 1));
+        if inbox.had.lock().put(batch as usize) {
             return Ok(());
         }
-        intake.bins.add(message).inspect_err(|_| intake.is_spoilt.store(true, Relaxed))
+        inbox.bins.add(message).inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))
     }
 }
 
 /// Where the messages of one batch go.
 struct Destinations {
     routes: Routes,
-    /// The owner and the intake of each destination.
+    /// The owner and the inbox of each destination.
     ends: Vec<(usize, usize)>,
 }
 
 impl Destinations {
-    /// To the incomplete intakes for which `wanted(owner, index)` holds.
+    /// To the incomplete inboxes for which `wanted(owner, index)` holds.
     fn new(plan: &Plan, placement: &[(usize, Means)], wanted: impl Fn(usize, usize) -> bool) -> Self {
         let end_of = |&(owner, means): &(usize, Means)| match means {
-            Means::Incomplete(intake) if wanted(owner, intake) => Some((owner, intake)),
+            Means::Incomplete(inbox) if wanted(owner, inbox) => Some((owner, inbox)),
             _ => None,
         };
         let mut destinations: BTreeMap<_, _> = placement.iter().filter_map(end_of).map(|end| (end, 0)).collect();
@@ -87,35 +87,35 @@ impl Destinations {
     }
 }
 
-/// Which intakes each batch has yet to reach.
+/// Which inboxes each batch has yet to reach.
 struct Itinerary {
     to_all: Destinations,
     to_new: Destinations,
-    /// The batches that some intake of an earlier epoch has not had.
+    /// The batches that some inbox of an earlier epoch has not had.
     lacking: FixedBitSet,
 }
 
 impl Itinerary {
-    /// The whole team must call this. Gives `None` if every intake is complete.
+    /// The whole team must call this. Gives `None` if every inbox is complete.
     fn agree(
         team: &Team,
         reads: &Reads,
         plan: &Plan,
-        stocks: &[Stock],
+        inventories: &[Inventory],
         placement: &[(usize, Means)],
-        intakes: &[Arc<Intake>],
+        inboxes: &[Arc<Inbox>],
     ) -> Result<Option<Self>> {
         let to_all = Destinations::new(plan, placement, |_, _| true);
         if to_all.ends.is_empty() {
             return Ok(None);
         }
-        let is_old = |owner: usize, intake| intake < stocks[owner].intakes.len();
-        let to_new = Destinations::new(plan, placement, |owner, intake| !is_old(owner, intake));
+        let is_old = |owner: usize, inbox| inbox < inventories[owner].inboxes.len();
+        let to_new = Destinations::new(plan, placement, |owner, inbox| !is_old(owner, inbox));
         let mut lacking = FixedBitSet::with_capacity(reads.batches);
         if to_all.ends.len() > to_new.ends.len() {
-            for &(owner, intake) in &to_all.ends {
-                if owner == team.rank() && is_old(owner, intake) {
-                    lacking.extend(intakes[intake].had.lock().zeroes());
+            for &(owner, inbox) in &to_all.ends {
+                if owner == team.rank() && is_old(owner, inbox) {
+                    lacking.extend(inboxes[inbox].had.lock().zeroes());
                 }
             }
             lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
@@ -128,44 +128,44 @@ impl Itinerary {
     }
 }
 
-/// Completes every intake that `placement` uses. `stocks` are those that it was made from.
+/// Completes every inbox that `placement` uses. `inventories` are those that it was made from.
 pub(super) fn scatter<const W: usize>(
-    crew: &Crew,
+    context: &EpochContext,
     reads: &Reads,
     plan: &Plan,
-    stocks: &[Stock],
+    inventories: &[Inventory],
     placement: &[(usize, Means)],
-    intakes: Vec<Arc<Intake>>,
+    inboxes: Vec<Arc<Inbox>>,
 ) -> Result<()> {
-    let team = &*crew.team;
-    let Some(itinerary) = Itinerary::agree(team, reads, plan, stocks, placement, &intakes)? else { return Ok(()) };
+    let team = &*context.team;
+    let Some(itinerary) = Itinerary::agree(team, reads, plan, inventories, placement, &inboxes)? else { return Ok(()) };
     let is_needed = |number| !itinerary.destinations_for(number).ends.is_empty();
     let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
 
-    let id = (crew.roster.epoch, reads.manifest, plan.k());
+    let id = (context.roster.epoch, reads.manifest, plan.k());
     let backlog = Backlog::new(id, batches.iter().map(|&(number, _)| number));
-    *crew.station.backlog.lock() = Some(backlog.clone());
+    *context.node.backlog.lock() = Some(backlog.clone());
     let held = reads.to_assist.iter().copied().filter(|&(_, number, _)| is_needed(number));
-    let mut offers = Offers::new(crew, id, reads.batches, held);
+    let mut offers = Offers::new(context, id, reads.batches, held);
 
-    crew.reporter.expect(batches.len());
-    team.exchange_into(Arc::new(Intakes(intakes.clone())), |post| {
+    context.reporter.expect(batches.len());
+    team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
         let cut = |(cutter, counter, spans): &mut (Cutter, Counter<W>, Vec<_>),
                    (number, id): (usize, BatchId)|
          -> Result<()> {
-            let (batch, destinations) = (crew.station.store.get(id)?, itinerary.destinations_for(number));
+            let (batch, destinations) = (context.node.store.get(id)?, itinerary.destinations_for(number));
             cutter.cut(batch.stretches(spans), reads.origin(id), &destinations.routes, |destination, message| {
-                let (owner, intake) = destinations.ends[destination as usize];
-                post.send(owner, (intake as u64) << BATCH_BITS | number as u64, message)
+                let (owner, inbox) = destinations.ends[destination as usize];
+                post.send(owner, (inbox as u64) << BATCH_BITS | number as u64, message)
             })?;
-            Ok(intakes.iter().try_for_each(|intake| intake.condense(counter))?)
+            Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
         };
         let tools = || (Cutter::new(plan), Counter::new(plan), Vec::new());
         team.for_each(batches.len(), tools, |tools, index| {
             if backlog.grant(id, batches[index].0, team.rank()) {
                 cut(tools, batches[index])?;
             }
-            crew.reporter.advance();
+            context.reporter.advance();
             Ok(())
         })?;
         loop {

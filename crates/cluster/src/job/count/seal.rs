@@ -15,7 +15,7 @@ use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
 use thresh_table::{Bins, Counter, Keep, Reservation, Shard, Tally};
 
-use super::room::Room;
+use super::memory_plan::MemoryPlan;
 
 /// A counted shard.
 pub(super) struct Sealed {
@@ -26,15 +26,15 @@ pub(super) struct Sealed {
     pub is_settled: bool,
     /// Kept only if there will be lookups, by clients or by later steps.
     pub resident: Option<Arc<Shard>>,
-    /// The node that was sent a spare.
-    pub spare_on: Option<usize>,
+    /// The node that was sent a replica.
+    pub replica_on: Option<usize>,
 }
 
 /// How one member seals its shards in one round.
 pub(super) struct Sealer<'a> {
     options: &'a Options,
     k: usize,
-    room: &'a Room<'a>,
+    memory_plan: &'a MemoryPlan<'a>,
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
     is_later_round: bool,
@@ -43,13 +43,19 @@ pub(super) struct Sealer<'a> {
 }
 
 impl<'a> Sealer<'a> {
-    pub fn new(options: &'a Options, k: usize, room: &'a Room, is_served: bool, is_later_round: bool) -> Self {
+    pub fn new(
+        options: &'a Options,
+        k: usize,
+        memory_plan: &'a MemoryPlan,
+        is_served: bool,
+        is_later_round: bool,
+    ) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
             (false, false) => Keep::Records,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, room, keep, is_later_round, seen: Mutex::default() }
+        Self { options, k, memory_plan, keep, is_later_round, seen: Mutex::default() }
     }
 
     /// Whether a sealed shard is no more than its tally and its fragments.
@@ -75,19 +81,25 @@ impl<'a> Sealer<'a> {
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
         let counted = counter.count(bins, shard, min_count, keep, compact)?;
         let fragments = if is_settled {
-            fragments.map(|fragments| self.room.hold(fragments))
+            fragments.map(|fragments| self.memory_plan.hold(fragments))
         } else {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
             // A wrong guess can make far more fragments than there will be, which must not end the job.
-            fragments.and_then(|fragments| self.room.hold_if_fits(fragments))
+            fragments.and_then(|fragments| self.memory_plan.hold_if_fits(fragments))
         };
-        Ok(Sealed { tally: counted.tally, fragments, is_settled, resident: counted.kept.map(Arc::new), spare_on: None })
+        Ok(Sealed {
+            tally: counted.tally,
+            fragments,
+            is_settled,
+            resident: counted.kept.map(Arc::new),
+            replica_on: None,
+        })
     }
 
     /// Drops the fragments of a wrong guess. Their room is needed before any shard is settled.
     pub fn retract(&self, sealed: &mut Sealed, rules: &Rules) {
         if let Some((fragments, _)) = sealed.fragments.take_if(|_| rules.min_count != LEAST_MIN_COUNT) {
-            self.room.forget(&fragments);
+            self.memory_plan.forget(&fragments);
         }
     }
 
@@ -103,7 +115,7 @@ impl<'a> Sealer<'a> {
             let mut fragments = Fragments::default();
             let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
             (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-            sealed.fragments = Some(self.room.hold(fragments));
+            sealed.fragments = Some(self.memory_plan.hold(fragments));
         }
         sealed.is_settled = true;
         match self.keep {

@@ -9,8 +9,8 @@ use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Input, InputError, Scratch};
 
 use super::census::{Census, Errand};
+use crate::job::context::EpochContext;
 use crate::job::copies::Copies;
-use crate::job::crew::Crew;
 use crate::memory::Workload;
 use crate::protocol::ledger::Outcome;
 use crate::source::{BatchId, Declared, Extent, FileFacts, Source, Supply};
@@ -20,13 +20,13 @@ const SAMPLED_FROM_BYTES: u64 = 1 << 30;
 
 /// Runs this member's errands, and waits for their second copies. `files` are as it saw them for the census.
 pub(super) fn read(
-    crew: &Crew,
+    context: &EpochContext,
     sources: &[Source],
     files: &[Declared],
     censuses: &[Census],
     errands: &[Errand],
 ) -> Result<()> {
-    let halt = |error: InputError| Halt::from(error).interrupt(crew);
+    let halt = |error: InputError| Halt::from(error).interrupt(context);
     let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
     for &errand in errands {
         match errand {
@@ -39,27 +39,27 @@ pub(super) fn read(
             }
         }
     }
-    let copies = Copies::new(crew);
+    let copies = Copies::new(context);
     let save = |source: usize, ordinal, batch| {
         ensure_unmodified(&sources[source], files)?;
         copies.save(BatchId { source: sources[source].id, ordinal }, batch)
     };
 
-    let inflating = Workload::of(crew.config(), 0).inflating_threads(crew.config().memory);
+    let inflating = Workload::of(context.config(), 0).inflating_threads(context.config().memory);
     let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
-    crew.team.map(wholes, |source| {
+    context.team.map(wholes, |source| {
         let save_if_missing = |ordinal, batch| {
             if !censuses[source].holds(ordinal) {
                 return save(source, ordinal, batch);
             }
             // It may take minutes to get to the first missing batch, and a member that shows no progress is left out.
-            crew.reporter.advance();
+            context.reporter.advance();
             Ok(())
         };
-        read_whole(crew, &sources[source], threads, save_if_missing)
+        read_whole(context, &sources[source], threads, save_if_missing)
     })?;
-    crew.reporter.expect(batches.len());
-    crew.team.for_each(batches.len(), Scratch::default, |scratch, index| {
+    context.reporter.expect(batches.len());
+    context.team.for_each(batches.len(), Scratch::default, |scratch, index| {
         let (source, ordinal) = batches[index];
         let batch = inputs[&source].read_batch(ordinal, sources[source].declared.batch_size, scratch);
         save(source, ordinal, batch.map_err(halt)?)
@@ -80,20 +80,20 @@ fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
 
 /// Gives `take` every batch of a file, from its start.
 fn read_whole(
-    crew: &Crew,
+    context: &EpochContext,
     source: &Source,
     threads: usize,
     take: impl Fn(u64, Batch) -> Result<()> + Sync,
 ) -> Result<()> {
-    crew.reporter.expect(likely_batches(source) as usize);
-    let take = |ordinal, batch| crew.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
+    context.reporter.expect(likely_batches(source) as usize);
+    let take = |ordinal, batch| context.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
     let on_rereading = || {
-        crew.reporter.expect(1);
-        crew.reporter.advance();
+        context.reporter.expect(1);
+        context.reporter.advance();
     };
     let Declared { name, batch_size, .. } = &source.declared;
     let read = thresh_reads::for_each_batch_watched(name, *batch_size, threads, on_rereading, take);
-    read.map(drop).map_err(|halt| halt.interrupt(crew))
+    read.map(drop).map_err(|halt| halt.interrupt(context))
 }
 
 /// For the progress bar alone. Only a file that takes long to read is worth sampling for a better guess.
@@ -117,13 +117,13 @@ enum Halt {
 }
 
 impl Halt {
-    fn interrupt(self, crew: &Crew) -> Interrupted {
+    fn interrupt(self, context: &EpochContext) -> Interrupted {
         match self {
             Halt::Input(error) if error.is_bad_content() => {
                 // After `BadInput` the job's state is removed, and acknowledged reads would go with it.
-                let has_streams = crew.station.sources().iter().any(Source::is_stream);
+                let has_streams = context.node.sources().iter().any(Source::is_stream);
                 let outcome = if has_streams { Outcome::Failed } else { Outcome::BadInput };
-                crew.fail(outcome(error.to_string()))
+                context.fail(outcome(error.to_string()))
             }
             Halt::Input(error) => Interrupted::Local(error.to_string()),
             Halt::Team(cause) => cause,
@@ -133,13 +133,13 @@ impl Halt {
 
 /// Reads the file as it is now, and gives the extent of those of its batches that the team holds. If the team holds
 /// all, that includes any further ones, which show that it has grown.
-pub(super) fn extent_of(crew: &Crew, source: &Source, census: &Census) -> Result<Extent> {
+pub(super) fn extent_of(context: &EpochContext, source: &Source, census: &Census) -> Result<Extent> {
     let extent = Mutex::new(Extent::default());
-    read_whole(crew, source, crew.team.threads(), |ordinal, batch| {
+    read_whole(context, source, context.team.threads(), |ordinal, batch| {
         if census.holds(ordinal) || census.is_complete() {
             extent.lock().add(ordinal, batch.digest());
         }
-        crew.reporter.advance();
+        context.reporter.advance();
         Ok(())
     })?;
     Ok(extent.into_inner())

@@ -21,8 +21,8 @@ use thresh_reads::Summary;
 use thresh_table::Origin;
 
 use self::census::Census;
+use crate::job::context::EpochContext;
 use crate::job::copies::Copies;
-use crate::job::crew::Crew;
 use crate::job::roll::{self, Roll};
 use crate::protocol::ledger::Outcome;
 use crate::protocol::messages::{Bulletin, Phase, State};
@@ -60,45 +60,45 @@ impl Reads {
 pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
 /// The whole team must call this. It returns once every source is complete, however long that takes.
-pub(super) fn ingest(crew: &Crew, unchanged: &mut Unchanged) -> Result<Reads> {
-    crew.enter(0, Phase::Ingest);
-    let (mut files, mut desk, mut is_checked) = (crew.config().inputs.clone(), None, false);
+pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Result<Reads> {
+    context.enter(0, Phase::Ingest);
+    let (mut files, mut desk, mut is_checked) = (context.config().inputs.clone(), None, false);
     loop {
-        let sources = crew.station.sources();
-        let (holdings, censuses) = take_census(crew, &sources, &mut files)?;
+        let sources = context.node.sources();
+        let (holdings, censuses) = take_census(context, &sources, &mut files)?;
         let is_complete = censuses.iter().all(Census::is_complete);
         // A roll call is needed before anything is added to what is held, and again once nothing is missing.
         if is_complete || !is_checked {
-            let mut roll = call_roll(crew, &sources, &censuses, &holdings)?;
+            let mut roll = call_roll(context, &sources, &censuses, &holdings)?;
             if desk.is_none() {
-                desk = Some(open_desk(crew, &sources, &censuses, &mut roll)?);
+                desk = Some(open_desk(context, &sources, &censuses, &mut roll)?);
             }
-            crew.reporter.set_state(State::Working);
-            Copies::restore(crew, &roll.to_copy)?;
+            context.reporter.set_state(State::Working);
+            Copies::restore(context, &roll.to_copy)?;
             if roll.totals.has_forgotten {
                 // The census counted copies that have since been dropped.
                 continue;
             }
-            check_contents(crew, &sources, &censuses, &roll, unchanged)?;
+            check_contents(context, &sources, &censuses, &roll, unchanged)?;
             is_checked = true;
             if is_complete {
-                return seal(crew, &holdings, roll);
+                return seal(context, &holdings, roll);
             }
         }
-        let errands = census::errands(&sources, &censuses, crew.team.size());
+        let errands = census::errands(&sources, &censuses, context.team.size());
         if errands.iter().any(|errands| !errands.is_empty()) {
-            crew.reporter.set_state(State::Working);
-            files::read(crew, &sources, &files, &censuses, &errands[crew.team.rank()])?;
+            context.reporter.set_state(State::Working);
+            files::read(context, &sources, &files, &censuses, &errands[context.team.rank()])?;
         } else {
-            await_rest(crew, &sources, &censuses, desk.as_ref().and_then(|desk| desk.hindrance.clone()))?;
+            await_rest(context, &sources, &censuses, desk.as_ref().and_then(|desk| desk.hindrance.clone()))?;
         }
-        crew.barrier()?;
+        context.barrier()?;
     }
 }
 
 /// Looks at this node's `files` again. Gives the copies that it holds, and the team's census of each source.
-fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Result<(Vec<Held>, Vec<Census>)> {
-    let job = crew.station.bulletin.borrow().job;
+fn take_census(context: &EpochContext, sources: &[Source], files: &mut [Declared]) -> Result<(Vec<Held>, Vec<Census>)> {
+    let job = context.node.bulletin.borrow().job;
     let mut seen = BTreeMap::new();
     for file in files.iter_mut().filter(|file| file.supply != Supply::Stream) {
         let earlier = if let Supply::File(facts) = file.supply { Some(facts) } else { None };
@@ -106,53 +106,58 @@ fn take_census(crew: &Crew, sources: &[Source], files: &mut [Declared]) -> Resul
         file.supply = facts.map_or(Supply::AbsentFile, Supply::File);
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }
-    let holdings: Vec<_> = sources.iter().map(|source| crew.station.store.holdings(source.id)).collect();
+    let holdings: Vec<_> = sources.iter().map(|source| context.node.store.holdings(source.id)).collect();
     let census = |(source, held): (&Source, &Vec<Held>)| {
-        Census::of(source, held, crew.team.rank(), seen.get(&source.id).copied())
+        Census::of(source, held, context.team.rank(), seen.get(&source.id).copied())
     };
     let own: Vec<_> = sources.iter().zip(&holdings).map(census).collect();
-    let all = crew.team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
+    let all = context.team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
     Ok((holdings.concat(), all))
 }
 
 /// A new job that has only files holds nothing yet, and skips the exchanges.
-fn call_roll(crew: &Crew, sources: &[Source], censuses: &[Census], holdings: &[Held]) -> Result<Roll> {
+fn call_roll(context: &EpochContext, sources: &[Source], censuses: &[Census], holdings: &[Held]) -> Result<Roll> {
     if !sources.iter().any(Source::is_stream) && censuses.iter().all(Census::is_blank) {
         return Ok(Roll::default());
     }
-    let pledges: Vec<_> = sources.iter().flat_map(|source| crew.station.store.pledges(source.id)).collect();
-    roll::call(crew, holdings, &pledges)
+    let pledges: Vec<_> = sources.iter().flat_map(|source| context.node.store.pledges(source.id)).collect();
+    roll::call(context, holdings, &pledges)
 }
 
 /// Lets clients hand in batches, and has the team earn the trust that it needs to acknowledge them.
-fn open_desk(crew: &Crew, sources: &[Source], censuses: &[Census], roll: &mut Roll) -> Result<Arc<Desk>> {
+fn open_desk(context: &EpochContext, sources: &[Source], censuses: &[Census], roll: &mut Roll) -> Result<Arc<Desk>> {
     let streams = || sources.iter().zip(censuses).filter(|(source, _)| source.is_stream());
     let held = |source: &Source| roll.totals.extents.get(&source.id).copied().unwrap_or_default();
-    let hindrance = if crew.lacks_second_host() {
+    let hindrance = if context.lacks_second_host() {
         Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned())
     } else if streams().all(|(source, census)| census.closed == Some(held(source))) {
         // A team that holds all that the streams were closed with has nothing to learn from others.
         None
     } else {
-        trust::hindrance(crew)?
+        trust::hindrance(context)?
     };
     let desk = Arc::new(Desk {
-        store: crew.station.store.clone(),
-        copier: crew.copier.clone(),
-        interrupter: crew.team.interrupter(),
+        store: context.node.store.clone(),
+        copier: context.copier.clone(),
+        interrupter: context.team.interrupter(),
         hindrance,
         lengths: roll.totals.lengths(),
         register: Mutex::new(std::mem::take(&mut roll.register)),
     });
-    crew.station.desk.send_replace(Some(desk.clone()));
+    context.node.desk.send_replace(Some(desk.clone()));
     if desk.hindrance.is_none() && streams().next().is_some() {
-        trust::earn(crew, std::mem::take(&mut roll.to_witness))?;
+        trust::earn(context, std::mem::take(&mut roll.to_witness))?;
     }
     Ok(desk)
 }
 
 /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
-fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census], hindrance: Option<String>) -> Result<()> {
+fn await_rest(
+    context: &EpochContext,
+    sources: &[Source],
+    censuses: &[Census],
+    hindrance: Option<String>,
+) -> Result<()> {
     let mut shortfalls: Vec<String> =
         censuses.iter().zip(sources).filter_map(|(census, source)| census.shortfall(source)).collect();
     if shortfalls.len() > MOST_SHORTFALLS_NAMED {
@@ -162,19 +167,19 @@ fn await_rest(crew: &Crew, sources: &[Source], censuses: &[Census], hindrance: O
     let needs_client = sources.iter().zip(censuses).any(|(source, census)| source.is_stream() && !census.is_complete());
     shortfalls.extend(hindrance.filter(|_| needs_client));
     if !shortfalls.is_empty() {
-        crew.reporter.set_state(State::Paused(shortfalls.join("; ")));
-        return crew.sleep(RETRY);
+        context.reporter.set_state(State::Paused(shortfalls.join("; ")));
+        return context.sleep(RETRY);
     }
-    crew.reporter.set_state(State::AwaitingStreams);
-    let mut bulletin = crew.station.bulletin.clone();
+    context.reporter.set_state(State::AwaitingStreams);
+    let mut bulletin = context.node.bulletin.clone();
     let are_closed = |latest: &Bulletin| !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open);
-    crew.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
+    context.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
 }
 
 /// Checks what is held against what each stream was closed with, and against each file that may have changed. The
 /// latter comes before any more of the file is read, or the saved batches would be a mix of two versions.
 fn check_contents(
-    crew: &Crew,
+    context: &EpochContext,
     sources: &[Source],
     censuses: &[Census],
     roll: &Roll,
@@ -184,36 +189,36 @@ fn check_contents(
         let held = roll.totals.extents.get(&source.id).copied().unwrap_or_default();
         if census.is_complete() && census.closed.is_some_and(|closed| closed != held) {
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
-            return Err(crew.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
+            return Err(context.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
         }
-        let seen_here_first = census.new_times.iter().filter(|&(_, &rank)| rank == crew.team.rank());
+        let seen_here_first = census.new_times.iter().filter(|&(_, &rank)| rank == context.team.rank());
         for (&modified, _) in seen_here_first.filter(|_| !census.is_blank()) {
             let finding = (source.id, modified, held.digest);
-            if !unchanged.contains(&finding) && files::extent_of(crew, source, census)? != held {
+            if !unchanged.contains(&finding) && files::extent_of(context, source, census)? != held {
                 let complaint = format!("{source} has changed since this job began");
                 return Err(
-                    crew.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
+                    context.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
                 );
             }
             unchanged.insert(finding);
         }
     }
-    if censuses.iter().any(|census| !census.new_times.is_empty()) { crew.barrier() } else { Ok(()) }
+    if censuses.iter().any(|census| !census.new_times.is_empty()) { context.barrier() } else { Ok(()) }
 }
 
 /// Numbers the batches of the complete input, adds up their totals, and starts to sync them.
-fn seal(crew: &Crew, holdings: &[Held], roll: Roll) -> Result<Reads> {
+fn seal(context: &EpochContext, holdings: &[Held], roll: Roll) -> Result<Reads> {
     let mut summary = Summary::default();
     let scanned = holdings.iter().filter(|held| roll.to_scan.binary_search(&held.stamp.id).is_ok());
     scanned.for_each(|held| summary.merge(&held.summary));
-    let summary = crew.team.all_reduce(summary, |mut all, more| {
+    let summary = context.team.all_reduce(summary, |mut all, more| {
         all.merge(&more);
         all
     })?;
 
-    let (store, reporter) = (crew.station.store.clone(), crew.reporter.clone());
+    let (store, reporter) = (context.node.store.clone(), context.reporter.clone());
     // A failure is met again by the sync that publishing waits for.
-    crew.team.spawn(async move { drop(store.sync().await.inspect(|()| reporter.all_saved())) });
+    context.team.spawn(async move { drop(store.sync().await.inspect(|()| reporter.all_saved())) });
 
     let (mut first_numbers, mut batches) = (BTreeMap::new(), 0);
     for (&source, extent) in &roll.totals.extents {

@@ -13,7 +13,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::source::{Pledge, list_numbers};
 use crate::store::Store;
 use crate::store::witnesses::Seating;
@@ -27,14 +27,15 @@ struct Trustees {
 }
 
 /// Says why the team may not know of every batch that has been acknowledged, if it may not. All must call this.
-pub(super) fn hindrance(crew: &Crew) -> Result<Option<String>> {
-    if crew.roster.trusted == 0 || crew.roster.absent.is_empty() {
+pub(super) fn hindrance(context: &EpochContext) -> Result<Option<String>> {
+    if context.roster.trusted == 0 || context.roster.absent.is_empty() {
         return Ok(None);
     }
-    let note: Option<Trustees> = crew.station.store.read_note(&note_name(crew, crew.roster.trusted))?;
-    let intact = Vec::from_iter(note.as_ref().map(|_| crew.config().node));
-    let (note, intact) = crew.team.all_reduce((note, intact), |a, b| (a.0.or(b.0), [a.1, b.1].concat()))?;
-    let awaited = note.map_or_else(|| crew.roster.absent.clone(), |note| note.awaited(&intact, &crew.roster.absent));
+    let note: Option<Trustees> = context.node.store.read_note(&note_name(context, context.roster.trusted))?;
+    let intact = Vec::from_iter(note.as_ref().map(|_| context.config().node));
+    let (note, intact) = context.team.all_reduce((note, intact), |a, b| (a.0.or(b.0), [a.1, b.1].concat()))?;
+    let awaited =
+        note.map_or_else(|| context.roster.absent.clone(), |note| note.awaited(&intact, &context.roster.absent));
     Ok((!awaited.is_empty()).then(|| {
         format!(
             "nodes {} may be the only ones that know of some streamed batches: start them, with empty folders if theirs are lost",
@@ -44,21 +45,21 @@ pub(super) fn hindrance(crew: &Crew) -> Result<Option<String>> {
 }
 
 /// Becomes a witness of these pledges, and asks for the team to be trusted once all members have. All must call this.
-pub(super) fn earn(crew: &Crew, pledges: Vec<Pledge>) -> Result<()> {
-    let name = note_name(crew, crew.roster.epoch);
-    let trustees = Trustees { members: crew.members.clone(), seating: Seating::of(&crew.locations) };
+pub(super) fn earn(context: &EpochContext, pledges: Vec<Pledge>) -> Result<()> {
+    let name = note_name(context, context.roster.epoch);
+    let trustees = Trustees { members: context.members.clone(), seating: Seating::of(&context.locations) };
     let write = move |store: &Store| {
         pledges.into_iter().try_for_each(|pledge| store.pledge(pledge).map(drop))?;
         store.write_note(&name, &trustees).map(|()| true)
     };
-    crew.team.wait(crew.station.store.write(write, true, crew.roster.disk_patience()))??;
-    crew.barrier()?;
-    crew.reporter.ask_for_trust();
+    context.team.wait(context.node.store.write(write, true, context.roster.disk_patience()))??;
+    context.barrier()?;
+    context.reporter.ask_for_trust();
     Ok(())
 }
 
-fn note_name(crew: &Crew, epoch: u64) -> String {
-    format!("team-{:016x}-{epoch}", crew.station.bulletin.borrow().job)
+fn note_name(context: &EpochContext, epoch: u64) -> String {
+    format!("team-{:016x}-{epoch}", context.node.bulletin.borrow().job)
 }
 
 impl Trustees {

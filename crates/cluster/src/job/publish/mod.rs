@@ -19,69 +19,69 @@ use thresh_report::Run;
 use self::folder::{PART_PREFIX, cannot_write};
 use self::manifest::Manifest;
 use self::writing::{Text, rendered};
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::job::findings::Findings;
 use crate::job::ingest::Reads;
 use crate::out::{CONTIGS, GRAPH};
 use crate::protocol::messages::Phase;
 
 pub(super) fn publish<const W: usize>(
-    crew: &Crew,
+    context: &EpochContext,
     reads: &Reads,
     contigs: &Contigs,
     findings: &Findings,
 ) -> Result<()> {
-    crew.enter(contigs.k(), Phase::Publish);
-    let manifest = write_drafts::<W>(crew, contigs)?;
-    crew.team.wait_for_self(crew.station.store.sync())??;
-    let run = record::describe(crew, reads, findings, contigs, manifest[CONTIGS].crc32)?;
-    put_in_place(crew, &manifest, &run, &findings.tally.spectrum)
+    context.enter(contigs.k(), Phase::Publish);
+    let manifest = write_drafts::<W>(context, contigs)?;
+    context.team.wait_for_self(context.node.store.sync())??;
+    let run = record::describe(context, reads, findings, contigs, manifest[CONTIGS].crc32)?;
+    put_in_place(context, &manifest, &run, &findings.tally.spectrum)
 }
 
-fn write_drafts<const W: usize>(crew: &Crew, contigs: &Contigs) -> Result<Manifest> {
-    let (team, with_graph) = (&*crew.team, crew.config().terms.options.gfa);
+fn write_drafts<const W: usize>(context: &EpochContext, contigs: &Contigs) -> Result<Manifest> {
+    let (team, with_graph) = (&*context.team, context.config().spec.options.gfa);
     let printer = Printer::new::<W>(team, contigs, with_graph)?;
     let pieces = || (0..printer.pieces()).collect::<Vec<_>>();
 
     let sizes = team.map(pieces(), |piece| Ok(printer.fasta_bytes(piece)))?;
     let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| printer.write_fasta(piece, out) };
-    let mut manifest = Manifest::from([(CONTIGS, writing::write(crew, &fasta)?)]);
+    let mut manifest = Manifest::from([(CONTIGS, writing::write(context, &fasta)?)]);
     if with_graph {
         let write_piece = &|piece, out: &mut Vec<u8>| printer.write_gfa(piece, out);
         let sizes = team.map(pieces(), |piece| Ok(rendered(write_piece, piece, &mut Vec::new()).len() as u64))?;
-        manifest.insert(GRAPH, writing::write(crew, &Text { name: GRAPH, sizes, write_piece })?);
+        manifest.insert(GRAPH, writing::write(context, &Text { name: GRAPH, sizes, write_piece })?);
     }
     Ok(manifest)
 }
 
-fn put_in_place(crew: &Crew, manifest: &Manifest, run: &Run, spectrum: &Spectrum) -> Result<()> {
-    let (team, config) = (&*crew.team, crew.config());
+fn put_in_place(context: &EpochContext, manifest: &Manifest, run: &Run, spectrum: &Spectrum) -> Result<()> {
+    let (team, config) = (&*context.team, context.config());
     let (out, host) = (&config.out, &config.location.host);
-    let is_first_on_host = crew.locations.iter().position(|other| other.host == *host) == Some(team.rank());
-    let reveals = team.rank() == 0 || config.terms.parts && is_first_on_host;
-    let fail = |error: std::io::Error| cannot_write(crew, error);
-    if config.terms.parts {
-        folder::name_parts(crew, manifest).map_err(fail)?;
+    let is_first_on_host = context.locations.iter().position(|other| other.host == *host) == Some(team.rank());
+    let reveals = team.rank() == 0 || config.spec.parts && is_first_on_host;
+    let fail = |error: std::io::Error| cannot_write(context, error);
+    if config.spec.parts {
+        folder::name_parts(context, manifest).map_err(fail)?;
     }
     if reveals {
-        folder::draft_summaries(crew, spectrum, manifest).map_err(fail)?;
+        folder::draft_summaries(context, spectrum, manifest).map_err(fail)?;
     }
     if team.rank() == 0 {
         team.check()?;
         thresh_report::write(out, run, spectrum).map_err(fail)?;
     }
     // Every draft is now older than the next epoch, which can therefore clear it away.
-    crew.barrier()?;
+    context.barrier()?;
     if reveals {
-        folder::reveal(crew).map_err(fail)?;
+        folder::reveal(context).map_err(fail)?;
     }
     if team.rank() == 0 {
         tracing::info!("wrote {} contigs of {} bases in {} on {host}", run.contigs, run.contig_bases, out.display());
     }
-    crew.barrier()?;
+    context.barrier()?;
     // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
-    if reveals && crew.roster.absent.is_empty() {
-        folder::clear_earlier(crew, PART_PREFIX).map_err(fail)?;
+    if reveals && context.roster.absent.is_empty() {
+        folder::clear_earlier(context, PART_PREFIX).map_err(fail)?;
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use thresh_report::{NodeLoad, Run};
 use tokio::time::Instant;
 
 use crate::config::Config;
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::job::findings::Findings;
 use crate::job::ingest::Reads;
 use crate::memory::mebibytes;
@@ -21,30 +21,30 @@ const COMMON_LENGTHS: usize = 1024;
 
 /// The whole team must call this. Only rank 0 gets every node's load.
 pub(super) fn describe(
-    crew: &Crew,
+    context: &EpochContext,
     reads: &Reads,
     findings: &Findings,
     contigs: &Contigs,
     contigs_crc32: u32,
 ) -> Result<Run> {
-    let (team, station, terms) = (&*crew.team, &*crew.station, &crew.config().terms);
-    let lengths = team.all_reduce(own_lengths(crew, contigs)?, add_lengths)?;
+    let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
+    let lengths = team.all_reduce(own_lengths(context, contigs)?, add_lengths)?;
     let before_barrier = Instant::now();
-    crew.barrier()?;
-    let own = postcard::to_stdvec(&own_load(crew, before_barrier.elapsed())).expect("a load can be encoded");
+    context.barrier()?;
+    let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
     let loads = team.exchange(|post| post.send(0, 0, &own))?;
     let mut per_node: Vec<NodeLoad> =
         loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
     per_node.sort_by_key(|load| load.node);
 
-    let (logbook, spectrum) = (station.logbook.lock(), &findings.tally.spectrum);
+    let (run_stats, spectrum) = (node_context.run_stats.lock(), &findings.tally.spectrum);
     Ok(Run {
         version: VERSION.to_owned(),
-        options: terms.options.clone(),
-        sources: station.sources().iter().map(|source| source.declared.name.clone()).collect(),
-        nodes: terms.peers.len(),
-        hosts: crew.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
-        copies: terms.copies(),
+        options: spec.options.clone(),
+        sources: node_context.sources().iter().map(|source| source.declared.name.clone()).collect(),
+        nodes: spec.peers.len(),
+        hosts: context.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
+        copies: spec.copies(),
         reads: reads.summary.reads,
         bases: reads.summary.bases,
         kmers_total: spectrum.occurrences(),
@@ -56,35 +56,35 @@ pub(super) fn describe(
         contigs_crc32,
         nx: nx(&lengths),
         hottest: findings.tally.hottest.clone(),
-        wall_seconds: logbook.started.elapsed().as_secs_f64(),
-        phases: logbook.phases.clone(),
-        faults: station.bulletin.borrow().faults.clone(),
+        wall_seconds: run_stats.started.elapsed().as_secs_f64(),
+        phases: run_stats.phases.clone(),
+        faults: node_context.bulletin.borrow().faults.clone(),
         per_node,
     })
 }
 
-fn own_load(crew: &Crew, barrier: Duration) -> NodeLoad {
-    let (team, station) = (&*crew.team, &*crew.station);
-    let mut logbook = station.logbook.lock();
-    logbook.end_phase(crew.roster.epoch, team.time_at_barriers());
+fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
+    let (team, node_context) = (&*context.team, &*context.node);
+    let mut run_stats = node_context.run_stats.lock();
+    run_stats.end_phase(context.roster.epoch, team.time_at_barriers());
     let (cpu, peak_rss_bytes) = resources_used();
-    let Config { node, memory, .. } = *crew.config();
+    let Config { node, memory, .. } = *context.config();
     if peak_rss_bytes > memory {
         let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
         tracing::warn!("node {node} took {peak} of memory, though it was given {memory}; try a smaller --batch-size");
     }
     NodeLoad {
         node,
-        host: crew.config().location.host.clone(),
+        host: context.config().location.host.clone(),
         messages: team.gauges().sent().0,
         connections: team.peers().len(),
-        leader_messages: station.leader_messages.load(Relaxed),
+        leader_messages: node_context.leader_messages.load(Relaxed),
         barrier_seconds: barrier.as_secs_f64(),
         peak_rss_bytes,
         peak_send_buffer_bytes: team.gauges().peak_buffered(),
-        spilled_bytes: station.budget.spilled_bytes(),
+        spilled_bytes: node_context.budget.spilled_bytes(),
         cpu_seconds: cpu.as_secs_f64(),
-        ..logbook.load.clone()
+        ..run_stats.load.clone()
     }
 }
 
@@ -112,9 +112,9 @@ fn own_peak_kibibytes() -> Option<u64> {
 /// How many contigs have each length.
 type Lengths = BTreeMap<u64, u64>;
 
-fn own_lengths(crew: &Crew, contigs: &Contigs) -> Result<Lengths> {
+fn own_lengths(context: &EpochContext, contigs: &Contigs) -> Result<Lengths> {
     let empty = || (vec![0; COMMON_LENGTHS], Lengths::new());
-    let tallies = crew.team.for_each(contigs.chunks().len(), empty, |(common, rare), chunk| {
+    let tallies = context.team.for_each(contigs.chunks().len(), empty, |(common, rare), chunk| {
         for length in contigs.chunks()[chunk].contigs().map(|contig| contig.sequence.bases()) {
             *common.get_mut(length).unwrap_or_else(|| rare.entry(length as u64).or_default()) += 1;
         }

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::checksum::{self, combined};
 use super::folder::{self, cannot_write};
 use super::manifest::{Copy, Document, Part};
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
@@ -36,8 +36,8 @@ struct Files {
 }
 
 impl Files {
-    fn new(crew: &Crew, by_sender: BTreeMap<usize, Arc<File>>) -> Self {
-        Self { by_sender, scheduler: crew.station.scheduler.clone() }
+    fn new(context: &EpochContext, by_sender: BTreeMap<usize, Arc<File>>) -> Self {
+        Self { by_sender, scheduler: context.node.scheduler.clone() }
     }
 }
 
@@ -61,14 +61,15 @@ struct Written {
 }
 
 /// The whole team must call this.
-pub(super) fn write(crew: &Crew, text: &Text) -> Result<Document> {
+pub(super) fn write(context: &EpochContext, text: &Text) -> Result<Document> {
     let Written { crc32, to_read, copies } =
-        if crew.config().terms.parts { write_parts(crew, text)? } else { write_whole(crew, text)? };
-    let ranges = crew.team.all_gather((crc32, text.sizes.iter().sum::<u64>()))?;
+        if context.config().spec.parts { write_parts(context, text)? } else { write_whole(context, text)? };
+    let ranges = context.team.all_gather((crc32, text.sizes.iter().sum::<u64>()))?;
     for (rank, file, start) in to_read {
         let (crc32, bytes) = ranges[rank];
-        if checksum::of_range(&crew.team, &file, start..start + bytes).map_err(|it| blame_out(crew, it))? != crc32 {
-            return Err(cannot_write(crew, format!("a draft of {} does not hold what was written", text.name)));
+        if checksum::of_range(&context.team, &file, start..start + bytes).map_err(|it| blame_out(context, it))? != crc32
+        {
+            return Err(cannot_write(context, format!("a draft of {} does not hold what was written", text.name)));
         }
     }
     let parts = ranges.iter().zip(copies).map(|(&(crc32, bytes), copies)| Part { bytes, crc32, copies }).collect();
@@ -77,21 +78,21 @@ pub(super) fn write(crew: &Crew, text: &Text) -> Result<Document> {
 
 /// Into one draft, which rank 0 makes. What other hosts send is not read back: one host would have to read the whole
 /// output, which may be larger than its cache.
-fn write_whole(crew: &Crew, text: &Text) -> Result<Written> {
-    let (team, config) = (&*crew.team, crew.config());
-    let made = (team.rank() == 0).then(|| create(crew, text.name)).transpose()?;
+fn write_whole(context: &EpochContext, text: &Text) -> Result<Written> {
+    let (team, config) = (&*context.team, context.config());
+    let made = (team.rank() == 0).then(|| create(context, text.name)).transpose()?;
     let own = (text.sizes.iter().sum::<u64>(), config.incarnation);
     let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
 
-    let shares_host = crew.locations[0].host == config.location.host;
-    let path = folder::draft_by(crew, incarnations[0], text.name);
+    let shares_host = context.locations[0].host == config.location.host;
+    let path = folder::draft_by(context, incarnations[0], text.name);
     let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
-    let crc32 = deliver(crew, text, start, Files::new(crew, files), draft.as_deref(), &[0])?;
-    sync(crew, Vec::from_iter(made.clone()))?;
+    let crc32 = deliver(context, text, start, Files::new(context, files), draft.as_deref(), &[0])?;
+    sync(context, Vec::from_iter(made.clone()))?;
     made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
-        .map_err(|error| cannot_write(crew, error))?;
+        .map_err(|error| cannot_write(context, error))?;
     let to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start)));
     Ok(Written { crc32, to_read, copies: vec![Vec::new(); team.size()] })
 }
@@ -106,68 +107,79 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
 }
 
 /// Into a part on each member, and a copy on its partner.
-fn write_parts(crew: &Crew, text: &Text) -> Result<Written> {
-    let team = &*crew.team;
-    let partner = crew.copier.partners.first().copied();
+fn write_parts(context: &EpochContext, text: &Text) -> Result<Written> {
+    let team = &*context.team;
+    let partner = context.copier.partners.first().copied();
     let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
     let (mut files, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
     for (rank, holders) in team.all_gather(own_holders.clone())?.into_iter().enumerate() {
         for (copy, holder) in holders.into_iter().enumerate() {
-            let file = folder::part_name(crew, text.name, rank, copy);
+            let file = folder::part_name(context, text.name, rank, copy);
             if holder == team.rank() {
-                files.insert(rank, create(crew, &file)?);
+                files.insert(rank, create(context, &file)?);
             }
-            copies[rank].push(Copy { holder, host: crew.locations[holder].host.clone(), file });
+            copies[rank].push(Copy { holder, host: context.locations[holder].host.clone(), file });
         }
     }
     let made = files.values().cloned().collect();
     let to_read = files.iter().map(|(&rank, file)| (rank, file.clone(), 0)).collect();
-    let crc32 = deliver(crew, text, 0, Files::new(crew, files), None, &own_holders)?;
-    sync(crew, made)?;
+    let crc32 = deliver(context, text, 0, Files::new(context, files), None, &own_holders)?;
+    sync(context, made)?;
     Ok(Written { crc32, to_read, copies })
 }
 
-fn create(crew: &Crew, name: &str) -> Result<Arc<File>> {
-    let made = File::options().read(true).write(true).create(true).truncate(true).open(folder::draft(crew, name));
-    made.map(Arc::new).map_err(|error| cannot_write(crew, error))
+fn create(context: &EpochContext, name: &str) -> Result<Arc<File>> {
+    let made = File::options().read(true).write(true).create(true).truncate(true).open(folder::draft(context, name));
+    made.map(Arc::new).map_err(|error| cannot_write(context, error))
 }
 
 /// A member's own trouble is with the output folder here, and not with its disk.
-fn blame_out(crew: &Crew, cause: Interrupted) -> Interrupted {
-    if let Interrupted::Local(error) = cause { cannot_write(crew, error) } else { cause }
+fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
+    if let Interrupted::Local(error) = cause { cannot_write(context, error) } else { cause }
 }
 
 /// One host may have to sync what all have written, so this is not held against it as lag. It has a limit of its own.
-fn sync(crew: &Crew, files: Vec<Arc<File>>) -> Result<()> {
+fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
-    let limit = 2 * crew.roster.disk_patience() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
-    let syncing = crew.station.scheduler.offload(move || files.iter().try_for_each(|file| file.sync_data()));
-    let hung = |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", crew.config().out.display()));
-    crew.team.wait(async { timeout(limit, syncing).await })?.map_err(hung)?.map_err(|error| cannot_write(crew, error))
+    let limit = 2 * context.roster.disk_patience() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
+    let syncing = context.node.scheduler.offload(move || files.iter().try_for_each(|file| file.sync_data()));
+    let hung = |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", context.config().out.display()));
+    context
+        .team
+        .wait(async { timeout(limit, syncing).await })?
+        .map_err(hung)?
+        .map_err(|error| cannot_write(context, error))
 }
 
 /// Writes this member's pieces straight into the draft if it has that open, and otherwise sends them to their holders.
 /// Gives their checksum.
-fn deliver(crew: &Crew, text: &Text, start: u64, files: Files, draft: Option<&File>, holders: &[usize]) -> Result<u32> {
+fn deliver(
+    context: &EpochContext,
+    text: &Text,
+    start: u64,
+    files: Files,
+    draft: Option<&File>,
+    holders: &[usize],
+) -> Result<u32> {
     let (mut offsets, mut next) = (Vec::new(), start);
     for size in &text.sizes {
         offsets.push(next);
         next += size;
     }
-    crew.reporter.expect(offsets.len());
-    let delivered = crew.team.exchange_into(Arc::new(files), |post| {
-        crew.team.for_each(offsets.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), piece| {
+    context.reporter.expect(offsets.len());
+    let delivered = context.team.exchange_into(Arc::new(files), |post| {
+        context.team.for_each(offsets.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), piece| {
             let bytes = rendered(text.write_piece, piece, buffer);
             assert_eq!(bytes.len() as u64, text.sizes[piece], "a piece has the size that it was said to");
             checksums.push((piece, crc32fast::hash(bytes)));
-            crew.reporter.advance();
+            context.reporter.advance();
             match draft {
                 Some(draft) => Ok(draft.write_all_at(bytes, offsets[piece])?),
                 None => holders.iter().try_for_each(|&holder| post.send(holder, offsets[piece], bytes)),
             }
         })
     });
-    let delivered = delivered.map_err(|cause| blame_out(crew, cause))?;
+    let delivered = delivered.map_err(|cause| blame_out(context, cause))?;
     let checksums: BTreeMap<usize, u32> = delivered.into_iter().flat_map(|(_, checksums)| checksums).collect();
     Ok(combined(checksums.into_values().zip(text.sizes.iter().copied())))
 }

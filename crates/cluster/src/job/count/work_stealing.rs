@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use thresh_exchange::{Interrupted, Result};
 
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::protocol::{Request, Response, ScatterId};
 use crate::source::BatchId;
 
@@ -16,7 +16,7 @@ type Numbered = (usize, BatchId);
 
 /// What this member could cut for others.
 pub(super) struct Offers<'a> {
-    crew: &'a Crew,
+    context: &'a EpochContext,
     id: ScatterId,
     /// By the rank of each scanner that has not refused yet, in the order of numbers.
     queues: BTreeMap<usize, Vec<Numbered>>,
@@ -25,17 +25,18 @@ pub(super) struct Offers<'a> {
 impl<'a> Offers<'a> {
     /// `held` gives each batch's scanner and number, in the order of numbers. The job has `batches` in all.
     pub fn new(
-        crew: &'a Crew,
+        context: &'a EpochContext,
         id: ScatterId,
         batches: usize,
         held: impl Iterator<Item = (usize, usize, BatchId)>,
     ) -> Self {
-        let is_worthwhile = crew.config().terms.relief_from.is_some_and(|least| batches >= least * crew.team.size());
+        let is_worthwhile =
+            context.config().spec.work_stealing_from.is_some_and(|least| batches >= least * context.team.size());
         let mut queues = BTreeMap::<usize, Vec<_>>::new();
         for (scanner, number, batch) in held.filter(|_| is_worthwhile) {
             queues.entry(scanner).or_default().push((number, batch));
         }
-        Self { crew, id, queues }
+        Self { context, id, queues }
     }
 
     /// Asks every scanner for one batch, and gives those that were granted. None are once there is no more to do.
@@ -43,7 +44,7 @@ impl<'a> Offers<'a> {
         let next_of = |(scanner, queue): (&usize, &mut Vec<_>)| Some((*scanner, queue.pop()?));
         let asked: Vec<(usize, Numbered)> = self.queues.iter_mut().filter_map(next_of).collect();
         let requests = asked.iter().map(|&(scanner, (batch, _))| self.ask(scanner, batch));
-        let answers = self.crew.team.wait(futures_util::future::try_join_all(requests))??;
+        let answers = self.context.team.wait(futures_util::future::try_join_all(requests))??;
         let mut granted = Vec::new();
         for ((scanner, batch), is_granted) in asked.into_iter().zip(answers) {
             if is_granted {
@@ -57,8 +58,9 @@ impl<'a> Offers<'a> {
 
     /// With no answer, the batch may have been granted to no avail, so the scatter cannot be completed.
     async fn ask(&self, scanner: usize, batch: usize) -> Result<bool> {
-        let (crew, request) = (self.crew, Request::Relieve { scatter: self.id, batch, rank: self.crew.team.rank() });
-        match crew.copier.call(crew.members[scanner], &request).await {
+        let (context, request) =
+            (self.context, Request::Steal { scatter: self.id, batch, rank: self.context.team.rank() });
+        match context.copier.call(context.members[scanner], &request).await {
             Ok(answer) => Ok(matches!(answer, Response::Done)),
             Err(error) => Err(Interrupted::Link { peer: scanner, cause: error.to_string() }),
         }

@@ -1,7 +1,7 @@
 //! The table as clients see it.
 //!
-//! A shard is shelved only after the barrier that ends counting, and its counts follow from the reads alone. So any
-//! node that has it on its shelf can answer for it, even one that has since been left out of the team.
+//! A shard is indexed only after the barrier that ends counting, and its counts follow from the reads alone. So any
+//! node that has it on its query index can answer for it, even one that has since been left out of the team.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,14 +12,14 @@ use thresh_table::Shard;
 
 use crate::protocol::directory::{Directory, read_keys};
 
-pub(crate) struct Shelf {
+pub(crate) struct QueryIndex {
     pub directory: Directory,
     pub shards: BTreeMap<u32, Arc<Shard>>,
     /// Set when what a shard has spilled cannot be read back. The next epoch then counts these shards again.
     pub is_damaged: AtomicBool,
 }
 
-impl Shelf {
+impl QueryIndex {
     /// Keys of one shard are best given together. It blocks.
     pub fn look_up(&self, plan: u64, keys: &[u8]) -> Result<Vec<u64>, String> {
         if plan != self.directory.digest {

@@ -1,8 +1,8 @@
-//! What the job's program works with: its node's [`Station`], and the [`Crew`] of one epoch.
+//! What the job's program works with: its node's [`NodeContext`], and the [`EpochContext`] of one epoch.
 
 mod backlog;
-mod logbook;
-mod shelf;
+mod query_index;
+mod run_stats;
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use thresh_table::Budget;
 use tokio::sync::watch;
 
 pub(crate) use self::backlog::Backlog;
-pub(crate) use self::logbook::Logbook;
-pub(crate) use self::shelf::Shelf;
+pub(crate) use self::query_index::QueryIndex;
+pub(crate) use self::run_stats::RunStats;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::platform::{Network, Observer};
@@ -30,7 +30,7 @@ use crate::store::desk::Desk;
 use crate::store::witnesses::Seating;
 
 /// The parts of a node that outlast its epochs.
-pub(crate) struct Station {
+pub(crate) struct NodeContext {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
     pub network: Arc<dyn Network>,
@@ -44,12 +44,12 @@ pub(crate) struct Station {
     /// The batches that this node is to cut, which others may ask to take over.
     pub backlog: Mutex<Option<Arc<Backlog>>>,
     /// Answers lookups, once counting is over.
-    pub shelf: Mutex<Option<Arc<Shelf>>>,
-    pub logbook: Mutex<Logbook>,
+    pub query_index: Mutex<Option<Arc<QueryIndex>>>,
+    pub run_stats: Mutex<RunStats>,
     pub leader_messages: Arc<AtomicU64>,
 }
 
-impl Station {
+impl NodeContext {
     /// As last heard from the leader.
     pub fn sources(&self) -> Arc<Vec<Source>> {
         self.bulletin.borrow().sources.clone().unwrap_or_default()
@@ -57,8 +57,8 @@ impl Station {
 }
 
 /// One member's part in one epoch.
-pub(crate) struct Crew {
-    pub station: Arc<Station>,
+pub(crate) struct EpochContext {
+    pub node: Arc<NodeContext>,
     pub team: Arc<Team>,
     pub roster: Roster,
     /// The node number of each rank.
@@ -68,12 +68,12 @@ pub(crate) struct Crew {
     pub reporter: Reporter,
 }
 
-impl Crew {
+impl EpochContext {
     /// The whole team must call this.
-    pub fn muster(station: Arc<Station>, team: Arc<Team>, roster: Roster, reporter: Reporter) -> Result<Self> {
-        let members = roster.members(station.config.terms.peers.len());
-        let locations = team.all_gather(station.config.location.clone())?;
-        let [caller, prober] = [(); 2].map(|()| Caller::new(station.network.clone(), &station.config.terms.peers));
+    pub fn new(node: Arc<NodeContext>, team: Arc<Team>, roster: Roster, reporter: Reporter) -> Result<Self> {
+        let members = roster.members(node.config.spec.peers.len());
+        let locations = team.all_gather(node.config.location.clone())?;
+        let [caller, prober] = [(); 2].map(|()| Caller::new(node.network.clone(), &node.config.spec.peers));
         let copier = Copier {
             caller,
             prober,
@@ -86,11 +86,11 @@ impl Crew {
             turns: Turns::default(),
             limit: roster.disk_patience(),
         };
-        Ok(Self { station, team, roster, members, locations, copier: Arc::new(copier), reporter })
+        Ok(Self { node, team, roster, members, locations, copier: Arc::new(copier), reporter })
     }
 
     pub fn config(&self) -> &Config {
-        &self.station.config
+        &self.node.config
     }
 
     /// Whether the job has two hosts, and this team has one.
@@ -101,7 +101,7 @@ impl Crew {
     pub fn enter(&self, k: usize, phase: Phase) {
         tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.roster.epoch);
         self.reporter.enter(k, phase);
-        self.station.logbook.lock().enter(k, phase, self.roster.epoch, self.team.time_at_barriers());
+        self.node.run_stats.lock().enter(k, phase, self.roster.epoch, self.team.time_at_barriers());
     }
 
     pub fn barrier(&self) -> Result<()> {

@@ -11,7 +11,7 @@ use thresh_exchange::Result;
 use thresh_graph::Fragments;
 use thresh_table::{Plan, Reservation, Shortage};
 
-use crate::job::crew::Crew;
+use crate::job::context::EpochContext;
 use crate::memory::{Workload, mebibytes};
 use crate::protocol::ledger::Outcome;
 
@@ -19,8 +19,8 @@ use crate::protocol::ledger::Outcome;
 const MARGIN_PERCENT: u64 = 10;
 
 /// The memory of one member in one round.
-pub(in crate::job) struct Room<'a> {
-    crew: &'a Crew,
+pub(in crate::job) struct MemoryPlan<'a> {
+    context: &'a EpochContext,
     workload: Workload,
     own_shards: u64,
     /// The number of shards that have their fragments, and the size of those.
@@ -30,7 +30,7 @@ pub(in crate::job) struct Room<'a> {
 
 /// A node that has too little memory. The job names the greatest, since any other's figure would not do for it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Lack {
+pub(super) struct Shortfall {
     needed: u64,
     node: usize,
     memory: u64,
@@ -38,7 +38,7 @@ pub(super) struct Lack {
     is_for_counting: bool,
 }
 
-impl Lack {
+impl Shortfall {
     pub fn outcome(self) -> Outcome {
         let purpose = if self.is_for_counting { "its largest partitions of k-mers" } else { "its share of the graph" };
         Outcome::Failed(format!(
@@ -51,18 +51,18 @@ impl Lack {
     }
 }
 
-impl<'a> Room<'a> {
+impl<'a> MemoryPlan<'a> {
     /// Comes before the scatter, which would otherwise leave nothing for counting.
-    pub fn new(crew: &'a Crew, bases: u64, plan: &Plan, own_shards: usize) -> Self {
-        let workload = Workload::of(crew.config(), bases);
-        if crew.config().memory < 2 * workload.liked() {
-            crew.station.observer.run_short();
+    pub fn new(context: &'a EpochContext, bases: u64, plan: &Plan, own_shards: usize) -> Self {
+        let workload = Workload::of(context.config(), bases);
+        if context.config().memory < 2 * workload.liked() {
+            context.node.observer.run_short();
         }
-        let budget = &crew.station.budget;
+        let budget = &context.node.budget;
         budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4));
         budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()));
         budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
-        Self { crew, workload, own_shards: own_shards as u64, made: Mutex::default(), shortage: Mutex::default() }
+        Self { context, workload, own_shards: own_shards as u64, made: Mutex::default(), shortage: Mutex::default() }
     }
 
     /// Takes note of a shard's fragments.
@@ -70,7 +70,7 @@ impl<'a> Room<'a> {
         self.add(&mut self.made.lock(), fragments);
     }
 
-    /// Undoes [`Room::note`].
+    /// Undoes [`MemoryPlan::note`].
     pub fn forget(&self, fragments: &Fragments) {
         let mut made = self.made.lock();
         *made = (made.0 - 1, made.1 - fragments.heap_bytes() as u64);
@@ -83,7 +83,7 @@ impl<'a> Room<'a> {
         self.charge(fragments)
     }
 
-    /// Like [`Room::hold`], but drops fragments that would make a [`Room::lack`].
+    /// Like [`MemoryPlan::hold`], but drops fragments that would make a [`MemoryPlan::shortfall`].
     pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Reservation)> {
         fragments.shrink_to_fit();
         let mut made = self.made.lock();
@@ -95,7 +95,7 @@ impl<'a> Room<'a> {
 
     /// What this member lacks, if the fragments that there are already make too large a graph, or a shard could not be
     /// counted. It need count no further.
-    pub(super) fn lack(&self) -> Option<Lack> {
+    pub(super) fn shortfall(&self) -> Option<Shortfall> {
         let (made, shortage) = (*self.made.lock(), *self.shortage.lock());
         let fragment_bytes = with_margin(self.foreseen(made));
         let needed = match shortage {
@@ -111,11 +111,11 @@ impl<'a> Room<'a> {
     pub fn admit_rescued(&self, rescued_bytes: u64) -> Result<()> {
         let own_bytes = self.made.lock().1;
         let bytes = self.workload.with_rescued(own_bytes, rescued_bytes);
-        let lack = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes)), false));
-        if let Some(lack) = self.crew.team.all_reduce(lack, Option::max)? {
-            return Err(self.crew.fail(lack.outcome()));
+        let shortfall = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes)), false));
+        if let Some(shortfall) = self.context.team.all_reduce(shortfall, Option::max)? {
+            return Err(self.context.fail(shortfall.outcome()));
         }
-        let budget = &self.crew.station.budget;
+        let budget = &self.context.node.budget;
         budget.keep_for_later(self.workload.graph_bytes(bytes).saturating_sub(own_bytes));
         Ok(budget.clear_for_later()?)
     }
@@ -129,23 +129,23 @@ impl<'a> Room<'a> {
         Ok(None)
     }
 
-    fn lacking(&self, needed: u64, is_for_counting: bool) -> Lack {
-        Lack { needed, node: self.crew.config().node, memory: self.crew.config().memory, is_for_counting }
+    fn lacking(&self, needed: u64, is_for_counting: bool) -> Shortfall {
+        Shortfall { needed, node: self.context.config().node, memory: self.context.config().memory, is_for_counting }
     }
 
     fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
         let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        self.crew.station.budget.keep_for_later(to_come);
+        self.context.node.budget.keep_for_later(to_come);
     }
 
     fn charge(&self, fragments: Fragments) -> (Fragments, Reservation) {
-        let reservation = self.crew.station.budget.charge(fragments.heap_bytes());
+        let reservation = self.context.node.budget.charge(fragments.heap_bytes());
         (fragments, reservation)
     }
 
     fn fits(&self, fragment_bytes: u64) -> bool {
-        self.workload.minimum_for(fragment_bytes) <= self.crew.config().memory.max(self.workload.floor())
+        self.workload.minimum_for(fragment_bytes) <= self.context.config().memory.max(self.workload.floor())
     }
 
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {

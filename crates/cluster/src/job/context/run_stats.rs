@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::protocol::messages::Phase;
 
-pub(crate) struct Logbook {
+pub(crate) struct RunStats {
     pub started: Instant,
     pub phases: Vec<PhaseTime>,
     /// The epoch of the last phase, and the time that its team had by then spent at barriers.
@@ -15,7 +15,7 @@ pub(crate) struct Logbook {
     pub load: NodeLoad,
 }
 
-impl Logbook {
+impl RunStats {
     pub fn new() -> Self {
         Self { started: Instant::now(), phases: Vec::new(), waited: (0, Duration::ZERO), load: NodeLoad::default() }
     }
