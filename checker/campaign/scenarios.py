@@ -248,7 +248,7 @@ def relapse(stage):
     """Voters return on old disks. First all but one, from before the streams were closed, and those
     are submitted again. Then all, from before the last team, and nothing is."""
     stage.start(streams=2, serve=True)
-    status = stage.await_status("voters", lambda it: it["epoch"] and it["is_council_whole"])
+    status = stage.await_status("voters", lambda it: it["epoch"] and it["is_raft_group_whole"])
     for spared in [1, 0]:
         voters = status["voters"]
         stage.nodes.keep_old_disks(voters)

@@ -144,7 +144,7 @@ class Stage:
         """Waits for a later team that has its second copies and its voters."""
 
         def is_settled(status):
-            return status["epoch"] > after_epoch and status["saved"] and status["is_council_whole"]
+            return status["epoch"] > after_epoch and status["saved"] and status["is_raft_group_whole"]
 
         return self.await_status("a settled team", is_settled)
 

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use thresh_cluster::{Command, Ledger};
+use thresh_cluster::{Command, JobState};
 use thresh_council::{BoxFuture, Config, Council, Peers, RaftCouncil, Rank, Slate};
 use thresh_fuzz::hurried_runtime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,12 +40,12 @@ impl Peers for World {
     }
 }
 
-fn start(world: &Arc<World>, nodes: u32) -> RaftCouncil<Ledger> {
+fn start(world: &Arc<World>, nodes: u32) -> RaftCouncil<JobState> {
     let config = Config { rank: 0, incarnation: 1, nodes, seeds: (0..nodes).collect(), job: JOB };
     RaftCouncil::start(config, world.clone(), world.clone())
 }
 
-async fn lead(council: &RaftCouncil<Ledger>) {
+async fn lead(council: &RaftCouncil<JobState>) {
     let mut standing = council.watch();
     let elected = standing.wait_for(|standing| standing.leading.is_some());
     drop(tokio::time::timeout(Duration::from_secs(60), elected).await.expect("a lone node leads"));

@@ -19,7 +19,7 @@ use crate::job::context::{EpochContext, NodeContext};
 use crate::job::{self, Kept};
 use crate::platform::Network;
 use crate::protocol::Purpose;
-use crate::protocol::messages::{Bulletin, Roster, State};
+use crate::protocol::messages::{JobUpdate, State, View};
 use crate::rpc;
 
 /// Where a link that a peer has dialled meets this node's wish for it, whichever comes first.
@@ -78,29 +78,29 @@ impl Drop for Membership {
 impl Epochs {
     /// Never returns.
     pub async fn run(self) {
-        let mut bulletins = self.node_context.bulletin.clone();
+        let mut job_updates = self.node_context.job_update.clone();
         // The program of one epoch hands what it has kept to that of the next.
         let mut kept: BoxFuture<Kept> = async { Kept::default() }.boxed();
         let mut epoch = 0;
         loop {
-            let Ok(bulletin) = bulletins.wait_for(|it| it.roster.epoch > epoch).await.map(|it| it.clone()) else {
+            let Ok(job_update) = job_updates.wait_for(|it| it.view.epoch > epoch).await.map(|it| it.clone()) else {
                 return std::future::pending().await;
             };
-            epoch = bulletin.roster.epoch;
+            epoch = job_update.view.epoch;
             self.node_context.store.fence(epoch);
             self.node_context.desk.send_replace(None);
-            if bulletin.admitted {
-                let superseded = async { drop(bulletins.wait_for(|it| it.roster.epoch > epoch).await) };
-                tokio::select! { biased; () = superseded => {}, () = self.take_part(bulletin, &mut kept) => {} }
+            if job_update.admitted {
+                let superseded = async { drop(job_updates.wait_for(|it| it.view.epoch > epoch).await) };
+                tokio::select! { biased; () = superseded => {}, () = self.take_part(job_update, &mut kept) => {} }
             }
         }
     }
 
     /// Never returns, and may be cancelled at any point.
-    async fn take_part(&self, bulletin: Bulletin, kept: &mut BoxFuture<'static, Kept>) {
-        let reporter = self.progress.begin_epoch(bulletin.roster.epoch);
-        let members = bulletin.roster.members(self.node_context.config.spec.peers.len());
-        let (team, _links) = match self.form_team(&bulletin, &members).await {
+    async fn take_part(&self, job_update: JobUpdate, kept: &mut BoxFuture<'static, Kept>) {
+        let reporter = self.progress.begin_epoch(job_update.view.epoch);
+        let members = job_update.view.members(self.node_context.config.spec.peers.len());
+        let (team, _links) = match self.form_team(&job_update, &members).await {
             Ok(team) => (Some(Membership(Arc::new(team))), Vec::new()),
             Err((state, links)) => {
                 reporter.set_state(state);
@@ -109,7 +109,7 @@ impl Epochs {
         };
         if let Some(Membership(team)) = &team {
             let handed_on = (&mut *kept).await;
-            *kept = self.start_program(team.clone(), bulletin.roster, reporter.clone(), handed_on);
+            *kept = self.start_program(team.clone(), job_update.view, reporter.clone(), handed_on);
             let cause = team.interruption().await;
             report(&reporter, &members, cause);
         }
@@ -117,20 +117,21 @@ impl Epochs {
     }
 
     /// Lower node numbers dial higher ones. On failure, gives whom to accuse and the links that were made.
-    async fn form_team(&self, bulletin: &Bulletin, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
-        let (config, epoch, patience) = (&self.node_context.config, bulletin.roster.epoch, bulletin.roster.patience);
+    async fn form_team(&self, job_update: &JobUpdate, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
+        let (config, epoch, patience) =
+            (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
         let grid = Grid::new(members.len(), config.spec.routing);
         let link = |node: usize| async move {
             let linked = async {
                 if node > config.node {
-                    let purpose = Purpose::Link { job: bulletin.job, epoch, from: config.node };
+                    let purpose = Purpose::Link { job: job_update.job, epoch, from: config.node };
                     return rpc::connect(&*self.network, &config.spec.peers[node], purpose)
                         .await
                         .map_err(|it| it.to_string());
                 }
                 let (wish, link) = oneshot::channel();
-                self.lobby.meet(bulletin.job, epoch, node, Meeting::Awaited(wish));
+                self.lobby.meet(job_update.job, epoch, node, Meeting::Awaited(wish));
                 link.await.map_err(|_| "it has moved on".to_owned())
             };
             let linked = timeout(patience, linked).await.unwrap_or_else(|_| Err(format!("none within {patience:.1?}")));
@@ -152,13 +153,13 @@ impl Epochs {
     fn start_program(
         &self,
         team: Arc<Team>,
-        roster: Roster,
+        view: View,
         reporter: Reporter,
         mut kept: Kept,
     ) -> BoxFuture<'static, Kept> {
         let node_context = self.node_context.clone();
         let program = move || {
-            let context = EpochContext::new(node_context, team.clone(), roster, reporter);
+            let context = EpochContext::new(node_context, team.clone(), view, reporter);
             if let Err(cause) = context.and_then(|context| job::assemble(&context, &mut kept)) {
                 team.interrupter().interrupt(cause);
             }

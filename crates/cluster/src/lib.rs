@@ -10,7 +10,7 @@
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `store` | Saved batches, on this node and on a second, and the pledges of their digests |
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
-//! | `protocol` | What is said, and the ledger |
+//! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
 //! | `memory` | What a node needs, and how it divides what it has |
 //! | `config`, `source` | What a job is, and where its reads come from |
@@ -35,7 +35,7 @@ pub use memory::{Workload, mebibytes};
 pub use node::Node;
 pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
-pub use protocol::ledger::{Command, Ledger, Outcome};
+pub use protocol::job_state::{Command, JobState, Outcome};
 pub use protocol::messages::Phase;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use source::{Declared, Extent, FileFacts, Source, Supply};

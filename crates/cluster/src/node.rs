@@ -26,7 +26,7 @@ use crate::job::context::{NodeContext, QueryIndex, RunStats};
 use crate::memory::Workload;
 use crate::out;
 use crate::platform::Platform;
-use crate::protocol::ledger::{Ledger, Outcome};
+use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::GATHERING;
 use crate::protocol::{Care, Purpose, Request, Response};
 use crate::rpc::{self, Caller};
@@ -45,7 +45,7 @@ const MOST_BATCHES: u64 = 1 << 26;
 pub struct Node {
     context: Arc<NodeContext>,
     platform: Platform,
-    council: Arc<dyn Council<Ledger>>,
+    council: Arc<dyn Council<JobState>>,
     leader: Arc<Leader>,
     follower: Follower,
     lobby: Arc<Lobby>,
@@ -62,7 +62,7 @@ impl Node {
     pub async fn start_with(
         config: Config,
         platform: Platform,
-        council: impl FnOnce(thresh_council::Config, Arc<dyn Peers>, Arc<dyn Slate>) -> Arc<dyn Council<Ledger>>,
+        council: impl FnOnce(thresh_council::Config, Arc<dyn Peers>, Arc<dyn Slate>) -> Arc<dyn Council<JobState>>,
     ) -> io::Result<Arc<Self>> {
         let config = Arc::new(config);
         let (own, incarnation) = (platform.clone(), config.incarnation);
@@ -83,12 +83,12 @@ impl Node {
         let council_file = Arc::new(CouncilFile::open(platform.clone())?);
         let council = council(seat, Arc::new(CouncilCalls(caller.clone())), council_file.clone());
 
-        let (gauges, bulletin) = (Arc::new(Gauges::default()), watch::Sender::default());
+        let (gauges, job_update) = (Arc::new(Gauges::default()), watch::Sender::default());
         let context = Arc::new(NodeContext {
             config: config.clone(),
             store,
             network: platform.network.clone(),
-            bulletin: bulletin.subscribe(),
+            job_update: job_update.subscribe(),
             gauges: gauges.clone(),
             scheduler: platform.scheduler.clone(),
             budget: Arc::new(Workload::of(&config, 0).budget(config.memory, &config.spill_dir)),
@@ -111,7 +111,7 @@ impl Node {
             council_file,
             caller,
             progress,
-            bulletin,
+            job_update,
             job: OnceLock::new(),
         };
         Ok(Arc::new(Self { context, platform, council, leader, follower, lobby: Arc::default() }))
@@ -126,18 +126,18 @@ impl Node {
             progress: self.follower.progress.clone(),
         };
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(self.leader.clone().run(self.context.bulletin.clone()));
-        tasks.spawn(self.follower.diary.clone().keep(self.context.bulletin.clone()));
+        tasks.spawn(self.leader.clone().run(self.context.job_update.clone()));
+        tasks.spawn(self.follower.diary.clone().keep(self.context.job_update.clone()));
         tasks.spawn(epochs.run());
         let peers = &self.context.config.spec.peers;
         let outcome = self.follower.run(seeds(peers)).await;
         if outcome == Outcome::Published {
-            out::unmark(&self.context.config, self.context.bulletin.borrow().job);
+            out::unmark(&self.context.config, self.context.job_update.borrow().job);
         }
         on_end(&outcome);
         let is_voter = self.council.watch().borrow().voters.contains(&(self.context.config.node as u32));
         if is_voter && peers.len() > 1 {
-            let was_turned_away = self.context.bulletin.borrow().edition == 0;
+            let was_turned_away = self.context.job_update.borrow().version == 0;
             tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
         }
         outcome
@@ -146,8 +146,8 @@ impl Node {
     /// A node that misses the end of a job that serves lookups cannot tell it from a loss, and fails. So those that are
     /// absent, perhaps only just reconnected, get as long as a link may be silent.
     fn lingering(&self) -> Duration {
-        let roster = &self.context.bulletin.borrow().roster;
-        if self.context.config.spec.serve && !roster.absent.is_empty() { roster.patience.max(LINGER) } else { LINGER }
+        let view = &self.context.job_update.borrow().view;
+        if self.context.config.spec.serve && !view.absent.is_empty() { view.link_timeout.max(LINGER) } else { LINGER }
     }
 
     /// Serves a connection from another node or a client.
@@ -163,9 +163,9 @@ impl Node {
         let context = &self.context;
         match request {
             Request::Ping => Response::Done,
-            Request::Bulletin => Response::Bulletin(context.bulletin.borrow().clone()),
+            Request::JobUpdate => Response::JobUpdate(context.job_update.borrow().clone()),
             Request::Council(message) => Response::Council(self.council.handle(message.into()).await.into()),
-            Request::Beat(beat) => self.leader.beat(*beat).await,
+            Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
             Request::Status => self.direct(self.leader.status()),
             Request::StillSubmitting => self.direct(self.leader.tell(Event::ClientSeen)),
             Request::Stop => self.direct(self.leader.stop()),
@@ -210,8 +210,8 @@ impl Node {
 
     /// Only voters hear of the leader from the council. Without this, a client could ask hundreds of nodes in vain.
     fn direct(&self, answer: Response) -> Response {
-        let heard = self.context.bulletin.borrow();
-        let is_news = heard.edition != 0 && heard.leader != self.context.config.node;
+        let heard = self.context.job_update.borrow();
+        let is_news = heard.version != 0 && heard.leader != self.context.config.node;
         match answer {
             Response::NotLeader(None) if is_news => Response::NotLeader(Some(heard.leader)),
             answer => answer,
@@ -237,9 +237,9 @@ impl Node {
     }
 
     async fn await_trust(&self, epoch: u64) -> bool {
-        let mut bulletins = self.context.bulletin.clone();
-        let news = bulletins.wait_for(|it| it.roster.trusted == epoch || it.roster.epoch > epoch);
-        matches!(timeout(DESK_WAIT, news).await, Ok(Ok(latest)) if latest.roster.trusted == epoch)
+        let mut job_updates = self.context.job_update.clone();
+        let news = job_updates.wait_for(|it| it.view.trusted == epoch || it.view.epoch > epoch);
+        matches!(timeout(DESK_WAIT, news).await, Ok(Ok(latest)) if latest.view.trusted == epoch)
     }
 
     async fn hold_copy(&self, stamp: Stamp, batch: Bytes, care: Care) -> Response {
@@ -260,8 +260,8 @@ impl Node {
         write: impl FnOnce(Duration) -> F,
     ) -> Response {
         let (is_member, limit) = {
-            let heard = self.context.bulletin.borrow();
-            (heard.admitted && heard.roster.epoch == epoch, heard.roster.disk_patience())
+            let heard = self.context.job_update.borrow();
+            (heard.admitted && heard.view.epoch == epoch, heard.view.disk_timeout())
         };
         match if is_member { write(limit).await } else { Ok(false) } {
             Ok(true) => Response::Done,

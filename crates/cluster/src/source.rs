@@ -141,7 +141,7 @@ impl Declared {
         facts.likely_text_bytes() / 2
     }
 
-    /// Batches belong to one job alone. Only its ledger has the time of modification by which a change to the middle of
+    /// Batches belong to one job alone. Only its job state has the time of modification by which a change to the middle of
     /// a file is noticed, and nothing is known of a stream beforehand.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
         match &self.supply {

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
-use crate::protocol::ledger::Outcome;
-use crate::protocol::messages::{Bulletin, LEAST_PATIENCE};
+use crate::protocol::job_state::Outcome;
+use crate::protocol::messages::{JobUpdate, LEAST_LINK_TIMEOUT};
 use crate::protocol::status::Status;
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
@@ -43,7 +43,7 @@ pub struct Client {
     patience: Duration,
     /// Whom to ask next: the leader, if it is known.
     contact: AtomicUsize,
-    bulletin: Mutex<Option<Arc<Bulletin>>>,
+    job_update: Mutex<Option<Arc<JobUpdate>>>,
     directory: Mutex<Option<Arc<Directory>>>,
 }
 
@@ -84,8 +84,8 @@ impl Client {
     /// `peers` is the job's own list. Connections are made when they are needed.
     pub fn new(network: Arc<dyn Network>, peers: &[String], patience: Duration) -> Self {
         let [caller, bulk] = [(); 2].map(|()| Caller::new(network.clone(), peers));
-        let (bulletin, directory) = Default::default();
-        Self { caller, bulk, nodes: peers.len(), patience, contact: AtomicUsize::new(0), bulletin, directory }
+        let (job_update, directory) = Default::default();
+        Self { caller, bulk, nodes: peers.len(), patience, contact: AtomicUsize::new(0), job_update, directory }
     }
 
     /// How the job stands.
@@ -128,25 +128,25 @@ impl Client {
         }
     }
 
-    /// A bulletin of a job that has a team and has not failed. If `stale` is the one that is known, asks for another.
-    async fn bulletin(&self, stale: Option<&Arc<Bulletin>>) -> Result<Arc<Bulletin>, ClientError> {
-        let known = self.bulletin.lock().clone();
+    /// A job update of a job that has a team and has not failed. If `stale` is the one that is known, asks for another.
+    async fn job_update(&self, stale: Option<&Arc<JobUpdate>>) -> Result<Arc<JobUpdate>, ClientError> {
+        let known = self.job_update.lock().clone();
         if let Some(fresh) = self.unless_stale(&known, stale) {
             return Ok(fresh);
         }
-        let is_recent = no_older_than(known.map_or(0, |known| known.roster.epoch));
+        let is_recent = no_older_than(known.map_or(0, |known| known.view.epoch));
         // A job that is run again after it has ended keeps its epoch, and has no members at first.
         let has_team =
-            |it: &Bulletin| it.roster.epoch > 0 && is_recent(it.roster.epoch) && it.roster.absent.len() < self.nodes;
+            |it: &JobUpdate| it.view.epoch > 0 && is_recent(it.view.epoch) && it.view.absent.len() < self.nodes;
         let accept = |answer: &Response| match answer {
-            Response::Bulletin(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(it.clone())),
+            Response::JobUpdate(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(it.clone())),
             _ => None,
         };
-        let latest = self.ask(&Request::Bulletin, accept).await?;
+        let latest = self.ask(&Request::JobUpdate, accept).await?;
         if let Some(Outcome::Failed(reason) | Outcome::BadInput(reason)) = &latest.outcome {
             return Err(ClientError::Refused(format!("the job has failed: {reason}")));
         }
-        Ok(self.bulletin.lock().insert(latest).clone())
+        Ok(self.job_update.lock().insert(latest).clone())
     }
 
     /// Gives what is known, unless that is what has proved stale. Then the next question goes to another node: the
@@ -168,5 +168,5 @@ impl Client {
 /// over at first. But old disks can set the whole job back, and acting on a stale answer only costs time.
 fn no_older_than(known: u64) -> impl Fn(u64) -> bool {
     let began = Instant::now();
-    move |epoch| epoch >= known || began.elapsed() > LEAST_PATIENCE
+    move |epoch| epoch >= known || began.elapsed() > LEAST_LINK_TIMEOUT
 }

@@ -33,8 +33,9 @@ impl Client {
 
     /// Finds one of the streams that the job was started with.
     pub async fn stream(&self, name: &str) -> Result<Submission<'_>, ClientError> {
-        let bulletin = self.bulletin(None).await?;
-        let streams = || bulletin.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
+        let job_update = self.job_update(None).await?;
+        let streams =
+            || job_update.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
         let source = streams().find(|source| source.declared.name == name).ok_or_else(|| {
             let names: Vec<_> = streams().map(|source| &source.declared.name).collect();
             ClientError::Refused(format!(
@@ -54,23 +55,23 @@ impl Submission<'_> {
     /// Resolves once the batch is saved.
     pub async fn submit(&self, ordinal: u64, batch: &Batch) -> Result<(), ClientError> {
         let (client, id) = (self.client, BatchId { source: self.source.id, ordinal });
-        let (mut attempts, mut bulletin) = (client.attempts(), client.bulletin(None).await?);
+        let (mut attempts, mut job_update) = (client.attempts(), client.job_update(None).await?);
         loop {
-            let members = bulletin.roster.members(client.nodes);
-            let request = Request::Submit { epoch: bulletin.roster.epoch, id, batch: batch.bytes().clone() };
+            let members = job_update.view.members(client.nodes);
+            let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
             match client.bulk.call_within(attempts.limit(SAVING), members[registrar(id, members.len())], &request).await
             {
                 Ok(Response::Done) => return Ok(()),
                 answer => attempts.after(answer).await?,
             }
-            bulletin = client.bulletin(Some(&bulletin)).await?;
+            job_update = client.job_update(Some(&job_update)).await?;
         }
     }
 
     /// Says that the stream consists of these batches, all of which have been saved.
     pub async fn close(&self, extent: Extent) -> Result<(), ClientError> {
         let (client, source) = (self.client, &self.source);
-        let members = client.bulletin(None).await?.roster.members(client.nodes);
+        let members = client.job_update(None).await?.view.members(client.nodes);
         let request = Request::Reach(source.id);
         // The job would find this out too, but only after the stream had been closed for good.
         let answers = join_all(members.iter().map(|&node| client.caller.call_within(PROMPT, node, &request))).await;

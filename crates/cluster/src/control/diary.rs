@@ -1,7 +1,7 @@
-//! What a node remembers of the ledger, in case old copies of the voters' disks undo it.
+//! What a node remembers of the job state, in case old copies of the voters' disks undo it.
 //!
-//! Every node keeps a [`Recollection`] of what its bulletins show, and tells each new leader, who restores what the ledger
-//! lacks. Only a job with streams has anything in its ledger that cannot be made again, so only there do the notes go
+//! Every node keeps a [`Recollection`] of what its job updates show, and tells each new leader, who restores what the job state
+//! lacks. Only a job with streams has anything in its job state that cannot be made again, so only there do the notes go
 //! to disk. They are a second line of defence: nothing waits for them, and a failure to keep them is no fault.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::platform::Disk;
-use crate::protocol::messages::{Bulletin, Recollection};
+use crate::protocol::messages::{JobUpdate, Recollection};
 use crate::source::Source;
 use crate::store::Store;
 
@@ -32,22 +32,22 @@ impl Diary {
         Self { store, found, heard: Mutex::default() }
     }
 
-    /// All that this node knows of `job`, which is the only one whose bulletins it hears.
+    /// All that this node knows of `job`, which is the only one whose job updates it hears.
     pub fn recollection(&self, job: u64) -> Recollection {
         let mut all = self.heard.lock().clone();
         self.found.iter().filter(|(of, _)| *of == job).for_each(|(_, found)| all.merge(found));
         all
     }
 
-    pub fn hear(&self, bulletin: &Bulletin) {
-        self.heard.lock().merge(&Recollection::of(bulletin));
+    pub fn hear(&self, job_update: &JobUpdate) {
+        self.heard.lock().merge(&Recollection::of(job_update));
     }
 
-    /// Writes down what is heard, for as long as there are bulletins.
-    pub async fn keep(self: Arc<Self>, mut bulletins: watch::Receiver<Bulletin>) {
+    /// Writes down what is heard, for as long as there are job updates.
+    pub async fn keep(self: Arc<Self>, mut job_updates: watch::Receiver<JobUpdate>) {
         let (mut written, mut pages) = (Recollection::default(), PAGES.into_iter().cycle());
-        while bulletins.changed().await.is_ok() {
-            let Bulletin { job, sources, roster, .. } = bulletins.borrow_and_update().clone();
+        while job_updates.changed().await.is_ok() {
+            let JobUpdate { job, sources, view, .. } = job_updates.borrow_and_update().clone();
             let latest = self.recollection(job);
             if latest == written || !sources.is_some_and(|sources| sources.iter().any(Source::is_stream)) {
                 continue;
@@ -56,7 +56,7 @@ impl Diary {
             let needs_sync = latest.closed != written.closed;
             let (page, note) = (pages.next().expect("they go round"), (job, latest.clone()));
             let write = move |store: &Store| store.write_note(page, &note).map(|()| true);
-            if self.store.write(write, needs_sync, roster.disk_patience()).await.is_ok() {
+            if self.store.write(write, needs_sync, view.disk_timeout()).await.is_ok() {
                 written = latest;
             }
         }

@@ -1,6 +1,6 @@
-//! A node's side of the beat: it finds the leader, reports to it, and passes its bulletins on.
+//! A node's side of the beat: it finds the leader, reports to it, and passes its job updates on.
 //!
-//! The leader holds each answer back until there is news or a beat's interval has passed, so news travels at once in
+//! The leader holds each answer back until there is news or a heartbeat's interval has passed, so news travels at once in
 //! both directions. When no answer comes, the node keeps that call open and tries other nodes one after another:
 //! whoever it was last pointed to, then the voters, then everyone.
 
@@ -20,8 +20,8 @@ use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
 use crate::out::Found;
-use crate::protocol::ledger::{Ledger, Outcome};
-use crate::protocol::messages::{Beat, Bulletin, Hello, LEAST_PATIENCE, Report, State, beat_interval};
+use crate::protocol::job_state::{JobState, Outcome};
+use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, LEAST_LINK_TIMEOUT, Report, State, heartbeat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
 use crate::source::hash_of;
@@ -41,19 +41,19 @@ const SECOND: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,
-    pub council: Arc<dyn Council<Ledger>>,
+    pub council: Arc<dyn Council<JobState>>,
     pub council_file: Arc<CouncilFile>,
     pub caller: Arc<Caller>,
     pub progress: Arc<Progress>,
     pub store: Arc<Store>,
     pub found: Found,
     pub diary: Arc<Diary>,
-    pub bulletin: watch::Sender<Bulletin>,
+    pub job_update: watch::Sender<JobUpdate>,
     /// Set by the first leader that answers.
     pub job: OnceLock<u64>,
 }
 
-/// Whom to try for the next bulletin.
+/// Whom to try for the next job update.
 struct Search {
     next: VecDeque<usize>,
     voters: Vec<usize>,
@@ -80,21 +80,21 @@ impl Search {
 impl Follower {
     /// Follows the job to its end.
     pub async fn run(&self, seeds: Vec<usize>) -> Outcome {
-        let mut beats = 0;
+        let mut heartbeats = 0;
         loop {
-            let known = self.bulletin.borrow().clone();
+            let known = self.job_update.borrow().clone();
             let voters = if known.voters.is_empty() { seeds.clone() } else { known.voters.clone() };
-            let leader = (known.edition != 0).then_some(known.leader);
+            let leader = (known.version != 0).then_some(known.leader);
             let search = Search { next: VecDeque::new(), voters, nodes: self.nodes(), stranger: self.config.node };
-            let mut latest = match self.next_bulletin(leader, search, &mut beats).await {
+            let mut latest = match self.next_job_update(leader, search, &mut heartbeats).await {
                 Ok(latest) => latest,
                 Err(reason) => return Outcome::Failed(reason),
             };
             latest.sources = latest.sources.or(known.sources);
             let outcome = latest.outcome.clone();
-            if latest.edition != known.edition {
+            if latest.version != known.version {
                 self.diary.hear(&latest);
-                self.bulletin.send_replace(latest);
+                self.job_update.send_replace(latest);
             }
             if let Some(outcome) = outcome {
                 return outcome;
@@ -102,18 +102,18 @@ impl Follower {
         }
     }
 
-    async fn next_bulletin(
+    async fn next_job_update(
         &self,
         leader: Option<usize>,
         mut search: Search,
-        beats: &mut u64,
-    ) -> Result<Bulletin, String> {
+        heartbeats: &mut u64,
+    ) -> Result<JobUpdate, String> {
         let began = Instant::now();
-        let interval = beat_interval(self.nodes());
+        let interval = heartbeat_interval(self.nodes());
         let mut changes = self.progress.state_changes();
         let mut call = |node, hello| {
-            *beats += 1;
-            self.beat(node, *beats, hello)
+            *heartbeats += 1;
+            self.heartbeat(node, *heartbeats, hello)
         };
         let mut calls: FuturesUnordered<_> = leader.map(|leader| call(leader, false)).into_iter().collect();
         let mut asked: BTreeSet<usize> = leader.into_iter().collect();
@@ -125,7 +125,7 @@ impl Follower {
                 biased;
                 Some((node, answer)) = calls.next() => {
                     match answer {
-                        Ok(Response::Bulletin(latest)) if latest.roster.epoch >= self.bulletin.borrow().roster.epoch => {
+                        Ok(Response::JobUpdate(latest)) if latest.view.epoch >= self.job_update.borrow().view.epoch => {
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => return Err(reason),
@@ -173,12 +173,12 @@ impl Follower {
         seconds: u64,
         search: &Search,
         other_version: Option<&str>,
-    ) -> Option<Result<Bulletin, String>> {
+    ) -> Option<Result<JobUpdate, String>> {
         if seconds < REMINDER_SECONDS {
             return None;
         }
         if self.progress.report().published && !self.config.spec.serve {
-            return Some(Ok(Bulletin { outcome: Some(Outcome::Published), ..self.bulletin.borrow().clone() }));
+            return Some(Ok(JobUpdate { outcome: Some(Outcome::Published), ..self.job_update.borrow().clone() }));
         }
         if let Some(complaint) = other_version {
             return Some(Err(complaint.to_owned()));
@@ -192,9 +192,9 @@ impl Follower {
         None
     }
 
-    async fn beat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
+    async fn heartbeat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
         let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
-        let known = self.bulletin.borrow().clone();
+        let known = self.job_update.borrow().clone();
         let job = self.job.get().copied();
         let hello = hello.then(|| Hello {
             job,
@@ -205,22 +205,23 @@ impl Follower {
             recollection: job.map(|job| self.diary.recollection(job)).unwrap_or_default(),
         });
         let sources_version = known.sources.map(|_| known.sources_version);
-        let is_stuck = self.store.sync_age() > LEAST_PATIENCE || !known.admitted && self.progress.is_program_running();
+        let is_stuck =
+            self.store.sync_age() > LEAST_LINK_TIMEOUT || !known.admitted && self.progress.is_program_running();
         let report = Report { is_stuck, ..self.progress.report() };
-        let beat = Beat {
+        let heartbeat = Heartbeat {
             node: *node,
             incarnation: *incarnation,
             number,
             hello,
             report,
-            edition: known.edition,
+            version: known.version,
             sources_version,
         };
-        let answer = self.caller.call_within(CALL_LIMIT, to, &Request::Beat(Box::new(beat))).await;
+        let answer = self.caller.call_within(CALL_LIMIT, to, &Request::Heartbeat(Box::new(heartbeat))).await;
         let is_broken = answer.as_ref().is_err_and(|error| error.kind() != ErrorKind::TimedOut);
         if is_broken && self.council.watch().borrow().leader == Some(to as u32) && is_gone(&self.caller, to).await {
             self.council.suspect_leader(to as u32);
-        } else if matches!(&answer, Ok(Response::Bulletin(it)) if it.roster.epoch < known.roster.epoch) {
+        } else if matches!(&answer, Ok(Response::JobUpdate(it)) if it.view.epoch < known.view.epoch) {
             // A leader that is behind would answer every beat at once.
             sleep(STAGGER).await;
         }

@@ -14,8 +14,8 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 
 use super::coordinator::{Coordinator, Effect, Event, Unheard};
 use crate::config::Config;
-use crate::protocol::ledger::{Command, Ledger};
-use crate::protocol::messages::{Beat, Bulletin, beat_interval};
+use crate::protocol::job_state::{Command, JobState};
+use crate::protocol::messages::{Heartbeat, JobUpdate, heartbeat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
 use crate::source::{Extent, SourceId};
@@ -27,12 +27,12 @@ const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Leader {
     config: Arc<Config>,
-    council: Arc<dyn Council<Ledger>>,
+    council: Arc<dyn Council<JobState>>,
     caller: Arc<Caller>,
     started: Instant,
     office: Mutex<Option<Office>>,
     /// `None` while this node does not lead.
-    bulletin: watch::Sender<Option<Bulletin>>,
+    job_update: watch::Sender<Option<JobUpdate>>,
     messages: Arc<AtomicU64>,
 }
 
@@ -46,34 +46,34 @@ struct Office {
 impl Leader {
     pub fn new(
         config: Arc<Config>,
-        council: Arc<dyn Council<Ledger>>,
+        council: Arc<dyn Council<JobState>>,
         caller: Arc<Caller>,
         messages: Arc<AtomicU64>,
     ) -> Self {
-        let bulletin = watch::Sender::new(None);
-        Self { config, council, caller, started: Instant::now(), office: Mutex::default(), bulletin, messages }
+        let job_update = watch::Sender::new(None);
+        Self { config, council, caller, started: Instant::now(), office: Mutex::default(), job_update, messages }
     }
 
     /// Takes office whenever the council elects this node. `heard` is what it knows as a follower.
-    pub async fn run(self: Arc<Self>, heard: watch::Receiver<Bulletin>) {
+    pub async fn run(self: Arc<Self>, heard: watch::Receiver<JobUpdate>) {
         let mut standing = self.council.watch();
         loop {
             let Ok(elected) = standing.wait_for(|standing| standing.leading.is_some()).await.map(|it| it.clone())
             else {
                 return;
             };
-            let former = Some(heard.borrow().clone()).filter(|heard| heard.roster.epoch > 0).map(|heard| heard.leader);
+            let former = Some(heard.borrow().clone()).filter(|heard| heard.view.epoch > 0).map(|heard| heard.leader);
             self.serve_term(elected, former, &mut standing).await;
             *self.office.lock() = None;
-            self.bulletin.send_replace(None);
+            self.job_update.send_replace(None);
         }
     }
 
     async fn serve_term(
         &self,
-        elected: Standing<Ledger>,
+        elected: Standing<JobState>,
         former: Option<usize>,
-        standing: &mut watch::Receiver<Standing<Ledger>>,
+        standing: &mut watch::Receiver<Standing<JobState>>,
     ) {
         let term = elected.leading.expect("this node leads");
         let (effects, mut queue) = mpsc::unbounded_channel();
@@ -130,21 +130,21 @@ impl Leader {
         }
     }
 
-    /// Brings the coordinator and the bulletin up to date with the council.
-    fn refresh(&self, standing: &Standing<Ledger>) {
+    /// Brings the coordinator and the job update up to date with the council.
+    fn refresh(&self, standing: &Standing<JobState>) {
         let mut office = self.office.lock();
         let Some(office) = office.as_mut().filter(|office| Some(office.term) == standing.leading) else { return };
-        if !std::ptr::eq(office.coordinator.ledger(), &*standing.ledger) {
+        if !std::ptr::eq(office.coordinator.job_state(), &*standing.ledger) {
             let effects = office.coordinator.on(self.now(), Event::Committed(standing.ledger.clone()));
             office.queue(effects);
         }
-        if office.coordinator.is_council_whole() != standing.is_whole {
+        if office.coordinator.is_raft_group_whole() != standing.is_whole {
             let effects = office.coordinator.on(self.now(), Event::CouncilWhole(standing.is_whole));
             office.queue(effects);
         }
-        let latest = office.coordinator.bulletin(voters(standing));
-        self.bulletin.send_if_modified(|known| {
-            let is_news = known.as_ref().is_none_or(|known| known.edition != latest.edition);
+        let latest = office.coordinator.job_update(voters(standing));
+        self.job_update.send_if_modified(|known| {
+            let is_news = known.as_ref().is_none_or(|known| known.version != latest.version);
             if is_news {
                 *known = Some(latest);
             }
@@ -170,40 +170,40 @@ impl Leader {
         Some(candidates.collect())
     }
 
-    pub async fn beat(&self, beat: Beat) -> Response {
-        let mut bulletin = self.bulletin.subscribe();
-        if bulletin.borrow().is_none() {
-            self.await_election(&mut bulletin).await;
+    pub async fn heartbeat(&self, heartbeat: Heartbeat) -> Response {
+        let mut job_update = self.job_update.subscribe();
+        if job_update.borrow().is_none() {
+            self.await_election(&mut job_update).await;
         }
-        let Beat { node, incarnation, edition, sources_version, .. } = beat;
+        let Heartbeat { node, incarnation, version, sources_version, .. } = heartbeat;
         let taken = self.office.lock().as_mut().map(|office| {
             self.messages.fetch_add(1, Relaxed);
-            office.coordinator.on_beat(self.now(), beat).map(|effects| office.queue(effects))
+            office.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| office.queue(effects))
         });
         match taken {
             None => return self.not_leader(),
-            Some(Err(Unheard::Stranger)) => return self.introduce(&mut bulletin).await,
+            Some(Err(Unheard::Stranger)) => return self.introduce(&mut job_update).await,
             Some(Err(Unheard::Early)) => return Response::NotLeader(None),
             Some(Err(Unheard::OtherJob)) => return self.turn_away(node).await,
             Some(Err(Unheard::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}
         }
-        let news = bulletin.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.edition != edition));
-        // With no news in time, the same bulletin shows that the leader is alive.
-        let _ = timeout(beat_interval(self.config.spec.peers.len()), async { drop(news.await) }).await;
+        let news = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.version != version));
+        // With no news in time, the same job update shows that the leader is alive.
+        let _ = timeout(heartbeat_interval(self.config.spec.peers.len()), async { drop(news.await) }).await;
 
         let office = self.office.lock();
-        let (Some(office), Some(mut latest)) = (office.as_ref(), bulletin.borrow().clone()) else {
+        let (Some(office), Some(mut latest)) = (office.as_ref(), job_update.borrow().clone()) else {
             return self.not_leader();
         };
-        latest.admitted = office.coordinator.ledger().view.members.get(&node) == Some(&incarnation);
+        latest.admitted = office.coordinator.job_state().view.members.get(&node) == Some(&incarnation);
         latest.sources.take_if(|_| sources_version == Some(latest.sources_version));
-        Response::Bulletin(latest)
+        Response::JobUpdate(latest)
     }
 
     /// Names the job to a stranger, which in a new job must wait for the first commit.
-    async fn introduce(&self, bulletin: &mut watch::Receiver<Option<Bulletin>>) -> Response {
-        let founded = bulletin.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.job != 0));
+    async fn introduce(&self, job_update: &mut watch::Receiver<Option<JobUpdate>>) -> Response {
+        let founded = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.job != 0));
         let job = timeout(ELECTION_WAIT, async { founded.await.ok()?.as_ref().map(|latest| latest.job) }).await;
         job.ok().flatten().map_or_else(|| self.not_leader(), Response::Introduce)
     }
@@ -217,13 +217,13 @@ impl Leader {
     }
 
     /// Waits, though not for long, until this node or another leads.
-    async fn await_election(&self, bulletin: &mut watch::Receiver<Option<Bulletin>>) {
+    async fn await_election(&self, job_update: &mut watch::Receiver<Option<JobUpdate>>) {
         let mut standing = self.council.watch();
         let own_rank = self.config.node as u32;
         let elected = async {
             tokio::select! {
                 biased;
-                _ = bulletin.wait_for(Option::is_some) => {}
+                _ = job_update.wait_for(Option::is_some) => {}
                 _ = standing.wait_for(|standing| standing.leader.is_some_and(|leader| leader != own_rank)) => {}
             }
         };
@@ -279,7 +279,7 @@ impl Office {
     }
 }
 
-fn voters(standing: &Standing<Ledger>) -> Vec<usize> {
+fn voters(standing: &Standing<JobState>) -> Vec<usize> {
     standing.voters.iter().map(|&voter| voter as usize).collect()
 }
 

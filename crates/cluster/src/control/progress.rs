@@ -7,7 +7,7 @@ use thresh_exchange::Gauges;
 use tokio::sync::watch;
 
 use crate::platform::Observer;
-use crate::protocol::ledger::Outcome;
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Phase, Report, State};
 
 pub(crate) struct Progress {

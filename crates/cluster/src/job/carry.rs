@@ -33,9 +33,9 @@ pub(super) fn save(
     contigs: &Contigs,
     findings: Findings,
 ) -> Result<(Milestone, Reads)> {
-    let (team, epoch) = (&*context.team, context.roster.epoch);
+    let (team, epoch) = (&*context.team, context.view.epoch);
     let source = hash_of(&(
-        context.node.bulletin.borrow().job,
+        context.node.job_update.borrow().job,
         reads.manifest,
         &context.config().spec.options,
         contigs.k(),

@@ -43,7 +43,7 @@ impl<'a> Copies<'a> {
     pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
         self.send(id, batch.clone(), Care::Write)?;
         let is_in_time =
-            self.context.node.store.put(Stamp { id, epoch: self.context.roster.epoch, first: true }, &batch)?;
+            self.context.node.store.put(Stamp { id, epoch: self.context.view.epoch, first: true }, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }
 

@@ -33,7 +33,7 @@ use self::context::EpochContext;
 use self::count::Table;
 use self::findings::Findings;
 use self::ingest::{Reads, Unchanged};
-use crate::protocol::ledger::Outcome;
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Phase, State};
 
 /// What a node keeps in memory from one epoch to the next.

@@ -115,7 +115,7 @@ pub(super) fn call(context: &EpochContext, holdings: &[Held], pledges: &[Pledge]
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = context.node.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
     let Registrar { register, totals, orders, .. } =
-        Registrar::new(&context.locations, context.roster.epoch, streams, firsts_are_even).decide(claims);
+        Registrar::new(&context.locations, context.view.epoch, streams, firsts_are_even).decide(claims);
 
     let mut roll = Roll { register, ..Roll::default() };
     for (order, id) in send(team, orders)? {

@@ -1,4 +1,4 @@
-//! What a node and its leader tell each other. Neither a beat nor a bulletin grows with the number of nodes.
+//! What a node and its leader tell each other. Neither a heartbeat nor a job update grows with the number of nodes.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,17 +8,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
-use super::ledger::Outcome;
+use super::job_state::Outcome;
 use crate::config::Location;
 use crate::source::{Declared, Extent, Source, SourceId};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);
 /// No link is given up after a shorter silence.
-pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(6);
+pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// The time between a node's beats. It grows with the job so that the leader hears at most a thousand a second.
-pub(crate) fn beat_interval(nodes: usize) -> Duration {
+/// The time between a node's heartbeats. It grows with the job so that the leader hears at most a thousand a second.
+pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
 }
 
@@ -61,11 +61,11 @@ pub(crate) struct Hello {
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
-    /// What it has heard of that job. A ledger from old disks may be behind it.
+    /// What it has heard of that job. A job state from old disks may be behind it.
     pub recollection: Recollection,
 }
 
-/// The facts in the ledger that nodes and clients rely on never to be undone.
+/// The facts in the job state that nodes and clients rely on never to be undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Recollection {
     pub epoch: u64,
@@ -74,10 +74,10 @@ pub(crate) struct Recollection {
 }
 
 impl Recollection {
-    pub fn of(bulletin: &Bulletin) -> Self {
-        let sources = bulletin.sources.iter().flat_map(|sources| sources.iter());
+    pub fn of(job_update: &JobUpdate) -> Self {
+        let sources = job_update.sources.iter().flat_map(|sources| sources.iter());
         let closed = sources.filter_map(|source| Some((source.id, source.closed?))).collect();
-        Self { epoch: bulletin.roster.epoch, trusted: bulletin.roster.trusted, closed }
+        Self { epoch: job_update.view.epoch, trusted: job_update.view.trusted, closed }
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -126,28 +126,28 @@ pub(crate) struct Report {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Beat {
+pub(crate) struct Heartbeat {
     pub node: usize,
     pub incarnation: u64,
     /// Rises with each beat, so that a late one cannot undo a newer.
     pub number: u64,
     pub hello: Option<Hello>,
     pub report: Report,
-    /// The edition of the last bulletin. The answer is held back while it would be the same.
-    pub edition: u64,
+    /// The version of the last job update. The answer is held back while it would be the same.
+    pub version: u64,
     pub sources_version: Option<u64>,
 }
 
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Bulletin {
+pub(crate) struct JobUpdate {
     /// Differs whenever the rest does.
-    pub edition: u64,
+    pub version: u64,
     pub job: u64,
     pub leader: usize,
     /// Where to look if the leader is lost.
     pub voters: Vec<usize>,
-    pub roster: Roster,
+    pub view: View,
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
     pub sources_version: u64,
@@ -159,20 +159,20 @@ pub(crate) struct Bulletin {
 
 /// A view, told by who is not in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct View {
     pub epoch: u64,
     /// Ascending.
     pub absent: Vec<usize>,
-    pub patience: Duration,
+    pub link_timeout: Duration,
     pub spans_hosts: bool,
     /// The latest epoch whose team was allowed to acknowledge batches, or 0. It may come to be this one.
     pub trusted: u64,
 }
 
-impl Roster {
+impl View {
     /// How long saving a batch may take. A busy disk is slower than any link.
-    pub fn disk_patience(&self) -> Duration {
-        4 * self.patience.max(LEAST_PATIENCE)
+    pub fn disk_timeout(&self) -> Duration {
+        4 * self.link_timeout.max(LEAST_LINK_TIMEOUT)
     }
 
     /// The node number of each rank of the team.

@@ -3,7 +3,7 @@
 //! Every request may be repeated, delayed or overtaken without harm.
 
 pub mod directory;
-pub mod ledger;
+pub mod job_state;
 pub mod messages;
 pub mod status;
 
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
-use self::messages::{Beat, Bulletin};
+use self::messages::{Heartbeat, JobUpdate};
 use self::status::Status;
 use crate::source::{BatchId, Extent, Pledge, SourceId, hash_of};
 
@@ -49,11 +49,11 @@ pub(crate) enum Request {
     /// To any node: is it there?
     Ping,
     /// To any node: the latest that it has heard from the leader.
-    Bulletin,
+    JobUpdate,
     /// Between members of the council.
     Council(Bytes),
     /// To the leader, from a node.
-    Beat(Box<Beat>),
+    Heartbeat(Box<Heartbeat>),
     /// To the leader.
     Status,
     /// To the leader, from a client that has more reads to come.
@@ -89,7 +89,7 @@ pub(crate) enum Response {
     NotLeader(Option<usize>),
     /// The leader does not know this node: beat again, with a hello. A node that has no job yet takes this one.
     Introduce(u64),
-    Bulletin(Bulletin),
+    JobUpdate(JobUpdate),
     Council(Bytes),
     Status(Box<Status>),
     Reach(u64),

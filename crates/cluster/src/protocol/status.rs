@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
-use super::ledger::Outcome;
+use super::job_state::Outcome;
 use super::messages::Phase;
 
 /// What `thresh status` shows.
@@ -16,7 +16,7 @@ pub struct Status {
     /// The members of the council.
     pub voters: Vec<usize>,
     /// Whether all of them can vote. If not, the council survives fewer losses until they have been replaced.
-    pub is_council_whole: bool,
+    pub is_raft_group_whole: bool,
     /// That of the slowest member.
     pub phase: Phase,
     /// The round's k, or 0 before the first round.

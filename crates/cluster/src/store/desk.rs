@@ -26,7 +26,7 @@ pub(crate) struct Desk {
     pub interrupter: Interrupter,
     /// Why this team cannot be trusted to acknowledge batches, if it cannot.
     pub hindrance: Option<String>,
-    /// How many batches those streams have whose last one is known. This outlasts a ledger that is rolled back.
+    /// How many batches those streams have whose last one is known. This outlasts a job state that is rolled back.
     pub lengths: BTreeMap<SourceId, u64>,
     /// The digest under each name that this member registers.
     pub register: Mutex<BTreeMap<BatchId, u64>>,

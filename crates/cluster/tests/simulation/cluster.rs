@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Ledger, Node, Observer, Outcome, Phase, Platform};
+use thresh_cluster::{Client, JobState, Node, Observer, Outcome, Phase, Platform};
 use thresh_council::{Council, RaftCouncil, Standing};
 
 use crate::clients;
@@ -48,7 +48,7 @@ pub struct Cluster {
 #[derive(Default)]
 struct Window {
     place: Option<Place>,
-    council: Option<Arc<dyn Council<Ledger>>>,
+    council: Option<Arc<dyn Council<JobState>>>,
     exit: Option<Result<(), String>>,
 }
 
@@ -178,12 +178,12 @@ impl Cluster {
     }
 
     /// The node that leads in the latest term, and how it sees the council.
-    pub fn leader(&self) -> Option<(Port, Standing<Ledger>)> {
+    pub fn leader(&self) -> Option<(Port, Standing<JobState>)> {
         let standings = self.running.keys().filter_map(|&port| Some((port, self.standing(port)?)));
         standings.filter(|(_, it)| it.leading.is_some()).max_by_key(|(_, it)| it.leading)
     }
 
-    fn standing(&self, node: Port) -> Option<Standing<Ledger>> {
+    fn standing(&self, node: Port) -> Option<Standing<JobState>> {
         Some(self.running.get(&node)?.1.lock().council.as_ref()?.watch().borrow().clone())
     }
 }

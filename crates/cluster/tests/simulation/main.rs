@@ -67,7 +67,7 @@ fn seeds_that_once_failed_pass() {
         ("the partner of a full disk was blamed", &[5586]),
         ("both ends of a broken link were left out", &[5478]),
         ("the job failed while it looked for a broken link", &[2588, 5772]),
-        ("a node kept the sources of a lost ledger", &[3054]),
+        ("a node kept the sources of a lost job_state", &[3054]),
         ("a copy to a partner out of reach waited as if for a disk", &[17775, 18540, 24883]),
         ("a council file that could not be read was written over", &[21471]),
         ("failing disks made a broken link slow to find", &[1304]),

@@ -38,10 +38,10 @@ fn describe(status: &Status) -> String {
             status.epoch
         ),
         format!(
-            "council  {:?}, led by node {}{}",
+            "voters   {:?}, led by node {}{}",
             status.voters,
             status.leader,
-            if status.is_council_whole { "" } else { "; not all of them can vote" }
+            if status.is_raft_group_whole { "" } else { "; not all of them can vote" }
         ),
     ];
     for (label, role) in [("standby", Role::Standby), ("absent", Role::Absent)] {

@@ -77,7 +77,7 @@ fn second_copies_and_voters_are_restored_so_that_node_after_node_can_be_lost() {
     for spot in [Spot::COUNT, Spot::SCATTER, Spot::JOIN, Spot::PUBLISH] {
         let victim = *victims.last().unwrap();
         epoch = job.run_until([victim], spot.after_epoch(epoch));
-        let status = job.await_whole_council();
+        let status = job.await_whole_raft_group();
         let next = status.voters.into_iter().find(|voter| !victims.contains(voter)).unwrap();
         job.hold(next, Spot::START.after_epoch(epoch));
         job.destroy(victim);

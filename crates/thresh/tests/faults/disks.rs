@@ -14,7 +14,7 @@ fn repair_before_the_run(damage: fn(&Job, usize)) {
     job.hold(2, Spot::SCATTER.after_epoch(epoch));
     job.start_all();
     job.await_hold(2);
-    job.await_whole_council();
+    job.await_whole_raft_group();
     job.destroy(2);
     job.survives_losing(&[2]);
 }

@@ -78,7 +78,7 @@ fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
     for _ in 0..3 {
         let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::Publish));
         job.await_status("all serve", |status| status.published && is_whole(status));
-        let leader = job.await_whole_council().leader;
+        let leader = job.await_whole_raft_group().leader;
         let during = look_up(&job);
         job.destroy(leader);
         let after = look_up(&job);
@@ -94,7 +94,7 @@ fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
 #[test]
 fn a_client_that_is_told_to_wait_finds_its_way_back_to_the_leader() {
     let mut job = serving(6);
-    let voters = job.await_whole_council().voters;
+    let voters = job.await_whole_raft_group().voters;
     let outsider = job.all().find(|node| !voters.contains(node)).unwrap();
     job.run_until([outsider], Spot::COUNT);
     let stopping = thread::spawn(job.stop_among_many(outsider));

@@ -102,7 +102,7 @@ fn it_fails_if_both_copies_of_a_streamed_batch_are_corrupt() {
 }
 
 #[test]
-fn a_minority_of_the_council_says_whom_it_needs_and_fails() {
+fn a_minority_of_the_nodes_says_whom_it_needs_and_fails() {
     for survivor_leads in [true, false] {
         let mut job = Setup { pause_limit: 10, ..Setup::nodes(3) }.start();
         let survivor = if survivor_leads { job.leader() } else { job.followers()[0] };

@@ -14,7 +14,7 @@ fn a_client_goes_on_though_every_node_has_forgotten_its_epoch() {
     for _ in 0..5 {
         job.start_all();
         stream.save([0]);
-        job.await_whole_council();
+        job.await_whole_raft_group();
         job.kill(job.all());
     }
 

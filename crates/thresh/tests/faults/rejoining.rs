@@ -22,7 +22,7 @@ fn rejoin(choose: impl FnOnce(Snapshot, Snapshot) -> Snapshot) {
     job.hold(returner, Spot::COUNT);
     stream.close();
     job.await_hold(returner);
-    let status = job.await_whole_council();
+    let status = job.await_whole_raft_group();
     let victim = if status.leader == returner { (returner + 1) % 3 } else { status.leader };
     job.destroy(victim);
     job.release_all();

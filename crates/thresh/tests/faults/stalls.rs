@@ -58,9 +58,9 @@ fn a_job_that_is_suspended_as_a_whole_loses_nobody() {
     assert_eq!(job.succeeds().per_node.len(), 4, "suspended in epoch {epoch}");
 }
 
-in_every_phase!(the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere:
+in_every_phase!(the_work_of_a_node_that_sends_heartbeats_but_is_stuck_moves_elsewhere:
     in_ingest INGEST, in_scatter SCATTER, in_count COUNT, in_join BEFORE_JOIN, in_publish PUBLISH);
-fn the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere(spot: Spot) {
+fn the_work_of_a_node_that_sends_heartbeats_but_is_stuck_moves_elsewhere(spot: Spot) {
     let mut job = Setup::nodes(3).start();
     job.run_until([1], spot);
     job.survives_losing(&[1]);
@@ -68,7 +68,7 @@ fn the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere(spot: Spot) {
 
 #[test]
 fn the_work_of_a_node_that_is_stuck_in_the_middle_of_join_moves_elsewhere() {
-    the_work_of_a_node_that_beats_but_is_stuck_moves_elsewhere(Spot::AMID_JOIN);
+    the_work_of_a_node_that_sends_heartbeats_but_is_stuck_moves_elsewhere(Spot::AMID_JOIN);
 }
 
 #[test]

@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Coordinator, Effect, Follower, Unheard};
-use crate::protocol::ledger::{Command, Outcome};
-use crate::protocol::messages::{Beat, Hello, Report};
+use crate::protocol::job_state::{Command, Outcome};
+use crate::protocol::messages::{Heartbeat, Hello, Report};
 use crate::source::{Declared, Supply, hash_of};
 
 impl Coordinator {
-    pub fn on_beat(&mut self, now: Duration, beat: Beat) -> Result<Vec<Effect>, Unheard> {
-        let node = beat.node;
-        let is_new = self.followers.get(&node).is_none_or(|known| known.incarnation != beat.incarnation);
+    pub fn on_heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) -> Result<Vec<Effect>, Unheard> {
+        let node = heartbeat.node;
+        let is_new = self.followers.get(&node).is_none_or(|known| known.incarnation != heartbeat.incarnation);
         if is_new {
-            self.welcome(now, node, beat.incarnation, beat.hello.ok_or(Unheard::Stranger)?)?;
+            self.welcome(now, node, heartbeat.incarnation, heartbeat.hello.ok_or(Unheard::Stranger)?)?;
         }
         self.liveness.hear(node, now);
         let was_unchecked = self.followers[&node].inputs.is_some();
         if let Some(inputs) = &self.followers[&node].inputs
-            && self.ledger.declarations.contains_key(&self.slot(node))
+            && self.job_state.declarations.contains_key(&self.slot(node))
         {
             let verdict = self.check_inputs(node, inputs);
             self.followers.get_mut(&node).expect("it is known").inputs = None;
@@ -30,13 +30,13 @@ impl Coordinator {
             return Err(Unheard::Refused(format!("node {node} had another OUT in the job that is running; {remedy}")));
         }
         let follower = &self.followers[&node];
-        if beat.number <= follower.beat_number {
+        if heartbeat.number <= follower.heartbeat_number {
             return Ok(Vec::new());
         }
-        let is_news = follower.report.state != beat.report.state;
-        self.note_movement(node, &beat.report);
+        let is_news = follower.report.state != heartbeat.report.state;
+        self.note_movement(node, &heartbeat.report);
         let follower = self.followers.get_mut(&node).expect("it is known");
-        (follower.beat_number, follower.report) = (beat.number, beat.report);
+        (follower.heartbeat_number, follower.report) = (heartbeat.number, heartbeat.report);
         self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
 
         let mut effects = self.take_complaint(now, node);
@@ -48,7 +48,7 @@ impl Coordinator {
     }
 
     fn welcome(&mut self, now: Duration, node: usize, incarnation: u64, hello: Hello) -> Result<(), Unheard> {
-        let has_predecessor = self.ledger.view.members.contains_key(&node) || self.followers.contains_key(&node);
+        let has_predecessor = self.job_state.view.members.contains_key(&node) || self.followers.contains_key(&node);
         if hello.job.is_none() && has_predecessor && self.outcome() == Some(&Outcome::Published) {
             return Err(Unheard::Early);
         }
@@ -59,12 +59,12 @@ impl Coordinator {
         }
         // A node must know its job before the job counts on it. It could otherwise sleep through the end of this one
         // unawares, and bring its inputs into the next.
-        let (theirs, ours) = hello.job.zip(self.ledger.job).ok_or(Unheard::Stranger)?;
+        let (theirs, ours) = hello.job.zip(self.job_state.job).ok_or(Unheard::Stranger)?;
         if theirs != ours {
             return Err(Unheard::OtherJob);
         }
         self.check_inputs(node, &hello.inputs)?;
-        if self.ledger.view.members.get(&node).is_some_and(|&member| member != incarnation) {
+        if self.job_state.view.members.get(&node).is_some_and(|&member| member != incarnation) {
             self.lose(node, "it was restarted");
             self.strikes.pardon(node);
         }
@@ -72,45 +72,45 @@ impl Coordinator {
         self.last_arrival = now;
         self.recalled.merge(&hello.recollection);
         let (location, out, inputs, report) = (hello.location, hello.out, Some(hello.inputs), Report::default());
-        self.followers.insert(node, Follower { incarnation, location, out, inputs, beat_number: 0, report });
+        self.followers.insert(node, Follower { incarnation, location, out, inputs, heartbeat_number: 0, report });
         Ok(())
     }
 
     /// If so, it may be of the next job in its host's loop, and must not get this one's contigs.
     pub(super) fn has_other_out(&self, node: usize) -> bool {
-        self.ledger.view.outs.get(&node).is_some_and(|&out| out != self.followers[&node].out)
+        self.job_state.view.outs.get(&node).is_some_and(|&out| out != self.followers[&node].out)
     }
 
     fn check_inputs(&self, node: usize, inputs: &[Declared]) -> Result<(), Unheard> {
-        let refusal = if !self.ledger.declarations.contains_key(&self.slot(node)) {
+        let refusal = if !self.job_state.declarations.contains_key(&self.slot(node)) {
             let absent = inputs.iter().find(|input| input.supply == Supply::AbsentFile);
             absent.map(|input| format!("node {node} cannot find `{}`; check the path", input.name))
         } else if inputs.is_empty() && self.config.spec.own_inputs {
             // A blank replacement for a lost host can still do its share of the work.
             None
         } else {
-            self.ledger.changed_input(self.slot(node), inputs).map(|change| {
+            self.job_state.changed_input(self.slot(node), inputs).map(|change| {
                 format!("the inputs are not those that this job began with: {change}; restore them, or start afresh with --force")
             })
         };
         refusal.map_or(Ok(()), |refusal| Err(Unheard::Refused(refusal)))
     }
 
-    /// What the ledger must hold before a team can form.
+    /// What the job state must hold before a team can form.
     pub(super) fn bookkeeping(&self) -> Vec<Command> {
         let mut commands = Vec::new();
-        if self.ledger.job.is_none() {
+        if self.job_state.job.is_none() {
             commands.push(Command::Found(hash_of(&self.config.incarnation)));
         }
-        if self.ledger.outcome.is_some() {
+        if self.job_state.outcome.is_some() {
             commands.push(Command::Restart);
         }
         let undeclared =
-            self.followers.iter().filter(|&(&node, _)| !self.ledger.declarations.contains_key(&self.slot(node)));
+            self.followers.iter().filter(|&(&node, _)| !self.job_state.declarations.contains_key(&self.slot(node)));
         let by_slot: BTreeMap<_, _> =
             undeclared.filter_map(|(&node, it)| Some((self.slot(node), it.inputs.as_ref()?))).collect();
         commands.extend(by_slot.into_iter().map(|(slot, inputs)| Command::Declare(slot, inputs.clone())));
-        let reopened = self.ledger.sources.iter().filter(|source| source.is_open());
+        let reopened = self.job_state.sources.iter().filter(|source| source.is_open());
         commands.extend(reopened.filter_map(|it| Some(Command::Close(it.id, *self.recalled.closed.get(&it.id)?))));
         commands
     }
@@ -121,6 +121,6 @@ impl Coordinator {
 
     pub(super) fn undeclared(&self) -> Vec<u64> {
         let slots = 0..=self.slot(self.nodes() - 1);
-        slots.filter(|slot| !self.ledger.declarations.contains_key(slot)).map(|slot| slot as u64).collect()
+        slots.filter(|slot| !self.job_state.declarations.contains_key(slot)).map(|slot| slot as u64).collect()
     }
 }

@@ -55,7 +55,7 @@ impl Coordinator {
 
     /// The busy members, if the rest must be waiting for them and could do without them.
     fn holding_up(&self) -> Vec<usize> {
-        let (members, busy) = (self.ledger.view.members.len(), self.busy());
+        let (members, busy) = (self.job_state.view.members.len(), self.busy());
         let most = if self.stands_still() { members / 2 } else { (members / 16).max(1) };
         if members <= 2 || busy.len() > most || self.reports().count() < members { Vec::new() } else { busy }
     }

@@ -1,6 +1,6 @@
 //! When a silent node is given up.
 //!
-//! The time-out follows the longest gap lately seen between the beats of a node that turned out to be alive. Time for
+//! The time-out follows the longest gap lately seen between the heartbeats of a node that turned out to be alive. Time for
 //! which the leader itself did not run is not held against anyone. And when many fall silent at once, the likelier
 //! cause is the network or a shared machine, so they get several times as long.
 
@@ -23,8 +23,8 @@ pub(super) struct Liveness {
 }
 
 impl Liveness {
-    pub fn new(now: Duration, beat_interval: Duration) -> Self {
-        let least_timeout = LEAST_TIMEOUT.max(8 * beat_interval);
+    pub fn new(now: Duration, heartbeat_interval: Duration) -> Self {
+        let least_timeout = LEAST_TIMEOUT.max(8 * heartbeat_interval);
         Self { heard: BTreeMap::new(), least_timeout, worst_gap: Duration::ZERO, ticked: now }
     }
 
@@ -81,13 +81,13 @@ mod tests {
 
     const BEAT: Duration = Duration::from_millis(250);
 
-    /// The first time that any of eight nodes is given up, in beats, when node n beats at time t if `beats(n, t)`.
-    fn first_eviction(leader_runs: impl Fn(u32) -> bool, beats: impl Fn(usize, u32) -> bool) -> Option<u32> {
+    /// The first time that any of eight nodes is given up, in heartbeats, when node n heartbeats at time t if `heartbeats(n, t)`.
+    fn first_eviction(leader_runs: impl Fn(u32) -> bool, heartbeats: impl Fn(usize, u32) -> bool) -> Option<u32> {
         let mut liveness = Liveness::new(Duration::ZERO, BEAT);
         (0..400).filter(|&time| leader_runs(time)).find(|&time| {
             liveness.tick(time * BEAT);
             let evicts = !liveness.give_up(time * BEAT).is_empty();
-            (0..8).filter(|&node| beats(node, time)).for_each(|node| liveness.hear(node, time * BEAT));
+            (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * BEAT));
             evicts
         })
     }

@@ -21,8 +21,8 @@ use std::time::Duration;
 use self::liveness::Liveness;
 use self::strikes::Strikes;
 use crate::config::{Config, Location};
-use crate::protocol::ledger::{Command, Ledger};
-use crate::protocol::messages::{Phase, Recollection, Report, beat_interval};
+use crate::protocol::job_state::{Command, JobState};
+use crate::protocol::messages::{Phase, Recollection, Report, heartbeat_interval};
 use crate::source::Declared;
 
 /// A leader is replaced only after a silence, which counts against it as a member too.
@@ -34,8 +34,8 @@ pub(crate) enum Event {
     Gone(usize),
     /// A probe has ended without finding that.
     NotGone(usize),
-    /// The ledger has changed.
-    Committed(Arc<Ledger>),
+    /// The job state has changed.
+    Committed(Arc<JobState>),
     /// Whether every voter now has its seat and answers.
     CouncilWhole(bool),
     /// The last proposal has been committed or refused.
@@ -55,7 +55,7 @@ pub(crate) enum Effect {
     Warn(String),
 }
 
-/// Why a beat was not taken.
+/// Why a heartbeat was not taken.
 pub(crate) enum Unheard {
     /// The node has yet to say hello to this job.
     Stranger,
@@ -71,18 +71,18 @@ struct Follower {
     incarnation: u64,
     location: Location,
     out: u64,
-    /// Until the ledger holds them.
+    /// Until the job state holds them.
     inputs: Option<Vec<Declared>>,
-    beat_number: u64,
+    heartbeat_number: u64,
     report: Report,
 }
 
 pub(crate) struct Coordinator {
     config: Arc<Config>,
     spec: BTreeMap<String, String>,
-    ledger: Arc<Ledger>,
+    job_state: Arc<JobState>,
     followers: BTreeMap<usize, Follower>,
-    /// All that nodes have said they heard from earlier leaders. Only old disks can leave the ledger behind it.
+    /// All that nodes have said they heard from earlier leaders. Only old disks can leave the job state behind it.
     recalled: Recollection,
     liveness: Liveness,
     strikes: Strikes,
@@ -96,7 +96,7 @@ pub(crate) struct Coordinator {
     complaints: Option<(Duration, BTreeSet<usize>)>,
     /// The accused whose probes are under way.
     probing: BTreeSet<usize>,
-    is_council_whole: bool,
+    is_raft_group_whole: bool,
     proposing: bool,
     stopping: bool,
     epoch_began: Duration,
@@ -112,15 +112,20 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     /// Takes over a job. Its members have from now until the time-out to find their new leader.
-    pub fn new(now: Duration, config: Arc<Config>, ledger: Arc<Ledger>, former: Option<usize>) -> (Self, Vec<Effect>) {
-        let mut liveness = Liveness::new(now, beat_interval(config.spec.peers.len()));
-        ledger.view.members.keys().for_each(|&node| liveness.expect(node, now));
-        let former = former.filter(|&node| node != config.node && ledger.view.members.contains_key(&node));
+    pub fn new(
+        now: Duration,
+        config: Arc<Config>,
+        job_state: Arc<JobState>,
+        former: Option<usize>,
+    ) -> (Self, Vec<Effect>) {
+        let mut liveness = Liveness::new(now, heartbeat_interval(config.spec.peers.len()));
+        job_state.view.members.keys().for_each(|&node| liveness.expect(node, now));
+        let former = former.filter(|&node| node != config.node && job_state.view.members.contains_key(&node));
         former.inspect(|&node| liveness.expect(node, now.saturating_sub(FORMER_LEADER_SILENCE)));
         let coordinator = Self {
             spec: config.spec.by_name(),
             config,
-            ledger,
+            job_state,
             followers: BTreeMap::new(),
             recalled: Recollection::default(),
             liveness,
@@ -130,7 +135,7 @@ impl Coordinator {
             departures: BTreeMap::new(),
             complaints: None,
             probing: BTreeSet::new(),
-            is_council_whole: true,
+            is_raft_group_whole: true,
             proposing: false,
             stopping: false,
             epoch_began: now,
@@ -150,8 +155,8 @@ impl Coordinator {
             Event::Tick => warning = self.tick(now),
             Event::Gone(node) => self.lose(node, "its process is gone"),
             Event::NotGone(node) => _ = self.probing.remove(&node),
-            Event::Committed(ledger) => self.adopt(now, ledger),
-            Event::CouncilWhole(is_whole) => self.is_council_whole = is_whole,
+            Event::Committed(job_state) => self.adopt(now, job_state),
+            Event::CouncilWhole(is_whole) => self.is_raft_group_whole = is_whole,
             Event::Answered => self.proposing = false,
             Event::ClientSeen => self.client_seen = now,
             Event::Stop => self.stopping = true,
@@ -168,7 +173,7 @@ impl Coordinator {
         let warning = self.watch_for_hold_ups(now, passed);
         let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
         let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
-        let has_lasted = now - self.epoch_began > 3 * self.ledger.view.patience && !self.stands_still();
+        let has_lasted = now - self.epoch_began > 3 * self.job_state.view.link_timeout && !self.stands_still();
         if is_calm && (reached > self.furthest || has_lasted) {
             self.furthest = self.furthest.max(reached);
             self.troubled_since = None;
@@ -194,7 +199,7 @@ impl Coordinator {
 
         if let Some(outcome) = self.ending(now, regrouping.as_ref().and_then(|(_, faults)| faults.last())) {
             let incarnations = self.followers.values().map(|follower| follower.incarnation);
-            let members = self.ledger.view.members.values().copied();
+            let members = self.job_state.view.members.values().copied();
             commands
                 .push(Command::End(outcome, incarnations.chain(members).chain([self.config.incarnation]).collect()));
         } else if let Some((view, faults)) = regrouping {
@@ -202,7 +207,7 @@ impl Coordinator {
             commands.push(Command::Regroup(view, faults));
             commands.extend(self.forgotten_trust().map(Command::RecallTrust));
         } else if self.is_asked_for_trust() {
-            commands.push(Command::Trust(self.ledger.view.epoch));
+            commands.push(Command::Trust(self.job_state.view.epoch));
         }
         if !commands.is_empty() {
             self.proposing = true;
@@ -212,11 +217,11 @@ impl Coordinator {
     }
 
     fn is_asked_for_trust(&self) -> bool {
-        self.ledger.trusted != self.ledger.view.epoch && self.reports().any(|(_, report)| report.asks_for_trust)
+        self.job_state.trusted != self.job_state.view.epoch && self.reports().any(|(_, report)| report.asks_for_trust)
     }
 
     fn forgotten_trust(&self) -> Option<u64> {
-        Some(self.recalled.trusted).filter(|&epoch| epoch > self.ledger.trusted)
+        Some(self.recalled.trusted).filter(|&epoch| epoch > self.job_state.trusted)
     }
 
     fn nodes(&self) -> usize {
@@ -225,12 +230,12 @@ impl Coordinator {
 
     /// What a member has said of the present epoch.
     fn report_of(&self, node: usize) -> Option<&Report> {
-        let (view, follower) = (&self.ledger.view, self.followers.get(&node)?);
+        let (view, follower) = (&self.job_state.view, self.followers.get(&node)?);
         let is_current = follower.report.epoch == view.epoch && view.members.get(&node) == Some(&follower.incarnation);
         is_current.then_some(&follower.report)
     }
 
     fn reports(&self) -> impl Iterator<Item = (usize, &Report)> {
-        self.ledger.view.members.keys().filter_map(|&node| Some((node, self.report_of(node)?)))
+        self.job_state.view.members.keys().filter_map(|&node| Some((node, self.report_of(node)?)))
     }
 }

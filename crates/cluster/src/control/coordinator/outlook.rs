@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::Coordinator;
-use crate::protocol::ledger::{Ledger, View};
-use crate::protocol::messages::{Bulletin, Phase, Roster};
+use crate::protocol::job_state::{JobState, ViewRecord};
+use crate::protocol::messages::{JobUpdate, Phase, View};
 use crate::protocol::status::{NodeStatus, Pause, Role, Status};
 use crate::source::hash_of;
 
@@ -13,48 +13,48 @@ impl Coordinator {
     pub fn candidates(&self) -> Option<impl Iterator<Item = (usize, u64, &str)>> {
         let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains_key(node);
         let is_known = self.followers.len() == self.nodes()
-            || self.ledger.view.epoch > 0 && self.ledger.view.members.keys().all(is_accounted_for);
+            || self.job_state.view.epoch > 0 && self.job_state.view.members.keys().all(is_accounted_for);
         is_known.then(|| self.followers.iter().map(|(&node, it)| (node, it.incarnation, it.location.host.as_str())))
     }
 
-    pub fn is_council_whole(&self) -> bool {
-        self.is_council_whole
+    pub fn is_raft_group_whole(&self) -> bool {
+        self.is_raft_group_whole
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn job_state(&self) -> &JobState {
+        &self.job_state
     }
 
     /// What every node is told, sources included.
-    pub fn bulletin(&self, voters: Vec<usize>) -> Bulletin {
-        let View { epoch, ref members, patience, spans_hosts, .. } = self.ledger.view;
+    pub fn job_update(&self, voters: Vec<usize>) -> JobUpdate {
+        let ViewRecord { epoch, ref members, link_timeout, spans_hosts, .. } = self.job_state.view;
         let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
-        let (sources_version, outcome) = (self.ledger.sources_version(), self.outcome().cloned());
-        let trusted = self.ledger.trusted;
-        Bulletin {
-            edition: hash_of(&(
+        let (sources_version, outcome) = (self.job_state.sources_version(), self.outcome().cloned());
+        let trusted = self.job_state.trusted;
+        JobUpdate {
+            version: hash_of(&(
                 self.config.incarnation,
-                self.ledger.job,
+                self.job_state.job,
                 epoch,
                 trusted,
                 sources_version,
                 &outcome,
                 &voters,
             )),
-            job: self.ledger.job.unwrap_or_default(),
+            job: self.job_state.job.unwrap_or_default(),
             leader: self.config.node,
             voters,
-            roster: Roster { epoch, absent, patience, spans_hosts, trusted },
+            view: View { epoch, absent, link_timeout, spans_hosts, trusted },
             admitted: false,
             sources_version,
-            sources: (epoch > 0).then(|| self.ledger.sources.clone()),
-            faults: self.ledger.faults.clone(),
+            sources: (epoch > 0).then(|| self.job_state.sources.clone()),
+            faults: self.job_state.faults.clone(),
             outcome,
         }
     }
 
     pub fn status(&self, now: Duration, voters: Vec<usize>) -> Status {
-        let view = &self.ledger.view;
+        let view = &self.job_state.view;
         let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
         let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
         let in_phase =
@@ -73,12 +73,12 @@ impl Coordinator {
             epoch: view.epoch,
             leader: self.config.node,
             voters,
-            is_council_whole: self.is_council_whole,
+            is_raft_group_whole: self.is_raft_group_whole,
             phase,
             k,
             done: in_phase().map(|report| report.done).sum(),
             total: in_phase().map(|report| report.total).sum(),
-            batch_size: self.ledger.sources.first().map_or(0, |source| source.declared.batch_size),
+            batch_size: self.job_state.sources.first().map_or(0, |source| source.declared.batch_size),
             saved: view.epoch > 0 && view.members.keys().all(|&node| self.report_of(node).is_some_and(|it| it.saved)),
             published: self.is_published(),
             open_streams: self.open_streams(),
@@ -86,7 +86,7 @@ impl Coordinator {
             pause: self.pause.clone().map(|reason| Pause { reason, seconds_left: self.time_left(now).as_secs() }),
             outcome: self.outcome().cloned(),
             nodes: (0..self.nodes()).map(node_status).collect(),
-            faults: self.ledger.faults.clone(),
+            faults: self.job_state.faults.clone(),
         }
     }
 }

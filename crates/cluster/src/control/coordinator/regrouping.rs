@@ -9,8 +9,8 @@ use thresh_report::Fault;
 use super::strikes::breakages;
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::protocol::ledger::{Command, Ledger, View};
-use crate::protocol::messages::{GATHERING, LEAST_PATIENCE, State};
+use crate::protocol::job_state::{Command, JobState, ViewRecord};
+use crate::protocol::messages::{GATHERING, LEAST_LINK_TIMEOUT, State};
 
 /// Complaints about one fault come from many nodes, and the culprit is found from them all.
 const SETTLING: Duration = Duration::from_millis(300);
@@ -46,16 +46,16 @@ impl Coordinator {
     }
 
     fn leave_out(&mut self, node: usize, why: &str) {
-        if self.ledger.view.members.contains_key(&node) {
+        if self.job_state.view.members.contains_key(&node) {
             self.lost.entry(node).or_insert_with(|| why.to_owned());
             self.departures.insert(node, self.lost[&node].clone());
         }
     }
 
-    pub(super) fn adopt(&mut self, now: Duration, ledger: Arc<Ledger>) {
-        let is_new_epoch = ledger.view.epoch != self.ledger.view.epoch;
-        self.ledger = ledger;
-        let members = &self.ledger.view.members;
+    pub(super) fn adopt(&mut self, now: Duration, job_state: Arc<JobState>) {
+        let is_new_epoch = job_state.view.epoch != self.job_state.view.epoch;
+        self.job_state = job_state;
+        let members = &self.job_state.view.members;
         if !is_new_epoch {
             return self.lost.retain(|node, _| members.contains_key(node));
         }
@@ -72,12 +72,12 @@ impl Coordinator {
     }
 
     /// The next view, if it is time for one, and the faults that call for it.
-    pub(super) fn regrouping(&mut self, now: Duration, bookkeeping: &[Command]) -> Option<(View, Vec<Fault>)> {
+    pub(super) fn regrouping(&mut self, now: Duration, bookkeeping: &[Command]) -> Option<(ViewRecord, Vec<Fault>)> {
         if !bookkeeping.is_empty() || !self.undeclared().is_empty() || self.is_gathering(now) {
             return None;
         }
         let breakage = if self.lost.is_empty() { self.judge_complaints(now) } else { None };
-        let old = &self.ledger.view;
+        let old = &self.job_state.view;
         // A member that has not found this leader yet is not lost until its time is up.
         let mut members = old.members.clone();
         members.retain(|node, _| !self.lost.contains_key(node));
@@ -98,18 +98,21 @@ impl Coordinator {
             return None;
         }
         // What breaks sooner than any time-out, such as a failing disk, would not be helped by a longer one.
-        let may_have_timed_out = breakage.is_some() && now >= self.epoch_began + old.patience;
-        let patience = next_patience(old.patience, members.len(), may_have_timed_out);
+        let may_have_timed_out = breakage.is_some() && now >= self.epoch_began + old.link_timeout;
+        let link_timeout = next_patience(old.link_timeout, members.len(), may_have_timed_out);
         let spans_hosts = self.spans_hosts();
         let mut outs = if kept == 0 { BTreeMap::new() } else { old.outs.clone() };
         outs.extend(available.map(|(&node, follower)| (node, follower.out)));
-        Some((View { epoch: latest + 1, members, outs, patience, spans_hosts }, self.faults(now, kept, breakage)))
+        Some((
+            ViewRecord { epoch: latest + 1, members, outs, link_timeout, spans_hosts },
+            self.faults(now, kept, breakage),
+        ))
     }
 
     /// Only all of a job's nodes together can show that it has moved to one host. Of those that have never been seen,
     /// the addresses are all that is known.
     fn spans_hosts(&self) -> bool {
-        let (view, peers) = (&self.ledger.view, &self.config.spec.peers);
+        let (view, peers) = (&self.job_state.view, &self.config.spec.peers);
         let hosts: BTreeSet<_> = self.followers.values().map(|follower| &follower.location.host).collect();
         let addresses: BTreeSet<_> = self.followers.keys().map(|&node| host_part(&peers[node])).collect();
         let awaits_host = view.epoch == 0 && peers.iter().any(|peer| !addresses.contains(host_part(peer)));
@@ -155,20 +158,22 @@ impl Coordinator {
     pub(super) fn is_gathering(&self, now: Duration) -> bool {
         let is_afresh = self.followers.values().all(|follower| follower.report.epoch == 0) && self.are_all_newcomers();
         // A seed that started too late for the founding has no seat yet. Until it has, one loss could end the council.
-        let lacks_voter = self.ledger.view.epoch == 0 && !self.is_council_whole;
+        let lacks_voter = self.job_state.view.epoch == 0 && !self.is_raft_group_whole;
         let may_more_come = (self.followers.len() < self.nodes() || lacks_voter) && now < self.last_arrival + GATHERING;
         // One that has come is waited for, however long the council takes to commit its inputs.
         is_afresh && (may_more_come || self.followers.values().any(|follower| follower.inputs.is_some()))
     }
 
     pub(super) fn are_all_newcomers(&self) -> bool {
-        self.followers.iter().all(|(node, follower)| self.ledger.view.members.get(node) != Some(&follower.incarnation))
+        self.followers
+            .iter()
+            .all(|(node, follower)| self.job_state.view.members.get(node) != Some(&follower.incarnation))
     }
 }
 
 /// A link may be silent for longer in a larger team, and half as long again after each time-out among the living.
-fn next_patience(patience: Duration, members: usize, has_timed_out: bool) -> Duration {
-    let least = LEAST_PATIENCE + PATIENCE_PER_MEMBER * members as u32;
-    let wanted = if has_timed_out { patience * 3 / 2 } else { patience };
+fn next_patience(link_timeout: Duration, members: usize, has_timed_out: bool) -> Duration {
+    let least = LEAST_LINK_TIMEOUT + PATIENCE_PER_MEMBER * members as u32;
+    let wanted = if has_timed_out { link_timeout * 3 / 2 } else { link_timeout };
     wanted.clamp(least, 4 * least)
 }

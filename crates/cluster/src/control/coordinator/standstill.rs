@@ -5,7 +5,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::Coordinator;
-use crate::protocol::ledger::{Command, Outcome};
+use crate::protocol::job_state::{Command, Outcome};
 use crate::protocol::messages::State;
 use crate::source::list_numbers;
 
@@ -31,11 +31,11 @@ impl Coordinator {
                 known.unwrap_or_default()
             )
         };
-        if !self.lost.is_empty() || self.ledger.view.members.is_empty() {
+        if !self.lost.is_empty() || self.job_state.view.members.is_empty() {
             return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
         }
         self.reports().find_map(|(_, report)| match &report.state {
-            State::Paused(what) if self.ledger.view.members.len() < self.nodes() => {
+            State::Paused(what) if self.job_state.view.members.len() < self.nodes() => {
                 Some(format!("{what}; {}", missing()))
             }
             State::Paused(what) => Some(what.clone()),
@@ -61,7 +61,7 @@ impl Coordinator {
             })
         } else if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
             // However short the limit, a node that breaks the team gets the two tries that it takes to find it.
-            let least = if self.pause.is_some() { Duration::ZERO } else { 3 * self.ledger.view.patience };
+            let least = if self.pause.is_some() { Duration::ZERO } else { 3 * self.job_state.view.link_timeout };
             let has_had_time = self.troubled_since.is_some_and(|since| now >= since + least);
             (has_had_time && self.time_left(now).is_zero())
                 .then(|| Outcome::Failed(format!("no headway for {limit} s: {reason}")))
@@ -81,7 +81,7 @@ impl Coordinator {
     }
 
     pub(super) fn open_streams(&self) -> Vec<String> {
-        let open = self.ledger.sources.iter().filter(|source| source.is_open());
+        let open = self.job_state.sources.iter().filter(|source| source.is_open());
         open.map(|source| source.declared.name.clone()).collect()
     }
 
@@ -99,7 +99,7 @@ impl Coordinator {
 
     /// How the run that this process belongs to has ended.
     pub fn outcome(&self) -> Option<&Outcome> {
-        let (outcome, incarnations) = self.ledger.outcome.as_ref()?;
+        let (outcome, incarnations) = self.job_state.outcome.as_ref()?;
         incarnations.contains(&self.config.incarnation).then_some(outcome)
     }
 }

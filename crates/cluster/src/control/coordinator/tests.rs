@@ -6,8 +6,8 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::JobSpec;
-use crate::protocol::ledger::Outcome;
-use crate::protocol::messages::{Beat, GATHERING, Hello, State};
+use crate::protocol::job_state::Outcome;
+use crate::protocol::messages::{GATHERING, Heartbeat, Hello, State};
 
 const NODES: usize = 4;
 
@@ -40,7 +40,7 @@ fn config() -> Config {
     }
 }
 
-fn beat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect> {
+fn heartbeat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect> {
     report(coordinator, now, node, Report::default())
 }
 
@@ -58,23 +58,24 @@ fn recall(
     let hello = Hello {
         out: 0,
         recollection,
-        job: coordinator.ledger().job,
+        job: coordinator.job_state().job,
         spec: coordinator.spec.clone(),
         location: Location::default(),
         inputs: vec![],
     };
     let (hello, number) = (Some(hello), 1 + now.as_millis() as u64);
-    let beat = Beat { node, incarnation: node as u64, number, hello, report, edition: 0, sources_version: None };
-    coordinator.on_beat(now, beat).ok().expect("it is welcome")
+    let heartbeat =
+        Heartbeat { node, incarnation: node as u64, number, hello, report, version: 0, sources_version: None };
+    coordinator.on_heartbeat(now, heartbeat).ok().expect("it is welcome")
 }
 
 /// Commits what is proposed, and what follows from that.
 fn commit(coordinator: &mut Coordinator, now: Duration, mut effects: Vec<Effect>) {
     while let Some(effect) = effects.pop() {
         let Effect::Propose(command) = effect else { continue };
-        let mut ledger = coordinator.ledger().clone();
-        ledger.apply(command);
-        effects.extend(coordinator.on(now, Event::Committed(Arc::new(ledger))));
+        let mut job_state = coordinator.job_state().clone();
+        job_state.apply(command);
+        effects.extend(coordinator.on(now, Event::Committed(Arc::new(job_state))));
         effects.extend(coordinator.on(now, Event::Answered));
     }
 }
@@ -93,7 +94,7 @@ fn founded() -> Coordinator {
 fn in_first_epoch() -> Coordinator {
     let mut coordinator = founded();
     for node in (0..NODES).chain(0..NODES) {
-        let proposals = beat(&mut coordinator, Duration::ZERO, node);
+        let proposals = heartbeat(&mut coordinator, Duration::ZERO, node);
         commit(&mut coordinator, Duration::ZERO, proposals);
     }
     tick(&mut coordinator, Duration::ZERO);
@@ -103,15 +104,15 @@ fn in_first_epoch() -> Coordinator {
 #[test]
 fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
     let mut coordinator = founded();
-    let proposals = (0..NODES).flat_map(|node| beat(&mut coordinator, Duration::ZERO, node)).collect();
+    let proposals = (0..NODES).flat_map(|node| heartbeat(&mut coordinator, Duration::ZERO, node)).collect();
     let late = 2 * GATHERING;
     commit(&mut coordinator, late, proposals);
     for node in 0..NODES {
-        let proposals = beat(&mut coordinator, late, node);
+        let proposals = heartbeat(&mut coordinator, late, node);
         commit(&mut coordinator, late, proposals);
         tick(&mut coordinator, late);
     }
-    let view = &coordinator.ledger().view;
+    let view = &coordinator.job_state().view;
     assert_eq!((view.epoch, view.members.len()), (1, NODES));
 }
 
@@ -120,10 +121,10 @@ fn the_first_team_waits_for_no_tick() {
     let mut coordinator = founded();
     for (millis, node) in (0..).zip((0..NODES).chain(0..NODES)) {
         let now = Duration::from_millis(millis);
-        let proposals = beat(&mut coordinator, now, node);
+        let proposals = heartbeat(&mut coordinator, now, node);
         commit(&mut coordinator, now, proposals);
     }
-    assert_eq!(coordinator.ledger().view.members.len(), NODES);
+    assert_eq!(coordinator.job_state().view.members.len(), NODES);
 }
 
 #[test]
@@ -131,11 +132,11 @@ fn a_beat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_l
     let (mut coordinator, at) = (in_first_epoch(), Duration::from_millis);
     let state = State::Broken { accused: vec![3], cause: "it closed the link".to_owned() };
     report(&mut coordinator, at(10), 1, Report { epoch: 1, state, ..Report::default() });
-    beat(&mut coordinator, at(400), 3);
+    heartbeat(&mut coordinator, at(400), 3);
     tick(&mut coordinator, at(400));
     let proposals = coordinator.on(at(410), Event::Gone(3));
     commit(&mut coordinator, at(410), proposals);
-    assert_eq!(Vec::from_iter(coordinator.ledger().faults.iter().map(|fault| fault.node)), [Some(3)]);
+    assert_eq!(Vec::from_iter(coordinator.job_state().faults.iter().map(|fault| fault.node)), [Some(3)]);
 }
 
 #[test]
@@ -145,13 +146,13 @@ fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     for second in 1..60 {
         let (now, is_stuck) = (Duration::from_secs(second), second < 50);
         for node in 0..NODES {
-            let (epoch, state) = (coordinator.ledger().view.epoch, State::AwaitingStreams);
+            let (epoch, state) = (coordinator.job_state().view.epoch, State::AwaitingStreams);
             let own = Report { epoch, state, is_stuck: is_stuck && node == 3, ..Report::default() };
             let proposals = report(&mut coordinator, now, node, own);
             commit(&mut coordinator, now, proposals);
         }
         tick(&mut coordinator, now);
-        assert_eq!(coordinator.ledger().view.members.contains_key(&3), !is_stuck, "after {second} s");
+        assert_eq!(coordinator.job_state().view.members.contains_key(&3), !is_stuck, "after {second} s");
     }
 }
 
@@ -163,7 +164,7 @@ fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_and_trust_from_any_node(
         let recollection = Recollection { epoch, trusted, closed: [].into() };
         let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), recollection);
         commit(&mut coordinator, Duration::ZERO, proposals);
-        assert_eq!((coordinator.ledger().view.epoch, coordinator.ledger().trusted), (epoch + 1, trusted));
+        assert_eq!((coordinator.job_state().view.epoch, coordinator.job_state().trusted), (epoch + 1, trusted));
     }
 }
 
@@ -173,7 +174,7 @@ fn epoch_that_finishes(phase: Phase, step: u64, length: u64) -> Option<u64> {
     let mut coordinator = in_first_epoch();
     let (mut epoch, mut began) = (1, Duration::ZERO);
     for now in (1..2400).map(|quarter| Duration::from_millis(250 * quarter)) {
-        let view = coordinator.ledger().view.clone();
+        let view = coordinator.job_state().view.clone();
         if view.epoch != epoch {
             (epoch, began) = (view.epoch, now);
         }
@@ -210,7 +211,7 @@ fn stand_still(coordinator: &mut Coordinator, stuck: usize) -> Vec<String> {
     let mut warnings = Vec::new();
     for now in (1..240).map(|quarter| Duration::from_millis(250 * quarter)) {
         for node in 0..NODES {
-            let epoch = coordinator.ledger().view.epoch;
+            let epoch = coordinator.job_state().view.epoch;
             let own =
                 Report { epoch, waiting: node >= stuck, is_stuck: node < stuck && epoch > 1, ..Report::default() };
             let proposals = report(coordinator, now, node, own);
@@ -229,11 +230,11 @@ fn stand_still(coordinator: &mut Coordinator, stuck: usize) -> Vec<String> {
 fn members_that_are_stuck_together_are_left_out_or_if_they_are_most_are_named() {
     let mut coordinator = in_first_epoch();
     stand_still(&mut coordinator, 2);
-    assert!(coordinator.ledger().view.members.keys().eq(&[2, 3]));
+    assert!(coordinator.job_state().view.members.keys().eq(&[2, 3]));
 
     let mut coordinator = in_first_epoch();
     let warnings = stand_still(&mut coordinator, 3);
-    assert_eq!(coordinator.ledger().view.epoch, 1);
+    assert_eq!(coordinator.job_state().view.epoch, 1);
     assert!(warnings.len() == 1 && warnings[0].contains("nodes 0-2"), "{warnings:?}");
 }
 
@@ -242,7 +243,7 @@ fn members_that_are_stuck_together_are_left_out_or_if_they_are_most_are_named() 
 fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
     let mut coordinator = in_first_epoch();
     for now in (1..1200).map(|quarter| Duration::from_millis(250 * quarter)) {
-        let view = coordinator.ledger().view.clone();
+        let view = coordinator.job_state().view.clone();
         let state = if view.members.len() == NODES { State::Working } else { State::Paused("batches".to_owned()) };
         for node in 0..NODES {
             let own = Report { epoch: view.epoch, state: state.clone(), waiting: node >= 2, ..Report::default() };

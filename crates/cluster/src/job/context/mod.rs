@@ -20,8 +20,8 @@ pub(crate) use self::run_stats::RunStats;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::platform::{Network, Observer};
-use crate::protocol::ledger::Outcome;
-use crate::protocol::messages::{Bulletin, Phase, Roster, State};
+use crate::protocol::job_state::Outcome;
+use crate::protocol::messages::{JobUpdate, Phase, State, View};
 use crate::rpc::Caller;
 use crate::source::Source;
 use crate::store::Store;
@@ -34,7 +34,7 @@ pub(crate) struct NodeContext {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
     pub network: Arc<dyn Network>,
-    pub bulletin: watch::Receiver<Bulletin>,
+    pub job_update: watch::Receiver<JobUpdate>,
     pub gauges: Arc<Gauges>,
     pub scheduler: Arc<dyn Scheduler>,
     pub budget: Arc<Budget>,
@@ -52,7 +52,7 @@ pub(crate) struct NodeContext {
 impl NodeContext {
     /// As last heard from the leader.
     pub fn sources(&self) -> Arc<Vec<Source>> {
-        self.bulletin.borrow().sources.clone().unwrap_or_default()
+        self.job_update.borrow().sources.clone().unwrap_or_default()
     }
 }
 
@@ -60,7 +60,7 @@ impl NodeContext {
 pub(crate) struct EpochContext {
     pub node: Arc<NodeContext>,
     pub team: Arc<Team>,
-    pub roster: Roster,
+    pub view: View,
     /// The node number of each rank.
     pub members: Vec<usize>,
     pub locations: Vec<Location>,
@@ -70,23 +70,23 @@ pub(crate) struct EpochContext {
 
 impl EpochContext {
     /// The whole team must call this.
-    pub fn new(node: Arc<NodeContext>, team: Arc<Team>, roster: Roster, reporter: Reporter) -> Result<Self> {
-        let members = roster.members(node.config.spec.peers.len());
+    pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
+        let members = view.members(node.config.spec.peers.len());
         let locations = team.all_gather(node.config.location.clone())?;
         let [caller, prober] = [(); 2].map(|()| Caller::new(node.network.clone(), &node.config.spec.peers));
         let copier = Copier {
             caller,
             prober,
-            patience: roster.patience,
-            epoch: roster.epoch,
+            patience: view.link_timeout,
+            epoch: view.epoch,
             rank: team.rank(),
             members: members.clone(),
             seating: Seating::of(&locations),
             partners: partners(team.rank(), &locations),
             turns: Turns::default(),
-            limit: roster.disk_patience(),
+            limit: view.disk_timeout(),
         };
-        Ok(Self { node, team, roster, members, locations, copier: Arc::new(copier), reporter })
+        Ok(Self { node, team, view, members, locations, copier: Arc::new(copier), reporter })
     }
 
     pub fn config(&self) -> &Config {
@@ -95,13 +95,13 @@ impl EpochContext {
 
     /// Whether the job has two hosts, and this team has one.
     pub fn lacks_second_host(&self) -> bool {
-        self.roster.spans_hosts && !Location::span_hosts(&self.locations)
+        self.view.spans_hosts && !Location::span_hosts(&self.locations)
     }
 
     pub fn enter(&self, k: usize, phase: Phase) {
-        tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.roster.epoch);
+        tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.view.epoch);
         self.reporter.enter(k, phase);
-        self.node.run_stats.lock().enter(k, phase, self.roster.epoch, self.team.time_at_barriers());
+        self.node.run_stats.lock().enter(k, phase, self.view.epoch, self.team.time_at_barriers());
     }
 
     pub fn barrier(&self) -> Result<()> {

@@ -13,7 +13,7 @@ use thresh_table::{Plan, Reservation, Shortage};
 
 use crate::job::context::EpochContext;
 use crate::memory::{Workload, mebibytes};
-use crate::protocol::ledger::Outcome;
+use crate::protocol::job_state::Outcome;
 
 /// A node that is short of memory asks for this much more than it has worked out, since that is an estimate.
 const MARGIN_PERCENT: u64 = 10;

@@ -293,8 +293,7 @@ impl Table {
 
     fn serve_lookups(&self, context: &EpochContext, plan: Arc<Plan>, counted: &Counted) {
         let owners = counted.owners.iter().map(|&rank| context.members[rank] as u32).collect();
-        let directory =
-            Directory { epoch: context.roster.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
+        let directory = Directory { epoch: context.view.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
         let shards =
             self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
         *context.node.query_index.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));

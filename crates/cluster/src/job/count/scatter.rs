@@ -142,7 +142,7 @@ pub(super) fn scatter<const W: usize>(
     let is_needed = |number| !itinerary.destinations_for(number).ends.is_empty();
     let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
 
-    let id = (context.roster.epoch, reads.manifest, plan.k());
+    let id = (context.view.epoch, reads.manifest, plan.k());
     let backlog = Backlog::new(id, batches.iter().map(|&(number, _)| number));
     *context.node.backlog.lock() = Some(backlog.clone());
     let held = reads.to_assist.iter().copied().filter(|&(_, number, _)| is_needed(number));

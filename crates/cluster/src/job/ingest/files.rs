@@ -12,7 +12,7 @@ use super::census::{Census, Errand};
 use crate::job::context::EpochContext;
 use crate::job::copies::Copies;
 use crate::memory::Workload;
-use crate::protocol::ledger::Outcome;
+use crate::protocol::job_state::Outcome;
 use crate::source::{BatchId, Declared, Extent, FileFacts, Source, Supply};
 
 /// Sampling a file with this much text takes under a hundredth of the time of reading it.

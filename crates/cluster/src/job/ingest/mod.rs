@@ -24,8 +24,8 @@ use self::census::Census;
 use crate::job::context::EpochContext;
 use crate::job::copies::Copies;
 use crate::job::roll::{self, Roll};
-use crate::protocol::ledger::Outcome;
-use crate::protocol::messages::{Bulletin, Phase, State};
+use crate::protocol::job_state::Outcome;
+use crate::protocol::messages::{JobUpdate, Phase, State};
 use crate::source::{BatchId, Declared, FileFacts, Source, SourceId, Supply, hash_of};
 use crate::store::Held;
 use crate::store::desk::Desk;
@@ -98,7 +98,7 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
 
 /// Looks at this node's `files` again. Gives the copies that it holds, and the team's census of each source.
 fn take_census(context: &EpochContext, sources: &[Source], files: &mut [Declared]) -> Result<(Vec<Held>, Vec<Census>)> {
-    let job = context.node.bulletin.borrow().job;
+    let job = context.node.job_update.borrow().job;
     let mut seen = BTreeMap::new();
     for file in files.iter_mut().filter(|file| file.supply != Supply::Stream) {
         let earlier = if let Supply::File(facts) = file.supply { Some(facts) } else { None };
@@ -171,9 +171,9 @@ fn await_rest(
         return context.sleep(RETRY);
     }
     context.reporter.set_state(State::AwaitingStreams);
-    let mut bulletin = context.node.bulletin.clone();
-    let are_closed = |latest: &Bulletin| !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open);
-    context.team.wait(async { drop(bulletin.wait_for(are_closed).await) })
+    let mut job_update = context.node.job_update.clone();
+    let are_closed = |latest: &JobUpdate| !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open);
+    context.team.wait(async { drop(job_update.wait_for(are_closed).await) })
 }
 
 /// Checks what is held against what each stream was closed with, and against each file that may have changed. The

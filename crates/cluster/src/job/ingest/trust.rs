@@ -1,6 +1,6 @@
 //! Whether a team may acknowledge batches, which it may only if it knows of all that ever were.
 //!
-//! The ledger names one epoch as *trusted*, and only that epoch's team acknowledges anything. To succeed it, a team
+//! The job state names one epoch as *trusted*, and only that epoch's team acknowledges anything. To succeed it, a team
 //!
 //! 1. shows that those of the trusted team whom it has lost are too few to be all the witnesses of any batch;
 //! 2. gives every batch that it knows of enough witnesses among its own members;
@@ -28,14 +28,13 @@ struct Trustees {
 
 /// Says why the team may not know of every batch that has been acknowledged, if it may not. All must call this.
 pub(super) fn hindrance(context: &EpochContext) -> Result<Option<String>> {
-    if context.roster.trusted == 0 || context.roster.absent.is_empty() {
+    if context.view.trusted == 0 || context.view.absent.is_empty() {
         return Ok(None);
     }
-    let note: Option<Trustees> = context.node.store.read_note(&note_name(context, context.roster.trusted))?;
+    let note: Option<Trustees> = context.node.store.read_note(&note_name(context, context.view.trusted))?;
     let intact = Vec::from_iter(note.as_ref().map(|_| context.config().node));
     let (note, intact) = context.team.all_reduce((note, intact), |a, b| (a.0.or(b.0), [a.1, b.1].concat()))?;
-    let awaited =
-        note.map_or_else(|| context.roster.absent.clone(), |note| note.awaited(&intact, &context.roster.absent));
+    let awaited = note.map_or_else(|| context.view.absent.clone(), |note| note.awaited(&intact, &context.view.absent));
     Ok((!awaited.is_empty()).then(|| {
         format!(
             "nodes {} may be the only ones that know of some streamed batches: start them, with empty folders if theirs are lost",
@@ -46,20 +45,20 @@ pub(super) fn hindrance(context: &EpochContext) -> Result<Option<String>> {
 
 /// Becomes a witness of these pledges, and asks for the team to be trusted once all members have. All must call this.
 pub(super) fn earn(context: &EpochContext, pledges: Vec<Pledge>) -> Result<()> {
-    let name = note_name(context, context.roster.epoch);
+    let name = note_name(context, context.view.epoch);
     let trustees = Trustees { members: context.members.clone(), seating: Seating::of(&context.locations) };
     let write = move |store: &Store| {
         pledges.into_iter().try_for_each(|pledge| store.pledge(pledge).map(drop))?;
         store.write_note(&name, &trustees).map(|()| true)
     };
-    context.team.wait(context.node.store.write(write, true, context.roster.disk_patience()))??;
+    context.team.wait(context.node.store.write(write, true, context.view.disk_timeout()))??;
     context.barrier()?;
     context.reporter.ask_for_trust();
     Ok(())
 }
 
 fn note_name(context: &EpochContext, epoch: u64) -> String {
-    format!("team-{:016x}-{epoch}", context.node.bulletin.borrow().job)
+    format!("team-{:016x}-{epoch}", context.node.job_update.borrow().job)
 }
 
 impl Trustees {

@@ -12,7 +12,7 @@ use thresh_rules::format::spectrum_tsv;
 use super::manifest::Manifest;
 use crate::job::context::EpochContext;
 use crate::out::{self, CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST, MARK};
-use crate::protocol::ledger::Outcome;
+use crate::protocol::job_state::Outcome;
 
 pub(super) const PART_PREFIX: &str = "part-";
 const SPECTRUM: &str = "spectrum.tsv";
@@ -29,7 +29,7 @@ pub(super) fn draft_summaries(context: &EpochContext, spectrum: &Spectrum, manif
         write_synced(&draft(context, MANIFEST), serde_json::to_vec_pretty(manifest)?)?;
     }
     if context.config().spec.serve {
-        let job = context.node.bulletin.borrow().job;
+        let job = context.node.job_update.borrow().job;
         write_synced(&draft(context, MARK), out::mark(context.config(), job))?;
     }
     Ok(())
@@ -79,7 +79,7 @@ pub(super) fn clear_earlier(context: &EpochContext, kind: &str) -> io::Result<()
     let out = &context.config().out;
     for name in fs::read_dir(out)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok()) {
         let epoch = name.strip_prefix(kind).and_then(|rest| rest.split_once('-')?.0.parse::<u64>().ok());
-        if epoch.is_some_and(|epoch| epoch < context.roster.epoch) {
+        if epoch.is_some_and(|epoch| epoch < context.view.epoch) {
             // Another host that shares the folder may have been quicker.
             let _ = fs::remove_file(out.join(name));
         }
@@ -88,7 +88,7 @@ pub(super) fn clear_earlier(context: &EpochContext, kind: &str) -> io::Result<()
 }
 
 fn epoch_prefix(context: &EpochContext, kind: &str) -> String {
-    format!("{kind}{}-", context.roster.epoch)
+    format!("{kind}{}-", context.view.epoch)
 }
 
 /// Every member would meet the same trouble with a shared folder, so it ends the job, which can then be resumed.

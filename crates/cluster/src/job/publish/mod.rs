@@ -80,7 +80,7 @@ fn put_in_place(context: &EpochContext, manifest: &Manifest, run: &Run, spectrum
     }
     context.barrier()?;
     // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
-    if reveals && context.roster.absent.is_empty() {
+    if reveals && context.view.absent.is_empty() {
         folder::clear_earlier(context, PART_PREFIX).map_err(fail)?;
     }
     Ok(())

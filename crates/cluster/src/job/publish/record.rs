@@ -58,7 +58,7 @@ pub(super) fn describe(
         hottest: findings.tally.hottest.clone(),
         wall_seconds: run_stats.started.elapsed().as_secs_f64(),
         phases: run_stats.phases.clone(),
-        faults: node_context.bulletin.borrow().faults.clone(),
+        faults: node_context.job_update.borrow().faults.clone(),
         per_node,
     })
 }
@@ -66,7 +66,7 @@ pub(super) fn describe(
 fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
     let (team, node_context) = (&*context.team, &*context.node);
     let mut run_stats = node_context.run_stats.lock();
-    run_stats.end_phase(context.roster.epoch, team.time_at_barriers());
+    run_stats.end_phase(context.view.epoch, team.time_at_barriers());
     let (cpu, peak_rss_bytes) = resources_used();
     let Config { node, memory, .. } = *context.config();
     if peak_rss_bytes > memory {

@@ -43,7 +43,7 @@ impl Files {
 
 impl Sink for Files {
     fn accept(&self, from: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        // OUT may be on a slow file server, and the threads that serve links also send this node's beats.
+        // OUT may be on a slow file server, and the threads that serve links also send this node's heartbeats.
         let mut written = Ok(());
         self.scheduler.step_aside(&mut || written = self.by_sender[&from].write_all_at(bytes, offset));
         written
@@ -141,7 +141,7 @@ fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
 /// One host may have to sync what all have written, so this is not held against it as lag. It has a limit of its own.
 fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
-    let limit = 2 * context.roster.disk_patience() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
+    let limit = 2 * context.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
     let syncing = context.node.scheduler.offload(move || files.iter().try_for_each(|file| file.sync_data()));
     let hung = |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", context.config().out.display()));
     context

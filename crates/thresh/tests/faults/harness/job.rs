@@ -278,14 +278,14 @@ impl Job {
     #[track_caller]
     pub fn await_first_team(&self) {
         self.all().for_each(|node| _ = self.await_hold(node));
-        self.await_whole_council();
+        self.await_whole_raft_group();
     }
 
     /// Until then, one more loss may be one too many.
     #[track_caller]
-    pub fn await_whole_council(&self) -> Status {
+    pub fn await_whole_raft_group(&self) -> Status {
         let is_running = |voter: &usize| self.nodes.contains_key(voter);
-        self.await_status("the council is whole", |it| it.is_council_whole && it.voters.iter().all(is_running))
+        self.await_status("the council is whole", |it| it.is_raft_group_whole && it.voters.iter().all(is_running))
     }
 
     pub fn leader(&self) -> usize {

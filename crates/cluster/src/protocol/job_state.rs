@@ -9,18 +9,18 @@ use thresh_report::Fault;
 
 use crate::source::{Declared, Extent, Source, SourceId, hash_of};
 
-/// Older faults are forgotten, which bounds the ledger and the bulletins.
+/// Older faults are forgotten, which bounds the job state and the job updates.
 const MOST_FAULTS: usize = 200;
 
 /// The facts that outlive any node, and any restart of the whole job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct JobState {
     /// Drawn when the job is founded.
     pub(crate) job: Option<u64>,
     pub(crate) sources: Arc<Vec<Source>>,
     /// What each node named when it first joined. If all name the same, that is under node 0.
     pub(crate) declarations: BTreeMap<usize, Vec<SourceId>>,
-    pub(crate) view: View,
+    pub(crate) view: ViewRecord,
     /// The latest epoch whose team was allowed to acknowledge batches, or 0.
     pub(crate) trusted: u64,
     pub(crate) faults: Vec<Fault>,
@@ -30,7 +30,7 @@ pub struct Ledger {
 
 /// The team of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct View {
+pub struct ViewRecord {
     /// 0 before the first team.
     pub(crate) epoch: u64,
     /// Each member's node number and incarnation.
@@ -38,7 +38,7 @@ pub struct View {
     /// A digest of the OUT of each node that has been a member since the team was last wholly new.
     pub(crate) outs: BTreeMap<usize, u64>,
     /// How long a link between members may be silent.
-    pub(crate) patience: Duration,
+    pub(crate) link_timeout: Duration,
     /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
     pub(crate) spans_hosts: bool,
 }
@@ -54,7 +54,7 @@ pub enum Outcome {
     Failed(String),
 }
 
-/// A change to the ledger. Applying one twice does no harm.
+/// A change to the job state. Applying one twice does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Gives the job its identity.
@@ -64,7 +64,7 @@ pub enum Command {
     /// Ends a stream.
     Close(SourceId, Extent),
     /// Starts an epoch, because of these faults.
-    Regroup(View, Vec<Fault>),
+    Regroup(ViewRecord, Vec<Fault>),
     /// Lets the team of this epoch acknowledge batches, unless another has followed it.
     Trust(u64),
     /// Records that this earlier team was allowed to, which old disks had undone.
@@ -77,7 +77,7 @@ pub enum Command {
     All(Vec<Command>),
 }
 
-impl thresh_council::Ledger for Ledger {
+impl thresh_council::Ledger for JobState {
     type Command = Command;
 
     fn apply(&mut self, command: Command) {
@@ -108,7 +108,7 @@ impl thresh_council::Ledger for Ledger {
     }
 }
 
-impl Ledger {
+impl JobState {
     /// Whether it holds a job yet.
     pub fn is_founded(&self) -> bool {
         self.job.is_some()
@@ -131,7 +131,7 @@ impl Ledger {
         self.sources.iter().find(|source| source.id == id)
     }
 
-    /// Differs whenever the sources do, even from those of a ledger that has been lost or rolled back.
+    /// Differs whenever the sources do, even from those of a job state that has been lost or rolled back.
     pub(crate) fn sources_version(&self) -> u64 {
         hash_of(&self.sources.iter().map(|source| (source.id, source.closed)).collect::<Vec<_>>())
     }
