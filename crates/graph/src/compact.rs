@@ -1,6 +1,6 @@
 //! Compaction inside one partition: from its solid k-mers to the pieces of unitigs that its junctions hold together.
 //!
-//! Once the [`mates`] are known, a piece is a walk from an end without a mate to the next such end, and any k-mer that no
+//! Once the [`partners`] are known, a piece is a walk from an end without a partner to the next such end, and any k-mer that no
 //! walk reaches lies on a cycle.
 //!
 //! A piece is open where it stops at a foreign junction. The k-mer there is an open end of exactly one other piece,
@@ -9,7 +9,7 @@
 use thresh_dna::Solid;
 
 use crate::fragments::Fragments;
-use crate::mates::{self, Mates, NONE};
+use crate::partners::{self, NONE, Partners};
 use crate::piece;
 use crate::sequence::Packer;
 
@@ -17,32 +17,33 @@ use crate::sequence::Packer;
 /// a k-mer while it is compacted.
 pub struct Compactor<const W: usize> {
     k: usize,
-    usual: Mates<W>,
+    usual: Partners<W>,
     packer: Packer,
 }
 
 impl<const W: usize> Compactor<W> {
     /// Allocates nothing until it is used.
     pub fn new(k: usize) -> Self {
-        Self { k, usual: Mates::default(), packer: Packer::default() }
+        Self { k, usual: Partners::default(), packer: Packer::default() }
     }
 
     /// Appends the pieces of one partition, given every solid k-mer that touches one of its junctions.
     pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
         assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
         let Self { k, ref mut usual, ref mut packer } = *self;
-        if mates::is_large(solids) {
-            let mates = &mut mates::find_frugally(solids, k);
-            let mut walker = Walker { k, mates, walked: &mut vec![false; solids.len()], packer };
+        if partners::is_large(solids) {
+            let partners = &mut partners::find_frugally(solids, k);
+            let mut walker = Walker { k, partners, walked: &mut vec![false; solids.len()], packer };
             for end in 0..2 * solids.len() {
-                if walker.mates[end] == NONE {
+                if walker.partners[end] == NONE {
                     walker.write_path(solids, end, out);
                 }
             }
             walker.write_cycles(solids, out);
         } else {
             usual.find_quickly(solids, k);
-            let mut walker = Walker { k, mates: &mut usual.mates, walked: &mut vec![false; solids.len()], packer };
+            let mut walker =
+                Walker { k, partners: &mut usual.partners, walked: &mut vec![false; solids.len()], packer };
             usual.starts.iter().for_each(|&start| walker.write_path(solids, start as usize, out));
             walker.write_cycles(solids, out);
         }
@@ -53,7 +54,7 @@ impl<const W: usize> Compactor<W> {
 struct Walker<'a> {
     k: usize,
     /// By end.
-    mates: &'a mut [u32],
+    partners: &'a mut [u32],
     /// By k-mer.
     walked: &'a mut [bool],
     packer: &'a mut Packer,
@@ -71,7 +72,7 @@ impl Walker<'_> {
         if open == [false; 2] {
             piece::write_linear::<W>(&mut out.whole, sequence, total_count, self.k);
         } else {
-            piece::write(&mut out.open, open, total_count, sequence.bases(), sequence.words());
+            piece::write(&mut out.open, open, total_count, sequence.len(), sequence.words());
         }
     }
 
@@ -86,14 +87,14 @@ impl Walker<'_> {
 
     #[cold]
     fn write_cycle<const W: usize>(&mut self, solids: &[Solid<W>], kmer: usize, out: &mut Fragments) {
-        let before = self.mates[2 * kmer];
-        self.mates[before as usize] = NONE;
+        let before = self.partners[2 * kmer];
+        self.partners[before as usize] = NONE;
         let (_, total_count) = self.walk(solids, 2 * kmer);
         let sequence = self.packer.sequence();
-        piece::write_cycle::<W>(&mut out.whole, sequence, sequence.bases() + 1 - self.k, total_count, self.k);
+        piece::write_cycle::<W>(&mut out.whole, sequence, sequence.len() + 1 - self.k, total_count, self.k);
     }
 
-    /// Packs the bases from the end `start` to the next end without a mate. Gives that end, and the total count.
+    /// Packs the bases from the end `start` to the next end without a partner. Gives that end, and the total count.
     #[inline]
     fn walk<const W: usize>(&mut self, solids: &[Solid<W>], start: usize) -> (usize, u64) {
         let first = solids[start / 2].kmer;
@@ -104,9 +105,9 @@ impl Walker<'_> {
             let solid = &solids[entry / 2];
             total_count += solid.count * u64::from(solid.owned);
             self.walked[entry / 2] = true;
-            entry = match self.mates[entry ^ 1] {
+            entry = match self.partners[entry ^ 1] {
                 NONE => return (entry ^ 1, total_count),
-                mate => mate as usize,
+                partner => partner as usize,
             };
             let kmer = solids[entry / 2].kmer;
             let last = (kmer.0[W - 1] >> ((self.k - 1) % 32 * 2)) as u8;

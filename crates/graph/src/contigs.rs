@@ -7,15 +7,15 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
-use crate::census::Census;
-use crate::mail::{self, Routes};
+use crate::checksum::KmerChecksum;
 use crate::piece::Piece;
 use crate::sequence::Word;
+use crate::shuffle::{self, BucketLayout};
 
 /// This node's contiguous range of the sorted contigs.
 pub struct Contigs {
     pub(crate) k: usize,
-    pub(crate) routes: Routes,
+    pub(crate) layout: BucketLayout,
     /// One for each of this node's buckets.
     pub(crate) chunks: Vec<Chunk>,
     pub(crate) join_rounds: u32,
@@ -30,15 +30,15 @@ pub struct Chunk {
 impl Contigs {
     /// Sorts whole contigs, given in lists of records in canonical form.
     pub(crate) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>, join_rounds: u32) -> Result<Self> {
-        let routes = Routes::for_lists(team, &lists)?;
-        let (_, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
+        let layout = BucketLayout::for_lists(team, &lists)?;
+        let (_, arrived) = shuffle::shuffle(team, layout, lists, |list, outbox| {
             Piece::read_all(list).try_for_each(|contig| {
                 let (digest, _) = sort_key::<W>(contig.sequence.kmer(0, k));
                 outbox.push_by_hash(evened(digest), contig.record)
             })
         })?;
         let chunks = team.map(arrived.buckets(), |runs| Ok(Chunk::sorted::<W>(&runs, k)))?;
-        Ok(Self { k, routes, chunks, join_rounds })
+        Ok(Self { k, layout, chunks, join_rounds })
     }
 
     /// The length of their k-mers.
@@ -62,8 +62,8 @@ impl Contigs {
     }
 
     /// The k-mers of this node's contigs, read off their sequences. No other node is involved.
-    pub fn census(&self, team: &Team) -> Result<Census> {
-        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => Census::of::<W>(chunk.contigs(), self.k)));
+    pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
+        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => KmerChecksum::of::<W>(chunk.contigs(), self.k)));
         Ok(team.map(self.chunks.iter().collect(), of_chunk)?.into_iter().sum())
     }
 }

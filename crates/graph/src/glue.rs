@@ -18,18 +18,18 @@
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 
-use crate::mail::{self, Inbox, Outbox, Routes};
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
+use crate::shuffle::{self, BucketLayout, Inbox, Outbox};
 
 /// What the pieces share at their open ends.
 #[derive(Clone, Copy)]
-pub(crate) struct Seams {
+pub(crate) struct OverlapLength {
     k: usize,
     overlap: usize,
 }
 
-impl Seams {
+impl OverlapLength {
     /// A k-mer, as the fragments of two partitions do.
     pub fn kmers(k: usize) -> Self {
         Self { k, overlap: k }
@@ -48,19 +48,19 @@ impl Seams {
             piece::write_linear::<W>(finished, piece.sequence, piece.total_count, k);
             return Ok(());
         }
-        let ends = [Seam::<W>::at(piece, 0, overlap), Seam::at(piece, 1, overlap)];
+        let ends = [OpenEnd::<W>::at(piece, 0, overlap), OpenEnd::at(piece, 1, overlap)];
         if piece.open[0] & piece.open[1] & (ends[0].key == ends[1].key) {
-            let period = piece.sequence.bases() - overlap;
+            let period = piece.sequence.len() - overlap;
             piece::write_cycle::<W>(finished, piece.sequence, period, piece.total_count, k);
             return Ok(());
         }
-        outbox.push_by_hash(Seam::more_urgent(piece.open, ends).hash, piece.record)
+        outbox.push_by_hash(OpenEnd::more_urgent(piece.open, ends).hash, piece.record)
     }
 }
 
 /// One node's state between rounds.
 pub(crate) struct Gluing {
-    seams: Seams,
+    seams: OverlapLength,
     /// Lists of the unitigs that have been finished here.
     finished: Vec<Vec<Word>>,
     arrived: Inbox,
@@ -68,9 +68,9 @@ pub(crate) struct Gluing {
 
 impl Gluing {
     /// Sends the pieces in some lists of records to their first seams.
-    pub fn begin<const W: usize>(team: &Team, seams: Seams, lists: Vec<&[Word]>) -> Result<Self> {
-        let routes = Routes::for_lists(team, &lists)?;
-        let (finished, arrived) = mail::shuffle(team, routes, lists, |list, outbox| {
+    pub fn begin<const W: usize>(team: &Team, seams: OverlapLength, lists: Vec<&[Word]>) -> Result<Self> {
+        let layout = BucketLayout::for_lists(team, &lists)?;
+        let (finished, arrived) = shuffle::shuffle(team, layout, lists, |list, outbox| {
             let mut finished = Vec::new();
             Piece::read_all(list).try_for_each(|piece| seams.dispatch::<W>(&piece, &mut finished, outbox))?;
             Ok(finished)
@@ -81,8 +81,8 @@ impl Gluing {
     /// Runs rounds until no piece is open. Gives the unitigs that were finished on this node, and the number of rounds
     /// that took an exchange.
     pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(Vec<Vec<Word>>, u32)> {
-        let (seams, routes) = (self.seams, self.arrived.routes);
-        let mut waiting = vec![Vec::new(); routes.buckets_per_node];
+        let (seams, layout) = (self.seams, self.arrived.layout);
+        let mut waiting = vec![Vec::new(); layout.buckets_per_node];
         let mut rounds = 0;
         loop {
             let own = (self.arrived.words(), waiting.iter().map(Vec::len).sum::<usize>());
@@ -92,13 +92,14 @@ impl Gluing {
                 break;
             }
             rounds += 1;
-            if routes.carrying(team, (moving + at_rest) as u64).is_light {
+            if layout.with_volume(team, (moving + at_rest) as u64).is_light {
                 self.finish_on_one_node::<W>(team, &waiting)?;
                 break;
             }
             let work = waiting.iter_mut().zip(self.arrived.buckets()).filter(|(_, runs)| !runs.is_empty()).collect();
-            let (finished, arrived) =
-                mail::shuffle(team, routes, work, |(waiting, runs), outbox| meet::<W>(seams, waiting, &runs, outbox))?;
+            let (finished, arrived) = shuffle::shuffle(team, layout, work, |(waiting, runs), outbox| {
+                meet::<W>(seams, waiting, &runs, outbox)
+            })?;
             self.finished.extend(finished.into_iter().filter(|list| !list.is_empty()));
             self.arrived = arrived;
         }
@@ -107,13 +108,13 @@ impl Gluing {
 
     fn finish_on_one_node<const W: usize>(&mut self, team: &Team, waiting: &[Vec<Word>]) -> Result<()> {
         let lists = self.arrived.buckets().into_iter().flatten().chain(waiting.iter().map(Vec::as_slice)).collect();
-        let (_, mut arrived) = mail::shuffle(team, Routes::ONE_BUCKET, lists, |list, outbox| {
+        let (_, mut arrived) = shuffle::shuffle(team, BucketLayout::ONE_BUCKET, lists, |list, outbox| {
             Piece::read_all(list).try_for_each(|piece| outbox.push(0, piece.record))
         })?;
         let mut waiting = Vec::new();
         while !arrived.is_empty() {
             let runs = arrived.buckets().concat();
-            let (finished, next) = mail::shuffle_alone(|outbox| meet::<W>(self.seams, &mut waiting, &runs, outbox))?;
+            let (finished, next) = shuffle::shuffle_alone(|outbox| meet::<W>(self.seams, &mut waiting, &runs, outbox))?;
             self.finished.push(finished);
             arrived = next;
         }
@@ -125,7 +126,7 @@ impl Gluing {
 /// Pairs the pieces that came to a bucket with each other and with those that wait there, and glues the pairs.
 /// Gives the unitigs that this finishes.
 fn meet<const W: usize>(
-    seams: Seams,
+    seams: OverlapLength,
     waiting: &mut Vec<Word>,
     runs: &[&[Word]],
     outbox: &mut Outbox,
@@ -151,14 +152,14 @@ fn meet<const W: usize>(
 
 /// An open end of a piece.
 #[derive(Clone, Copy)]
-struct Seam<const W: usize> {
+struct OpenEnd<const W: usize> {
     /// The bases that the two pieces share, in canonical form.
     key: Kmer<W>,
     hash: u64,
     end: usize,
 }
 
-impl<const W: usize> Seam<W> {
+impl<const W: usize> OpenEnd<W> {
     #[inline]
     fn at(piece: &Piece, end: usize, overlap: usize) -> Self {
         let key = piece.inward::<W>(end, overlap).canonical(overlap);
@@ -190,7 +191,7 @@ impl Pairing {
         assert!(records.len() < 1 << 31, "a bucket is far smaller than 16 GiB");
         let mut offset = 0;
         let visits = Piece::read_all(records).map(|piece| {
-            let seam = Seam::<W>::next(&piece, overlap);
+            let seam = OpenEnd::<W>::next(&piece, overlap);
             let visit = 2 * offset + seam.end as u32;
             offset += piece.record.len() as u32;
             (seam.key, seam.hash as u32, visit)
@@ -228,6 +229,6 @@ fn write_glued(
 ) {
     let (first, second) = (left.sequence.reversed_if(left_end == 0), right.sequence.reversed_if(right_end == 1));
     let open = [left.open[left_end ^ 1], right.open[right_end ^ 1]];
-    let len = first.bases() + second.bases() - overlap;
+    let len = first.len() + second.len() - overlap;
     piece::write(out, open, left.total_count + right.total_count, len, first.followed_by(second, overlap));
 }

@@ -4,7 +4,7 @@ use thresh_exchange::{Result, Team};
 
 use crate::contigs::Contigs;
 use crate::fragments::Fragments;
-use crate::glue::{Gluing, Seams};
+use crate::glue::{Gluing, OverlapLength};
 use crate::sequence::Word;
 
 /// Fragments that have been sent to meet their neighbours.
@@ -16,7 +16,8 @@ pub struct Linked<'a> {
 
 /// Sends each open fragment of this node's shards to the owner of one of its boundary k-mers, in one exchange.
 pub fn link<'a, const W: usize>(team: &Team, k: usize, shards: &[&'a Fragments]) -> Result<Linked<'a>> {
-    let gluing = Gluing::begin::<W>(team, Seams::kmers(k), shards.iter().map(|shard| &shard.open[..]).collect())?;
+    let gluing =
+        Gluing::begin::<W>(team, OverlapLength::kmers(k), shards.iter().map(|shard| &shard.open[..]).collect())?;
     Ok(Linked { k, gluing, whole: shards.iter().map(|shard| &shard.whole[..]).collect() })
 }
 

@@ -4,7 +4,7 @@ use thresh_dna::Kmer;
 
 /// Where an end of a k-mer or of a contig touches the rest of the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Touch<const W: usize> {
+pub(crate) struct JunctionSide<const W: usize> {
     /// The junction, on its lesser strand.
     pub junction: Kmer<W>,
     /// Whether the end leads into that strand, rather than out of it. Never set at a palindrome, which has one side.
@@ -13,7 +13,7 @@ pub(crate) struct Touch<const W: usize> {
     pub palindrome: bool,
 }
 
-impl<const W: usize> Touch<W> {
+impl<const W: usize> JunctionSide<W> {
     /// The touch at the front of a k-mer, given both of its strands.
     #[inline]
     pub fn before(kmer: Kmer<W>, reverse_complement: Kmer<W>, k: usize) -> Self {

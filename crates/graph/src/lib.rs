@@ -10,26 +10,26 @@
 //! order. No node ever holds more than its share, and the text depends on nothing but the set of solid k-mers.
 //!
 //! Beneath the steps, a path of k-mers is a `piece`, which holds a `sequence` and ends at a `junction`. Pieces and the
-//! `visit`s of their ends travel by `mail`, the only module that exchanges. Steps 3 and 4 share `glue`.
+//! `visit`s of their ends travel by `shuffle`, the only module that exchanges. Steps 3 and 4 share `glue`.
 
-mod census;
+mod checksum;
 mod clean;
 mod compact;
 mod contigs;
+mod end_record;
 mod fragments;
 mod glue;
 mod join;
 mod junction;
-mod mail;
-mod mates;
-mod overlaps;
+mod links;
+mod partners;
 mod piece;
 mod printer;
 mod sequence;
-mod visit;
+mod shuffle;
 
-pub use census::Census;
-pub use clean::{Changes, Counts, clean};
+pub use checksum::KmerChecksum;
+pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;
 pub use contigs::{Chunk, Contigs};
 pub use fragments::Fragments;

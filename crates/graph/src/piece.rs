@@ -5,7 +5,7 @@
 //! both follow in a word each.
 
 use thresh_dna::Kmer;
-use thresh_rules::Weight;
+use thresh_rules::Coverage;
 
 use crate::sequence::{Packer, Sequence, Word};
 
@@ -52,7 +52,7 @@ impl<'a> Piece<'a> {
 
     /// Its bases, four to a byte with the first in the lowest bits.
     pub fn packed(&self) -> &'a [u8] {
-        self.record[self.record.len() - self.sequence.bases().div_ceil(32)..].as_flattened()
+        self.record[self.record.len() - self.sequence.len().div_ceil(32)..].as_flattened()
     }
 
     /// The first `len` bases from one end, on the strand that points into the piece.
@@ -63,8 +63,8 @@ impl<'a> Piece<'a> {
 
     /// What the rules judge it by.
     #[inline]
-    pub(crate) fn weight(&self, k: usize) -> Weight {
-        Weight { kmers: (self.sequence.bases() + 1 - k) as u64, total_count: self.total_count }
+    pub(crate) fn weight(&self, k: usize) -> Coverage {
+        Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
     }
 }
 
@@ -92,13 +92,7 @@ pub(crate) fn write(
 #[inline]
 pub(crate) fn write_linear<const W: usize>(out: &mut Vec<Word>, sequence: Sequence, total_count: u64, k: usize) {
     let sort_key = |reverse| thresh_rules::sort_key::<W>(sequence.reversed_if(reverse).kmer(0, k));
-    write(
-        out,
-        [false; 2],
-        total_count,
-        sequence.bases(),
-        sequence.reversed_if(sort_key(true) < sort_key(false)).words(),
-    );
+    write(out, [false; 2], total_count, sequence.len(), sequence.reversed_if(sort_key(true) < sort_key(false)).words());
 }
 
 /// Appends the record of a cycle in canonical form. `sequence` spells its `period` k-mers, and may go on beyond them.

@@ -1,10 +1,10 @@
 //! The text of this node's contigs. The nodes' texts, in order of rank, make up the files.
 
 use thresh_exchange::{Result, Team};
-use thresh_rules::format::{GFA_HEADER, Label, Link};
+use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader};
 
 use crate::contigs::Contigs;
-use crate::overlaps;
+use crate::links;
 use crate::sequence::Sequence;
 
 /// Named contigs. Any thread can write any piece of their text, without other nodes.
@@ -27,7 +27,7 @@ impl<'a> Printer<'a> {
             names.push(next);
             next += chunk.count as u64;
         }
-        let links = if gfa { overlaps::links::<W>(team, contigs, &names, before(team.size()))? } else { Vec::new() };
+        let links = if gfa { links::links::<W>(team, contigs, &names, before(team.size()))? } else { Vec::new() };
         Ok(Self { contigs, first_node: team.rank() == 0, names, links })
     }
 
@@ -66,10 +66,13 @@ impl<'a> Printer<'a> {
         }
     }
 
-    fn labelled(&self, piece: usize) -> impl Iterator<Item = (Label, Sequence<'a>)> {
+    fn labelled(&self, piece: usize) -> impl Iterator<Item = (SequenceHeader, Sequence<'a>)> {
         let k = self.contigs.k;
         (self.names[piece]..).zip(self.contigs.chunks[piece].contigs()).map(move |(name, contig)| {
-            (Label { name, len: contig.sequence.bases() as u64, total_count: contig.total_count, k }, contig.sequence)
+            (
+                SequenceHeader { name, len: contig.sequence.len() as u64, total_count: contig.total_count, k },
+                contig.sequence,
+            )
         })
     }
 }

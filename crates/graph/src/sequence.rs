@@ -22,7 +22,8 @@ impl<'a> Sequence<'a> {
 
     /// The number of bases.
     #[inline]
-    pub fn bases(self) -> usize {
+    #[expect(clippy::len_without_is_empty, reason = "a sequence is never empty")]
+    pub fn len(self) -> usize {
         self.len
     }
 

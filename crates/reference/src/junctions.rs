@@ -32,7 +32,7 @@ impl End {
 
 /// The end of a path, at a junction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Arrival<const W: usize> {
+pub struct EndAtJunction<const W: usize> {
     /// The lesser of its two strands.
     junction: Kmer<W>,
     pub end: End,
@@ -47,7 +47,7 @@ enum Side {
     Both,
 }
 
-impl<const W: usize> Arrival<W> {
+impl<const W: usize> EndAtJunction<W> {
     /// Whether a walk that arrives by this end can leave by `other`, which is at the same junction.
     pub fn leads_to(&self, other: &Self) -> bool {
         self.side != other.side || self.side == Side::Both
@@ -60,7 +60,7 @@ impl<const W: usize> Arrival<W> {
 }
 
 /// The ends of some paths, grouped by junction.
-pub struct Junctions<const W: usize>(Vec<Arrival<W>>);
+pub struct Junctions<const W: usize>(Vec<EndAtJunction<W>>);
 
 impl<const W: usize> Junctions<W> {
     /// `inward` gives the first k-mer of a walk that enters a path by the given end.
@@ -73,7 +73,7 @@ impl<const W: usize> Junctions<W> {
                 std::cmp::Ordering::Equal => Side::Both,
                 std::cmp::Ordering::Greater => Side::After,
             };
-            Arrival { junction: forward.min(reverse), end, side }
+            EndAtJunction { junction: forward.min(reverse), end, side }
         };
         let mut arrivals: Vec<_> = (0..2 * paths).into_par_iter().map(End).map(arrival).collect();
         arrivals.par_sort_unstable();
@@ -81,7 +81,7 @@ impl<const W: usize> Junctions<W> {
     }
 
     /// The ends at each junction.
-    pub fn groups(&self) -> impl ParallelIterator<Item = &[Arrival<W>]> {
+    pub fn groups(&self) -> impl ParallelIterator<Item = &[EndAtJunction<W>]> {
         self.0.par_chunk_by(|a, b| a.junction == b.junction)
     }
 }

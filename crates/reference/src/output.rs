@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use thresh_dna::Spectrum;
-use thresh_rules::format::{GFA_HEADER, Label, Link, spectrum_tsv};
+use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader, spectrum_tsv};
 
 use crate::unitig::Unitig;
 use crate::walk::junctions;
@@ -103,6 +103,6 @@ fn links<const W: usize>(contigs: &[Unitig], k: usize) -> Vec<Link> {
     links
 }
 
-fn label(name: u64, contig: &Unitig, k: usize) -> Label {
-    Label { name, len: contig.bases.len() as u64, total_count: contig.total_count, k }
+fn label(name: u64, contig: &Unitig, k: usize) -> SequenceHeader {
+    SequenceHeader { name, len: contig.bases.len() as u64, total_count: contig.total_count, k }
 }

@@ -2,13 +2,13 @@
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, Spectrum};
-use thresh_rules::{Around, CLEANING_PASSES, Options, Rules, Step, Weight};
+use thresh_rules::{CLEANING_PASSES, Coverage, JunctionCounts, Options, RescueStep, Rules};
 
 use crate::counts::Counts;
 use crate::junctions::End;
 use crate::reads::Reads;
 use crate::unitig::Unitig;
-use crate::walk::{Piece, Single, junctions, unitigs};
+use crate::walk::{CountedKmer, Piece, junctions, unitigs};
 
 pub struct Outcome {
     pub rules: Rules,
@@ -53,37 +53,37 @@ fn carried_kmers<const W: usize>(contigs: &[Unitig], k: usize) -> Vec<Kmer<W>> {
 
 impl<const W: usize> Table<W> {
     /// The k-mers that are solid or carried, each once.
-    fn graph(&self) -> Vec<Single<W>> {
-        let is_solid = |single: &Single<W>| single.count >= self.rules.min_count;
-        let counted = self.counts.iter().map(|(kmer, count)| Single { kmer, count });
-        let carried = self.carried.par_iter().map(|&kmer| Single { kmer, count: self.counts.get(kmer) });
+    fn graph(&self) -> Vec<CountedKmer<W>> {
+        let is_solid = |single: &CountedKmer<W>| single.count >= self.rules.min_count;
+        let counted = self.counts.iter().map(|(kmer, count)| CountedKmer { kmer, count });
+        let carried = self.carried.par_iter().map(|&kmer| CountedKmer { kmer, count: self.counts.get(kmer) });
         counted.filter(is_solid).chain(carried.filter(|single| !is_solid(single))).collect()
     }
 
     /// Looks up the junction at the back of a k-mer.
-    fn after(&self, kmer: Kmer<W>) -> Around {
+    fn after(&self, kmer: Kmer<W>) -> JunctionCounts {
         let k = self.rules.k;
         let touching: [_; 8] = std::array::from_fn(|at| match at as u8 {
             base @ 0..4 => kmer.suffix().predecessor(base, k).canonical(k),
             base => kmer.successor(base - 4, k).canonical(k),
         });
-        Around {
+        JunctionCounts {
             counts: touching.map(|kmer| self.counts.get(kmer)),
             carried: touching.map(|kmer| self.carried.binary_search(&kmer).is_ok()),
         }
     }
 
     /// The k-mers of the bridge that starts after a k-mer, or none.
-    fn bridge(&self, mut kmer: Kmer<W>) -> Vec<Single<W>> {
+    fn bridge(&self, mut kmer: Kmer<W>) -> Vec<CountedKmer<W>> {
         let mut taken = Vec::new();
         loop {
             match self.rules.step(&self.after(kmer), taken.len()) {
-                Step::Take { base, count } => {
+                RescueStep::Take { base, count } => {
                     kmer = kmer.successor(base, self.rules.k);
-                    taken.push(Single { kmer: kmer.canonical(self.rules.k), count });
+                    taken.push(CountedKmer { kmer: kmer.canonical(self.rules.k), count });
                 }
-                Step::Bridge => return taken,
-                Step::Stop => return Vec::new(),
+                RescueStep::Bridge => return taken,
+                RescueStep::Stop => return Vec::new(),
             }
         }
     }
@@ -105,14 +105,16 @@ fn rescue<const W: usize>(mut graph: Vec<Unitig>, table: &Table<W>) -> Vec<Uniti
 
 fn clean<const W: usize>(graph: Vec<Unitig>, rules: &Rules) -> Vec<Unitig> {
     let held = at_either_end::<W>(&graph, rules.k, |unitig, leads_on, rivals| unitig.is_held(leads_on, rivals));
-    let stays = |(unitig, held): (Unitig, bool)| (held || !rules.is_suspect(unitig.weight(rules.k))).then_some(unitig);
+    let stays =
+        |(unitig, held): (Unitig, bool)| (held || !rules.could_be_error(unitig.weight(rules.k))).then_some(unitig);
     unitigs::<W>(&graph.into_iter().zip(held).filter_map(stays).collect::<Vec<_>>(), rules.k)
 }
 
 /// The contigs of the last round that are written.
 pub fn written<const W: usize>(contigs: Vec<Unitig>, rules: &Rules) -> Vec<Unitig> {
-    let doubted =
-        at_either_end::<W>(&contigs, rules.k, |contig, leads_on, rivals| rules.is_doubted(contig, leads_on, rivals));
+    let doubted = at_either_end::<W>(&contigs, rules.k, |contig, leads_on, rivals| {
+        rules.is_likely_error(contig, leads_on, rivals)
+    });
     let stays = |(contig, doubted): (Unitig, bool)| {
         (!doubted && rules.is_long_enough(contig.weight(rules.k))).then_some(contig)
     };
@@ -124,7 +126,7 @@ pub fn written<const W: usize>(contigs: Vec<Unitig>, rules: &Rules) -> Vec<Uniti
 fn at_either_end<const W: usize>(
     graph: &[Unitig],
     k: usize,
-    test: impl Fn(Weight, bool, Vec<Weight>) -> bool + Sync,
+    test: impl Fn(Coverage, bool, Vec<Coverage>) -> bool + Sync,
 ) -> Vec<bool> {
     let weight = |end: End| graph[end.path()].weight(k);
     let junctions = junctions::<W>(graph, k);

@@ -1,7 +1,7 @@
 //! Paths of the graph, and their canonical form.
 
 use thresh_dna::{Kmer, LETTERS};
-use thresh_rules::{Weight, sort_key};
+use thresh_rules::{Coverage, sort_key};
 
 /// The k-mers of a sequence of bases, in order and on its strand.
 pub fn kmers<const W: usize>(bases: impl Iterator<Item = u8>, k: usize) -> impl Iterator<Item = Kmer<W>> {
@@ -26,8 +26,8 @@ impl Unitig {
         self.bases.iter().map(|&base| LETTERS[usize::from(base)]).collect()
     }
 
-    pub fn weight(&self, k: usize) -> Weight {
-        Weight { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
+    pub fn weight(&self, k: usize) -> Coverage {
+        Coverage { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
     }
 
     pub fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {

@@ -18,12 +18,12 @@ pub trait Piece<const W: usize>: Sync {
 }
 
 /// A k-mer of the graph.
-pub struct Single<const W: usize> {
+pub struct CountedKmer<const W: usize> {
     pub kmer: Kmer<W>,
     pub count: u64,
 }
 
-impl<const W: usize> Piece<W> for Single<W> {
+impl<const W: usize> Piece<W> for CountedKmer<W> {
     fn inward(&self, by_last: bool, k: usize) -> Kmer<W> {
         if by_last { self.kmer.reverse_complement(k) } else { self.kmer }
     }
@@ -53,11 +53,11 @@ pub fn junctions<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Junction
 
 /// The maximal unitigs of the k-mers of `pieces`, in canonical form and order.
 pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig> {
-    let mates = Mates::of(pieces, k);
+    let partners = Partners::of(pieces, k);
     let visited: Vec<_> = pieces.iter().map(|_| AtomicBool::new(false)).collect();
     let spell = |start: End| {
         let mut walk = Unitig::default();
-        for entry in mates.walk(start) {
+        for entry in partners.walk(start) {
             assert!(!visited[entry.path()].swap(true, Relaxed), "two unitigs share a k-mer");
             pieces[entry.path()].append_to(&mut walk, entry.is_last(), k);
         }
@@ -65,8 +65,8 @@ pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig
     };
     let inward_key = |end: End| sort_key(pieces[end.path()].inward(end.is_last(), k));
     let is_canonical_start = |&start: &End| {
-        let far_end = || mates.walk(start).last().expect("a walk holds its start").opposite();
-        mates.get(start).is_none() && inward_key(start) < inward_key(far_end())
+        let far_end = || partners.walk(start).last().expect("a walk holds its start").opposite();
+        partners.get(start).is_none() && inward_key(start) < inward_key(far_end())
     };
 
     let ends = (0..pieces.len()).into_par_iter().flat_map_iter(End::both);
@@ -79,29 +79,29 @@ pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig
 }
 
 /// For each end, the end by which its unitig goes on.
-struct Mates(Vec<AtomicUsize>);
+struct Partners(Vec<AtomicUsize>);
 
-impl Mates {
+impl Partners {
     const NONE: usize = usize::MAX;
 
     fn of<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Self {
-        let mates: Vec<_> = (0..2 * pieces.len()).into_par_iter().map(|_| AtomicUsize::new(Self::NONE)).collect();
+        let partners: Vec<_> = (0..2 * pieces.len()).into_par_iter().map(|_| AtomicUsize::new(Self::NONE)).collect();
         junctions(pieces, k).groups().for_each(|group| {
             // An end that leads to itself is at a junction that is its own reverse complement.
             if let [a, b] = group
                 && a.leads_to(b)
                 && !a.leads_to(a)
             {
-                mates[a.end.index()].store(b.end.index(), Relaxed);
-                mates[b.end.index()].store(a.end.index(), Relaxed);
+                partners[a.end.index()].store(b.end.index(), Relaxed);
+                partners[b.end.index()].store(a.end.index(), Relaxed);
             }
         });
-        Self(mates)
+        Self(partners)
     }
 
     fn get(&self, end: End) -> Option<End> {
-        let mate = self.0[end.index()].load(Relaxed);
-        (mate != Self::NONE).then(|| End::both(mate / 2)[mate % 2])
+        let partner = self.0[end.index()].load(Relaxed);
+        (partner != Self::NONE).then(|| End::both(partner / 2)[partner % 2])
     }
 
     /// The end by which each piece is entered, until the unitig stops or comes round.

@@ -11,7 +11,7 @@ pub const GFA_HEADER: &[u8] = b"H\tVN:Z:1.0\n";
 
 /// What is said of a contig besides its letters.
 #[derive(Clone, Copy, Debug)]
-pub struct Label {
+pub struct SequenceHeader {
     /// Its position in the output, from 0.
     pub name: u64,
     /// Its length in bases.
@@ -22,7 +22,7 @@ pub struct Label {
     pub k: usize,
 }
 
-impl Label {
+impl SequenceHeader {
     /// Appends the FASTA header line. The letters follow on one line.
     #[inline]
     pub fn write_fasta_header(&self, out: &mut Vec<u8>) {

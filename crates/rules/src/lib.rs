@@ -27,14 +27,14 @@
 //! 3. **Compact** the *graph*, the k-mers that are solid or carried, into unitigs.
 //! 4. **Rescue.** A walk starts at the junction at each end of each unitig, facing away from it, and asks
 //!    [`Rules::step`] what to do there and at each junction that it comes to. All walks see the graph of step 3, and
-//!    not each other. The k-mers of those that end in [`Step::Bridge`] join the graph with their counts, each once,
+//!    not each other. The k-mers of those that end in [`RescueStep::Bridge`] join the graph with their counts, each once,
 //!    though several walks may find it. Then compact again. A bridge meets the graph only at the ends of unitigs, so
 //!    this joins unitigs and never splits one.
-//! 5. **Clean**, [`CLEANING_PASSES`] times: remove, all at once, the unitigs that are [`Rules::is_suspect`] and of
-//!    which neither end [`Weight::is_held`]; then compact again. That one rule removes tips, the weak sides of
+//! 5. **Clean**, [`CLEANING_PASSES`] times: remove, all at once, the unitigs that are [`Rules::could_be_error`] and of
+//!    which neither end [`Coverage::is_held`]; then compact again. That one rule removes tips, the weak sides of
 //!    bubbles, false connections and islands.
 //! 6. The unitigs that remain are the round's contigs. **Write** those of the last round that pass
-//!    [`Rules::is_long_enough`] and of which neither end [`Rules::is_doubted`], in canonical form, with links only among
+//!    [`Rules::is_long_enough`] and of which neither end [`Rules::is_likely_error`], in canonical form, with links only among
 //!    them. Ends are judged among all of the contigs, written or not.
 //!
 //! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
@@ -49,8 +49,8 @@ mod thresholds;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
-pub use crate::clean::{CLEANING_PASSES, Weight};
-pub use crate::rescue::{Around, RESCUE_STEPS, Step};
+pub use crate::clean::{CLEANING_PASSES, Coverage};
+pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
 
 /// Everything that the result depends on, besides the reads.

@@ -13,7 +13,7 @@ pub const RESCUE_STEPS: usize = 64;
 /// The eight k-mers that touch a junction, on the strand of the walk: the four that enter it, by their first base,
 /// then the four that leave it, by their last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Around {
+pub struct JunctionCounts {
     /// Occurrences in the reads.
     pub counts: [u64; 8],
     /// Whether a contig of the previous round holds it.
@@ -22,7 +22,7 @@ pub struct Around {
 
 /// What a walk does at a junction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum RescueStep {
     /// Take a k-mer, and go to the junction at its other end.
     Take {
         /// The base that follows the junction in that k-mer.
@@ -38,20 +38,20 @@ pub enum Step {
 
 impl Rules {
     /// Decides for a walk that has taken `taken` k-mers. One that does not start at a dead end stops at once.
-    pub fn step(&self, around: &Around, taken: usize) -> Step {
+    pub fn step(&self, around: &JunctionCounts, taken: usize) -> RescueStep {
         let in_graph = |at: usize| around.counts[at] >= self.min_count || around.carried[at];
         let (graph_enters, graph_leaves) = ((0..4).any(in_graph), (4..8).any(in_graph));
         match (taken, graph_enters, graph_leaves) {
-            (1.., false, true) => Step::Bridge,
+            (1.., false, true) => RescueStep::Bridge,
             (0, _, false) | (..RESCUE_STEPS, false, false) => heaviest(&around.counts[4..]),
-            _ => Step::Stop,
+            _ => RescueStep::Stop,
         }
     }
 }
 
 /// Takes the k-mer that was seen more often than each of the others, if there is one.
-fn heaviest(counts: &[u64]) -> Step {
+fn heaviest(counts: &[u64]) -> RescueStep {
     let is_heaviest = |count| counts.iter().filter(|&&other| other >= count).count() == 1;
     let found = (0..).zip(counts).find(|&(_, &count)| is_heaviest(count));
-    found.map_or(Step::Stop, |(base, &count)| Step::Take { base, count })
+    found.map_or(RescueStep::Stop, |(base, &count)| RescueStep::Take { base, count })
 }

@@ -7,7 +7,7 @@
 use thresh_dna::Spectrum;
 
 use crate::Options;
-use crate::thresholds::Shape;
+use crate::thresholds::SpectrumPeak;
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -38,7 +38,7 @@ impl Options {
         if self.unitigs || !self.ks.is_empty() {
             return self.ks.iter().skip(1).copied().collect();
         }
-        let Some(shape) = Shape::of(first_spectrum) else { return Vec::new() };
+        let Some(shape) = SpectrumPeak::of(first_spectrum) else { return Vec::new() };
         let first = self.first_k(&occurrences);
         let coverage_at = |k| expected_coverage(shape, (first, occurrences(first)), (k, occurrences(k)));
         let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
@@ -54,7 +54,7 @@ fn greatest_k(limit: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
 }
 
 /// Scales the coverage measured at one k to a greater one. Each k comes with its occurrences.
-fn expected_coverage(shape: Shape, (measured_k, measured): (usize, u64), (k, occurrences): (usize, u64)) -> u64 {
+fn expected_coverage(shape: SpectrumPeak, (measured_k, measured): (usize, u64), (k, occurrences): (usize, u64)) -> u64 {
     let mut tenths = u128::from(shape.coverage_tenths) * u128::from(occurrences) * 1000 / u128::from(measured);
     // Each further `measured_k` bases spoil the same share of k-mers again, and fewer bases spoil in proportion.
     for start in (measured_k..k).step_by(measured_k) {

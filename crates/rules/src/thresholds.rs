@@ -24,7 +24,7 @@ pub struct Rules {
     /// The greatest mean count of a unitig that cleaning may remove. Anything above is credible.
     pub error_tenths: u64,
     /// The count that one error in a repeat may reach, in millionths of the repeat's own.
-    pub echo_millionths: u64,
+    pub recurrent_error_millionths: u64,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
 }
@@ -32,16 +32,16 @@ pub struct Rules {
 impl Rules {
     /// The rules of the round whose reads have this spectrum.
     pub fn new(options: &Options, k: usize, spectrum: &Spectrum) -> Self {
-        let shape = Shape::of(spectrum);
+        let shape = SpectrumPeak::of(spectrum);
         let (valley, coverage) = shape.map_or((0, 0), |shape| (shape.valley, shape.coverage_tenths));
         // The share of singletons is about that of misread k-mers. One wrong base can misread a k-mer in 3k ways, so
         // each way gets a 3k-th of that share. A 2k-th allows for chance.
-        let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Mass::of(spectrum, ..).occurrences.max(1);
+        let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Totals::of(spectrum, ..).occurrences.max(1);
         Self {
             k,
             min_count: options.min_count.unwrap_or(valley.min(coverage / 30).max(LEAST_MIN_COUNT)),
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
-            echo_millionths: singletons as u64 / (2 * k as u64),
+            recurrent_error_millionths: singletons as u64 / (2 * k as u64),
             min_contig_len: options.min_contig_len,
         }
     }
@@ -49,7 +49,7 @@ impl Rules {
 
 /// A spectrum in which errors and the genome can be told apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Shape {
+pub(crate) struct SpectrumPeak {
     /// The lowest point before the first rise; of a run of empty counts, the first.
     pub valley: u64,
     /// The mean count of the k-mers beyond the valley, without those of high-copy repeats.
@@ -58,39 +58,39 @@ pub(crate) struct Shape {
     pub true_permille: u64,
 }
 
-impl Shape {
+impl SpectrumPeak {
     pub fn of(spectrum: &Spectrum) -> Option<Self> {
         let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
         let (before, _) = spectrum.rows().take_while(|&(count, _)| count < rise).last().unwrap_or_default();
         let valley = (before + 1).min(rise - 1);
-        let beyond = Mass::of(spectrum, valley..);
+        let beyond = Totals::of(spectrum, valley..);
         let mut passed = 0;
         let (median, _) = spectrum.rows().filter(|&(count, _)| count >= valley).find(|&(_, kmers)| {
             passed += u128::from(kmers);
             2 * passed >= beyond.kmers
         })?;
-        let peak = Mass::of(spectrum, valley..=2 * median);
+        let peak = Totals::of(spectrum, valley..=2 * median);
 
         // Where coverage is too low to make a peak, the first rise is a ripple far out in the tail. A real peak may be
         // outnumbered by the errors of very deep reads, or outweighed by satellites, but hardly both.
-        let repeated = Mass::of(spectrum, LEAST_MIN_COUNT..);
+        let repeated = Totals::of(spectrum, LEAST_MIN_COUNT..);
         let is_real = 4 * peak.kmers >= repeated.kmers || 2 * peak.occurrences >= repeated.occurrences;
         is_real.then(|| Self {
             valley,
             coverage_tenths: (10 * peak.occurrences / peak.kmers) as u64,
-            true_permille: (1000 * beyond.occurrences / Mass::of(spectrum, ..).occurrences) as u64,
+            true_permille: (1000 * beyond.occurrences / Totals::of(spectrum, ..).occurrences) as u64,
         })
     }
 }
 
 /// The k-mers whose counts lie in some range.
 #[derive(Default)]
-struct Mass {
+struct Totals {
     kmers: u128,
     occurrences: u128,
 }
 
-impl Mass {
+impl Totals {
     fn of(spectrum: &Spectrum, counts: impl RangeBounds<u64>) -> Self {
         let mut mass = Self::default();
         for (count, kmers) in spectrum.rows().filter(|(count, _)| counts.contains(count)) {

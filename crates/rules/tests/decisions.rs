@@ -1,7 +1,7 @@
 //! Each decision, on spectra and neighbourhoods whose right answer is known.
 
 use thresh_dna::Spectrum;
-use thresh_rules::{Around, Options, RESCUE_STEPS, Rules, Step, Weight};
+use thresh_rules::{Coverage, JunctionCounts, Options, RESCUE_STEPS, RescueStep, Rules};
 
 const DEFAULTS: Options = Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false };
 
@@ -34,11 +34,11 @@ fn series(options: &Options, read_length: usize, depth: f64) -> Vec<usize> {
 }
 
 fn rules(min_count: u64) -> Rules {
-    Rules { k: 31, min_count, error_tenths: 40, echo_millionths: 1000, min_contig_len: 50 }
+    Rules { k: 31, min_count, error_tenths: 40, recurrent_error_millionths: 1000, min_contig_len: 50 }
 }
 
-fn weight(kmers: u64, mean: u64) -> Weight {
-    Weight { kmers, total_count: kmers * mean }
+fn weight(kmers: u64, mean: u64) -> Coverage {
+    Coverage { kmers, total_count: kmers * mean }
 }
 
 #[test]
@@ -62,8 +62,8 @@ fn without_a_valley_the_thresholds_are_the_least() {
 #[test]
 fn the_heterozygous_peak_of_a_diploid_is_credible() {
     let rules = Rules::new(&DEFAULTS, 31, &spectrum(&[(9e7, 0.02), (1e5, 15.0), (1e6, 30.0)]));
-    assert!(rules.is_suspect(weight(31, 3)));
-    assert!(!rules.is_suspect(weight(31, 7)));
+    assert!(rules.could_be_error(weight(31, 3)));
+    assert!(!rules.could_be_error(weight(31, 7)));
 }
 
 #[test]
@@ -90,9 +90,9 @@ fn a_given_series_is_kept() {
 
 #[test]
 fn only_short_and_weak_unitigs_are_suspect() {
-    assert!(rules(2).is_suspect(weight(62, 4)));
-    assert!(!rules(2).is_suspect(weight(63, 4)));
-    assert!(!rules(2).is_suspect(Weight { kmers: 62, total_count: 62 * 4 + 1 }));
+    assert!(rules(2).could_be_error(weight(62, 4)));
+    assert!(!rules(2).could_be_error(weight(63, 4)));
+    assert!(!rules(2).could_be_error(Coverage { kmers: 62, total_count: 62 * 4 + 1 }));
 }
 
 #[test]
@@ -112,11 +112,12 @@ fn the_least_length_is_in_bases() {
 
 #[test]
 fn a_short_contig_is_doubted_as_far_as_a_dead_end_or_a_rival_explains_it() {
-    let is_doubted = |own, leads_on, rival_mean| rules(2).is_doubted(own, leads_on, [own, weight(500, rival_mean)]);
-    assert_eq!([4, 5].map(|mean| is_doubted(weight(31, mean), true, 20)), [true, false]);
-    assert_eq!([5, 6].map(|mean| is_doubted(weight(31, mean), false, 20)), [true, false]);
-    assert_eq!([9, 10].map(|mean| is_doubted(weight(31, mean), true, 5_000)), [true, false]);
-    assert!(!is_doubted(weight(32, 1), false, 5_000), "one wrong base makes no more than k k-mers");
+    let is_likely_error =
+        |own, leads_on, rival_mean| rules(2).is_likely_error(own, leads_on, [own, weight(500, rival_mean)]);
+    assert_eq!([4, 5].map(|mean| is_likely_error(weight(31, mean), true, 20)), [true, false]);
+    assert_eq!([5, 6].map(|mean| is_likely_error(weight(31, mean), false, 20)), [true, false]);
+    assert_eq!([9, 10].map(|mean| is_likely_error(weight(31, mean), true, 5_000)), [true, false]);
+    assert!(!is_likely_error(weight(32, 1), false, 5_000), "one wrong base makes no more than k k-mers");
 }
 
 #[test]
@@ -124,26 +125,26 @@ fn the_echo_of_a_repeat_follows_the_error_rate_with_or_without_a_valley() {
     // Each wrong letter comes a third as often as errors do.
     let expected = 2000 / 3;
     for (depth, k) in [(40.0, 31), (40.0, 127), (25.0, 127)] {
-        let echo = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).echo_millionths;
+        let echo = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).recurrent_error_millionths;
         assert!((expected..2 * expected).contains(&echo), "{echo} at {depth}x and k = {k}");
     }
 }
 
 #[test]
 fn a_walk_goes_from_one_dead_end_to_another_by_the_heaviest_kmers() {
-    let step = |counts, taken| rules(3).step(&Around { counts, ..Around::default() }, taken);
-    assert_eq!(step([9, 0, 0, 0, 0, 1, 2, 0], 0), Step::Take { base: 2, count: 2 });
-    assert_eq!(step([9, 0, 0, 0, 0, 1, 9, 0], 0), Step::Stop, "not a dead end");
-    assert_eq!(step([2, 0, 0, 0, 0, 1, 1, 0], 5), Step::Stop, "ambiguous");
-    assert_eq!(step([2, 0, 0, 0, 0, 0, 0, 0], 5), Step::Stop, "no way on");
-    assert_eq!(step([2, 9, 0, 0, 0, 9, 0, 0], 5), Step::Stop, "the middle of a unitig");
-    assert_eq!(step([2, 9, 0, 0, 0, 1, 0, 0], 5), Step::Stop, "a dead end that faces away");
-    assert_eq!(step([2, 0, 0, 0, 0, 1, 0, 0], RESCUE_STEPS), Step::Stop, "too long");
-    assert_eq!(step([2, 0, 0, 0, 0, 3, 0, 0], RESCUE_STEPS), Step::Bridge);
+    let step = |counts, taken| rules(3).step(&JunctionCounts { counts, ..JunctionCounts::default() }, taken);
+    assert_eq!(step([9, 0, 0, 0, 0, 1, 2, 0], 0), RescueStep::Take { base: 2, count: 2 });
+    assert_eq!(step([9, 0, 0, 0, 0, 1, 9, 0], 0), RescueStep::Stop, "not a dead end");
+    assert_eq!(step([2, 0, 0, 0, 0, 1, 1, 0], 5), RescueStep::Stop, "ambiguous");
+    assert_eq!(step([2, 0, 0, 0, 0, 0, 0, 0], 5), RescueStep::Stop, "no way on");
+    assert_eq!(step([2, 9, 0, 0, 0, 9, 0, 0], 5), RescueStep::Stop, "the middle of a unitig");
+    assert_eq!(step([2, 9, 0, 0, 0, 1, 0, 0], 5), RescueStep::Stop, "a dead end that faces away");
+    assert_eq!(step([2, 0, 0, 0, 0, 1, 0, 0], RESCUE_STEPS), RescueStep::Stop, "too long");
+    assert_eq!(step([2, 0, 0, 0, 0, 3, 0, 0], RESCUE_STEPS), RescueStep::Bridge);
 }
 
 #[test]
 fn a_carried_kmer_is_in_the_graph_whatever_its_count() {
-    let around = Around { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
-    assert_eq!([0, 1].map(|taken| rules(3).step(&around, taken)), [Step::Stop, Step::Bridge]);
+    let around = JunctionCounts { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
+    assert_eq!([0, 1].map(|taken| rules(3).step(&around, taken)), [RescueStep::Stop, RescueStep::Bridge]);
 }

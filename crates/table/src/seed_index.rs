@@ -11,7 +11,7 @@
 use std::io;
 
 use thresh_dna::Kmer;
-use thresh_rules::Around;
+use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
 use crate::instructions::Instructions;
@@ -160,7 +160,7 @@ pub struct JunctionFinder<'a, const W: usize> {
     /// Of crowded seeds, by hash.
     variants: HashMap<u64, Vec<Variant>>,
     /// What was found at crowded seeds, by the seed's hash and its place in the junction.
-    crowds: HashMap<(u64, usize), HashMap<Kmer<W>, Around>>,
+    crowds: HashMap<(u64, usize), HashMap<Kmer<W>, JunctionCounts>>,
 }
 
 impl<'a, const W: usize> JunctionFinder<'a, W> {
@@ -169,7 +169,7 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     }
 
     /// The k-mers that touch a junction, on the strand given.
-    pub fn around(&mut self, junction: Kmer<W>) -> Around {
+    pub fn around(&mut self, junction: Kmer<W>) -> JunctionCounts {
         Instructions::best().run(
             #[inline(always)]
             || self.around_both_strands(junction),
@@ -177,22 +177,22 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     }
 
     #[inline(always)]
-    fn around_both_strands(&mut self, junction: Kmer<W>) -> Around {
+    fn around_both_strands(&mut self, junction: Kmer<W>) -> JunctionCounts {
         let (k, other) = (self.records.k, junction.reverse_complement(self.records.k - 1));
         let hashes = [seed_hashes(junction, k), seed_hashes(other, k)];
         self.index.prefetch(hashes.as_flattened());
         let [forward, reverse] = [self.around_strand(junction, hashes[0]), self.around_strand(other, hashes[1])];
         // What enters one strand leaves the other, with the complementary base.
-        Around {
+        JunctionCounts {
             counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
             carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
         }
     }
 
     #[inline(always)]
-    fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> Around {
+    fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> JunctionCounts {
         let (records, index) = (self.records, self.index);
-        let mut around = Around::default();
+        let mut around = JunctionCounts::default();
         for (skipped, seed) in hashes.into_iter().enumerate() {
             if index.bucket_len(seed) < CROWD {
                 for filed in index.candidates(seed) {
@@ -209,10 +209,10 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
         around
     }
 
-    fn crowd(&mut self, seed: u64, skipped: usize) -> &HashMap<Kmer<W>, Around> {
+    fn crowd(&mut self, seed: u64, skipped: usize) -> &HashMap<Kmer<W>, JunctionCounts> {
         let Self { records, index, variants, crowds } = self;
         crowds.entry((seed, skipped)).or_insert_with(|| {
-            let mut crowd = HashMap::<_, Around>::default();
+            let mut crowd = HashMap::<_, JunctionCounts>::default();
             for &Variant { filed, weight } in
                 &*variants.entry(seed).or_insert_with(|| Variant::all::<W>(*records, index, seed))
             {
@@ -261,7 +261,7 @@ fn seed_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
 /// A junction within one record.
 struct Occurrence<const W: usize> {
     junction: Kmer<W>,
-    /// The record's k-mers that enter it and leave it, numbered as in [`Around`].
+    /// The record's k-mers that enter it and leave it, numbered as in [`JunctionCounts`].
     touching: [Option<usize>; 2],
     weight: u64,
 }
@@ -284,7 +284,7 @@ impl<const W: usize> Occurrence<W> {
     }
 
     #[inline]
-    fn add_to(&self, around: &mut Around) {
+    fn add_to(&self, around: &mut JunctionCounts) {
         for kmer in self.touching.into_iter().flatten() {
             around.counts[kmer] += self.weight;
             around.carried[kmer] |= self.weight == CARRIED;

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use thresh_dna::{Kmer, Solid};
-use thresh_rules::Around;
+use thresh_rules::JunctionCounts;
 
 use crate::budget::{Budget, Purpose, Reservation};
 use crate::hash_table::{FLAG_BITS, State, hash};
@@ -141,8 +141,8 @@ impl Shard {
     }
 
     /// The k-mers that touch a junction, on the strand given.
-    pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<Around> {
-        let mut found = Around::default();
+    pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<JunctionCounts> {
+        let mut found = JunctionCounts::default();
         self.open(place, |around| found = around(junction))?;
         Ok(found)
     }
@@ -151,7 +151,7 @@ impl Shard {
     pub fn open<const W: usize>(
         &self,
         place: Place,
-        visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around),
+        visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts),
     ) -> io::Result<()> {
         let partition = self.partition(place)?;
         self.with_records::<W>(partition, |finder| visit(&mut |junction| finder.around(junction)))

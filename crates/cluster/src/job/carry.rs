@@ -92,8 +92,8 @@ impl Milestone {
 /// Leaves out the contigs that are too short to hold a k-mer of the next round.
 fn pack(chunk: &Chunk, next_k: usize) -> Batch {
     let mut builder = BatchBuilder::default();
-    for contig in chunk.contigs().filter(|contig| contig.sequence.bases() >= next_k) {
-        builder.push_packed(contig.packed(), 0..contig.sequence.bases());
+    for contig in chunk.contigs().filter(|contig| contig.sequence.len() >= next_k) {
+        builder.push_packed(contig.packed(), 0..contig.sequence.len());
     }
     builder.finish(false)
 }

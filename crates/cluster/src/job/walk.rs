@@ -4,9 +4,9 @@ use std::io;
 
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
-use thresh_graph::{Census, Changes, Contigs, Counts};
+use thresh_graph::{Changes, Contigs, KmerChecksum, KmerTable};
 use thresh_report::Round;
-use thresh_rules::Around;
+use thresh_rules::JunctionCounts;
 use thresh_table::{Place, Plan};
 
 use super::context::EpochContext;
@@ -33,12 +33,12 @@ pub(super) fn walk<const W: usize>(
         (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
     }
 
-    let own = (contigs.census(team)?, changes, contigs.count());
-    let (census, changes, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
-    let graph = Census { kmers: tally.solid, checksum: tally.solid_checksum };
+    let own = (contigs.kmer_checksum(team)?, changes, contigs.count());
+    let (checksum, changes, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
+    let graph = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
     context.verify(
         "the k-mers in the contigs, with those removed,",
-        census + changes.removed,
+        checksum + changes.removed,
         graph + changes.rescued,
     )?;
     let round = Round {
@@ -60,7 +60,7 @@ struct Resident<'a> {
     counted: &'a Counted<'a>,
 }
 
-impl<const W: usize> Counts<W> for Resident<'_> {
+impl<const W: usize> KmerTable<W> for Resident<'_> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
         let Place { shard, partition } = self.plan.locate_junction(junction);
         u64::from(shard) << 32 | u64::from(partition)
@@ -70,12 +70,12 @@ impl<const W: usize> Counts<W> for Resident<'_> {
         self.counted.owners[(partition >> 32) as usize]
     }
 
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()> {
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
         let place = Place { shard: (partition >> 32) as u32, partition: partition as u32 };
         self.table.resident(place.shard).open(place, visit)
     }
 
-    fn make_room(&self, fragment_bytes: u64) -> Result<()> {
+    fn reserve_memory(&self, fragment_bytes: u64) -> Result<()> {
         self.counted.memory_plan.admit_rescued(fragment_bytes)
     }
 }

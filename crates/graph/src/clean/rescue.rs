@@ -9,14 +9,14 @@ use std::io;
 
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
-use thresh_rules::{Around, Rules, Step};
+use thresh_rules::{JunctionCounts, RescueStep, Rules};
 
-use crate::mail::{self, Inbox, Outbox, Routes};
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
+use crate::shuffle::{self, BucketLayout, Inbox, Outbox};
 
 /// The table of a round, as rescue sees it.
-pub trait Counts<const W: usize>: Sync {
+pub trait KmerTable<const W: usize>: Sync {
     /// The partition that owns a junction, given on either strand. Numbers are the same on every node.
     fn partition_of(&self, junction: Kmer<W>) -> u64;
 
@@ -24,24 +24,24 @@ pub trait Counts<const W: usize>: Sync {
     fn holder_of(&self, partition: u64) -> usize;
 
     /// Calls `visit` with a way to look around the junctions of one of this node's partitions.
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()>;
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
 
     /// Called on every node when the walks are over, with a node's share of the k-mers that they found, as bytes of
     /// fragments. In patchy coverage those can outweigh the graph that they join. It may stop the round.
-    fn make_room(&self, fragment_bytes: u64) -> Result<()>;
+    fn reserve_memory(&self, fragment_bytes: u64) -> Result<()>;
 }
 
 /// Walks from each junction of `starts`. Gives the k-mers of the bridges, as pieces in canonical form, by bucket.
 pub(super) fn bridges<const W: usize>(
     team: &Team,
     rules: &Rules,
-    counts: &impl Counts<W>,
+    counts: &impl KmerTable<W>,
     starts: Vec<Vec<Kmer<W>>>,
-    routes: Routes,
+    layout: BucketLayout,
 ) -> Result<Inbox> {
-    let walker = Walker { rules, counts, routes };
-    let words = mail::total(team, starts.iter().map(Vec::len).sum::<usize>() * Walk::<W>::LEAST_WORDS)?;
-    let (_, mut arrived) = mail::shuffle(team, routes.carrying(team, words), starts, |starts, outbox| {
+    let walker = Walker { rules, counts, layout };
+    let words = shuffle::total(team, starts.iter().map(Vec::len).sum::<usize>() * Walk::<W>::LEAST_WORDS)?;
+    let (_, mut arrived) = shuffle::shuffle(team, layout.with_volume(team, words), starts, |starts, outbox| {
         let mut record = Vec::new();
         starts.into_iter().try_for_each(|start| {
             record.clear();
@@ -53,14 +53,14 @@ pub(super) fn bridges<const W: usize>(
     while let words @ 1.. = arrived.team_words(team)? {
         let buckets = arrived.buckets().into_iter().filter(|runs| !runs.is_empty()).collect();
         let (lists, next) =
-            mail::shuffle(team, routes.carrying(team, words), buckets, |runs, outbox| walker.hop(&runs, outbox))?;
+            shuffle::shuffle(team, layout.with_volume(team, words), buckets, |runs, outbox| walker.hop(&runs, outbox))?;
         found.extend(lists);
         arrived = next;
     }
     let steps: usize = found.iter().flat_map(|list| Walk::<W>::take_all(list)).map(|walk| walk.steps.len()).sum();
-    let words = mail::total(team, steps * (1 + W))?;
-    counts.make_room(words * size_of::<Word>() as u64 / team.size() as u64)?;
-    let (_, kmers) = mail::shuffle(team, routes.carrying(team, words), found, |list, outbox| {
+    let words = shuffle::total(team, steps * (1 + W))?;
+    counts.reserve_memory(words * size_of::<Word>() as u64 / team.size() as u64)?;
+    let (_, kmers) = shuffle::shuffle(team, layout.with_volume(team, words), found, |list, outbox| {
         let hash = |piece: &Piece| piece.inward::<W>(0, rules.k).digest();
         let mut kmers = Vec::new();
         Walk::<W>::take_all(&list).try_for_each(|bridge| {
@@ -111,7 +111,7 @@ impl<'a, const W: usize> Walk<'a, W> {
 struct Walker<'a, C, const W: usize> {
     rules: &'a Rules,
     counts: &'a C,
-    routes: Routes,
+    layout: BucketLayout,
 }
 
 /// What the walks of one hop leave behind.
@@ -125,14 +125,14 @@ struct Trails {
     steps: Vec<Word>,
 }
 
-impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
+impl<C: KmerTable<W>, const W: usize> Walker<'_, C, W> {
     /// Sends walks to their partitions. All that are bound for one partition come to one bucket.
     fn send(&self, mut records: &[Word], outbox: &mut Outbox) -> Result<()> {
         let mut rest = records;
         while let Some(Walk::<W> { partition, .. }) = Walk::take(&mut rest) {
-            let bucket = mix(partition) as usize % self.routes.buckets_per_node;
+            let bucket = mix(partition) as usize % self.layout.buckets_per_node;
             outbox.push(
-                self.routes.address(self.counts.holder_of(partition), bucket),
+                self.layout.bucket_id(self.counts.holder_of(partition), bucket),
                 &records[..records.len() - rest.len()],
             )?;
             records = rest;
@@ -156,18 +156,18 @@ impl<C: Counts<W>, const W: usize> Walker<'_, C, W> {
     }
 
     /// Takes a walk as far as it goes within its partition.
-    fn advance(&self, mut walk: Walk<W>, around: &mut dyn FnMut(Kmer<W>) -> Around, trails: &mut Trails) {
+    fn advance(&self, mut walk: Walk<W>, around: &mut dyn FnMut(Kmer<W>) -> JunctionCounts, trails: &mut Trails) {
         let (k, partition) = (self.rules.k, walk.partition);
         trails.steps.clear();
         while walk.partition == partition {
             match self.rules.step(&around(walk.junction), walk.steps.len() + trails.steps.len()) {
-                Step::Take { base, count } => {
+                RescueStep::Take { base, count } => {
                     trails.steps.push((count << 2 | u64::from(base)).to_le_bytes());
                     walk.junction = extended(walk.junction, base, k).suffix();
                     walk.partition = self.counts.partition_of(walk.junction);
                 }
-                Step::Bridge => return walk.write(&trails.steps, &mut trails.found),
-                Step::Stop => return,
+                RescueStep::Bridge => return walk.write(&trails.steps, &mut trails.found),
+                RescueStep::Stop => return,
             }
         }
         walk.write(&trails.steps, &mut trails.onward);

@@ -5,8 +5,10 @@ use std::io;
 
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
-use thresh_graph::{Census, Changes, Chunk, Compactor, Contigs, Counts, Fragments, Printer, clean, join, link};
-use thresh_rules::{Around, Rules};
+use thresh_graph::{
+    Changes, Chunk, Compactor, Contigs, Fragments, KmerChecksum, KmerTable, Printer, clean, join, link,
+};
+use thresh_rules::{JunctionCounts, Rules};
 
 /// How the work is spread.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +49,7 @@ struct Holder<'a, const W: usize> {
     rank: usize,
 }
 
-impl<const W: usize> Counts<W> for Holder<'_, W> {
+impl<const W: usize> KmerTable<W> for Holder<'_, W> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
         self.layout.partition_of(junction, self.k) as u64
     }
@@ -56,7 +58,7 @@ impl<const W: usize> Counts<W> for Holder<'_, W> {
         partition as usize % self.layout.nodes
     }
 
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> Around)) -> io::Result<()> {
+    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
         assert_eq!(self.holder_of(partition), self.rank);
         visit(&mut |junction| {
             assert_eq!(self.partition_of(junction), partition);
@@ -65,12 +67,12 @@ impl<const W: usize> Counts<W> for Holder<'_, W> {
                 let kmer = if at < 4 { entering } else { entering.successor(at as u8 % 4, self.k) };
                 self.table.get(&kmer.canonical(self.k)).copied().unwrap_or_default()
             });
-            Around { counts: known.map(|known| known.0), carried: known.map(|known| known.1) }
+            JunctionCounts { counts: known.map(|known| known.0), carried: known.map(|known| known.1) }
         });
         Ok(())
     }
 
-    fn make_room(&self, _: u64) -> thresh_exchange::Result<()> {
+    fn reserve_memory(&self, _: u64) -> thresh_exchange::Result<()> {
         Ok(())
     }
 }
@@ -116,12 +118,12 @@ fn run<const W: usize>(
     let nodes = Team::run_in_memory(layout.nodes, layout.threads, |team| {
         let own: Vec<_> = shards.iter().skip(team.rank()).step_by(team.size()).collect();
         let (contigs, changes) = refine(team, join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap());
-        (print::<W>(team, &contigs), contigs.census(team).unwrap(), changes, contigs)
+        (print::<W>(team, &contigs), contigs.kmer_checksum(team).unwrap(), changes, contigs)
     });
 
     let changes = nodes.iter().fold(Changes::default(), |sum, node| sum + node.2);
-    let before: Census = kmers.iter().map(|(kmer, _)| Census { kmers: 1, checksum: kmer.digest() }).sum();
-    let after: Census = nodes.iter().map(|node| node.1).sum();
+    let before: KmerChecksum = kmers.iter().map(|(kmer, _)| KmerChecksum { kmers: 1, checksum: kmer.digest() }).sum();
+    let after: KmerChecksum = nodes.iter().map(|node| node.1).sum();
     assert_eq!(before + changes.rescued, after + changes.removed);
     Assembly {
         files: [0, 1].map(|file| nodes.iter().flat_map(|node| node.0[file].clone()).collect()),

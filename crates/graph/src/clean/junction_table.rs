@@ -2,11 +2,11 @@
 
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
-use thresh_rules::{Rules, Weight};
+use thresh_rules::{Coverage, Rules};
 
-use crate::mail::Outbox;
+use crate::end_record::EndRecord;
 use crate::sequence::Word;
-use crate::visit::Visit;
+use crate::shuffle::Outbox;
 
 /// What is asked of the junctions that changed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +34,7 @@ pub(super) enum Answer {
 }
 
 impl Answer {
-    fn send<const W: usize>(self, to: &Visit<W>, outbox: &mut Outbox) -> Result<()> {
+    fn send<const W: usize>(self, to: &EndRecord<W>, outbox: &mut Outbox) -> Result<()> {
         outbox.push(to.home, &[(to.end << 2 | self as u64).to_le_bytes()])
     }
 
@@ -47,29 +47,36 @@ impl Answer {
 
 /// The unitig ends at one bucket's junctions.
 #[derive(Clone, Default)]
-pub(super) struct Crossroads<const W: usize> {
+pub(super) struct JunctionTable<const W: usize> {
     /// In the order of their junctions.
-    visits: Vec<Visit<W>>,
+    visits: Vec<EndRecord<W>>,
 }
 
-impl<const W: usize> Crossroads<W> {
+impl<const W: usize> JunctionTable<W> {
     /// Takes in sorted news, and answers for each junction in it.
     ///
-    /// An end is known by its k-mer. The outer ends of glued unitigs thus need no farewell: the new unitig's replace
+    /// An end is known by its k-mer. The outer ends of glued unitigs thus need no is_removed: the new unitig's replace
     /// them.
-    pub fn update(&mut self, news: &[Visit<W>], question: Question, rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    pub fn update(
+        &mut self,
+        news: &[EndRecord<W>],
+        question: Question,
+        rules: &Rules,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
         let mut updated = Vec::with_capacity(self.visits.len().max(news.len()));
         let mut old = &self.visits[..];
-        for news in news.chunk_by(Visit::meets) {
+        for news in news.chunk_by(EndRecord::meets) {
             let junction = news[0].touch.junction;
             updated.extend_from_slice(take_while(&mut old, |visit| visit.touch.junction < junction));
             let start = updated.len();
-            let is_news =
-                |old: &Visit<W>| news.iter().any(|new| (new.touch.enters, new.base) == (old.touch.enters, old.base));
+            let is_news = |old: &EndRecord<W>| {
+                news.iter().any(|new| (new.touch.enters, new.base) == (old.touch.enters, old.base))
+            };
             updated.extend(
                 take_while(&mut old, |visit| visit.touch.junction == junction).iter().filter(|old| !is_news(old)),
             );
-            updated.extend(news.iter().filter(|new| !new.farewell));
+            updated.extend(news.iter().filter(|new| !new.is_removed));
             match &updated[start..] {
                 pair @ [one, other] if question == Question::Passable && one.touch.enters != other.touch.enters => {
                     pair.iter().try_for_each(|visit| Answer::Open.send(visit, outbox))?;
@@ -82,15 +89,15 @@ impl<const W: usize> Crossroads<W> {
         updated.extend_from_slice(old);
         self.visits = updated;
         if question == Question::Doubted {
-            self.visits.chunk_by(Visit::meets).try_for_each(|meeting| doubt(meeting, rules, outbox))?;
+            self.visits.chunk_by(EndRecord::meets).try_for_each(|meeting| doubt(meeting, rules, outbox))?;
         }
         Ok(())
     }
 
     /// The junctions from which no unitig leads on, each on the strand that faces away from the graph.
     pub fn dead_ends(&self, k: usize) -> Vec<Kmer<W>> {
-        let is_dead = |meeting: &&[Visit<W>]| !meeting.iter().any(|other| meeting[0].touch.faces(&other.touch));
-        let touches = self.visits.chunk_by(Visit::meets).filter(is_dead).map(|meeting| meeting[0].touch);
+        let is_dead = |meeting: &&[EndRecord<W>]| !meeting.iter().any(|other| meeting[0].touch.faces(&other.touch));
+        let touches = self.visits.chunk_by(EndRecord::meets).filter(is_dead).map(|meeting| meeting[0].touch);
         touches
             .map(|touch| if touch.enters { touch.junction } else { touch.junction.reverse_complement(k - 1) })
             .collect()
@@ -98,8 +105,8 @@ impl<const W: usize> Crossroads<W> {
 }
 
 /// Tells the suspects at one junction whether it holds them. The others stay whatever it says.
-fn judge<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    for suspect in meeting.iter().filter(|visit| rules.is_suspect(visit.weight)) {
+fn judge<const W: usize>(meeting: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    for suspect in meeting.iter().filter(|visit| rules.could_be_error(visit.weight)) {
         let held = suspect.weight.is_held(leads_on(suspect, meeting), rivals(suspect, meeting));
         let answer = if held { Answer::Held } else { Answer::Loose };
         answer.send(suspect, outbox)?;
@@ -108,20 +115,20 @@ fn judge<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbo
 }
 
 /// Tells the contigs that one junction doubts. Those that are too short are left out whatever it says.
-fn doubt<const W: usize>(meeting: &[Visit<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    let is_doubted = |visit: &&Visit<W>| {
+fn doubt<const W: usize>(meeting: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    let is_likely_error = |visit: &&EndRecord<W>| {
         rules.is_long_enough(visit.weight)
-            && rules.is_doubted(visit.weight, leads_on(visit, meeting), rivals(visit, meeting))
+            && rules.is_likely_error(visit.weight, leads_on(visit, meeting), rivals(visit, meeting))
     };
-    meeting.iter().filter(is_doubted).try_for_each(|visit| Answer::Doubted.send(visit, outbox))
+    meeting.iter().filter(is_likely_error).try_for_each(|visit| Answer::Doubted.send(visit, outbox))
 }
 
-fn leads_on<const W: usize>(visit: &Visit<W>, meeting: &[Visit<W>]) -> bool {
+fn leads_on<const W: usize>(visit: &EndRecord<W>, meeting: &[EndRecord<W>]) -> bool {
     meeting.iter().any(|other| visit.touch.faces(&other.touch))
 }
 
 /// The unitigs on the same side of the junction, this one too.
-fn rivals<const W: usize>(visit: &Visit<W>, meeting: &[Visit<W>]) -> impl Iterator<Item = Weight> {
+fn rivals<const W: usize>(visit: &EndRecord<W>, meeting: &[EndRecord<W>]) -> impl Iterator<Item = Coverage> {
     meeting.iter().filter(|other| other.touch.enters == visit.touch.enters).map(|rival| rival.weight)
 }
 

@@ -4,8 +4,8 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::format::Link;
 
 use crate::contigs::Contigs;
-use crate::mail::{self, Routes};
-use crate::visit::Visit;
+use crate::end_record::EndRecord;
+use crate::shuffle::{self, BucketLayout};
 
 /// The link that leaves by one end and enters by another.
 fn link_of([from, to]: [u64; 2]) -> Link {
@@ -19,24 +19,25 @@ pub(crate) fn links<const W: usize>(
     names: &[u64],
     total: u64,
 ) -> Result<Vec<Vec<Link>>> {
-    let words = 2 * total * Visit::<W>::WORDS as u64;
-    let routes = Routes::for_words(team, words);
-    let (_, visits) = mail::shuffle(team, routes, (0..names.len()).collect(), |chunk, outbox| {
-        let home = contigs.routes.address(team.rank(), chunk);
+    let words = 2 * total * EndRecord::<W>::WORDS as u64;
+    let layout = BucketLayout::for_words(team, words);
+    let (_, visits) = shuffle::shuffle(team, layout, (0..names.len()).collect(), |chunk, outbox| {
+        let home = contigs.layout.bucket_id(team.rank(), chunk);
         let mut named = (names[chunk]..).zip(contigs.chunks[chunk].contigs());
-        named.try_for_each(|(name, contig)| Visit::<W>::send_both(&contig, contigs.k, home, name, false, outbox))
+        named.try_for_each(|(name, contig)| EndRecord::<W>::send_both(&contig, contigs.k, home, name, false, outbox))
     })?;
 
-    let (_, answers) = mail::shuffle(team, contigs.routes.carrying(team, words), visits.buckets(), |runs, outbox| {
-        for meeting in Visit::<W>::sorted(&runs).chunk_by(Visit::meets) {
-            for (from, to) in meeting.iter().flat_map(|from| meeting.iter().map(move |to| (from, to))) {
-                if from.touch.faces(&to.touch) && link_of([from.end, to.end]).is_written() {
-                    outbox.push(from.home, &[from.end, to.end].map(u64::to_le_bytes))?;
+    let (_, answers) =
+        shuffle::shuffle(team, contigs.layout.with_volume(team, words), visits.buckets(), |runs, outbox| {
+            for meeting in EndRecord::<W>::sorted(&runs).chunk_by(EndRecord::meets) {
+                for (from, to) in meeting.iter().flat_map(|from| meeting.iter().map(move |to| (from, to))) {
+                    if from.touch.faces(&to.touch) && link_of([from.end, to.end]).is_written() {
+                        outbox.push(from.home, &[from.end, to.end].map(u64::to_le_bytes))?;
+                    }
                 }
             }
-        }
-        Ok(())
-    })?;
+            Ok(())
+        })?;
     drop(visits);
 
     team.map(answers.buckets(), |runs| {

@@ -21,18 +21,18 @@ const BLOCK_WORDS: usize = 128 << 10;
 const MESSAGE_WORDS: usize = 24 << 10;
 
 /// A bucket's number among those of all nodes. Each node has a contiguous range.
-pub(crate) type Address = u32;
+pub(crate) type BucketId = u32;
 
 /// How many buckets there are, and how records get to them. Every node of a team must use the same.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Routes {
+pub(crate) struct BucketLayout {
     nodes: usize,
     pub buckets_per_node: usize,
     /// Whether they are so few that one node can handle all.
     pub is_light: bool,
 }
 
-impl Routes {
+impl BucketLayout {
     /// Everything goes to the first node, so it had better be little.
     pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true };
 
@@ -40,11 +40,11 @@ impl Routes {
     pub fn for_words(team: &Team, words: u64) -> Self {
         let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
         Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false }
-            .carrying(team, words)
+            .with_volume(team, words)
     }
 
     /// The same buckets, for a shuffle of about `words` words over the whole team.
-    pub fn carrying(self, team: &Team, words: u64) -> Self {
+    pub fn with_volume(self, team: &Team, words: u64) -> Self {
         Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }
     }
 
@@ -55,14 +55,14 @@ impl Routes {
 
     /// The bucket for a uniform hash. A greater hash never has a lesser address.
     #[inline]
-    fn address_of(self, hash: u64) -> Address {
-        ((u128::from(hash) * self.addresses() as u128) >> 64) as Address
+    fn bucket_of_hash(self, hash: u64) -> BucketId {
+        ((u128::from(hash) * self.addresses() as u128) >> 64) as BucketId
     }
 
     /// The address of one node's bucket.
     #[inline]
-    pub fn address(self, rank: usize, bucket: usize) -> Address {
-        (rank * self.buckets_per_node + bucket) as Address
+    pub fn bucket_id(self, rank: usize, bucket: usize) -> BucketId {
+        (rank * self.buckets_per_node + bucket) as BucketId
     }
 
     fn addresses(self) -> usize {
@@ -80,22 +80,22 @@ type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
 
 /// One thread's unsent records.
 pub(crate) struct Outbox<'a> {
-    routes: Routes,
+    layout: BucketLayout,
     send: Sender<'a>,
     words: Vec<Word>,
     /// The address and the length of each record.
-    records: Vec<(Address, u32)>,
+    records: Vec<(BucketId, u32)>,
     sorted: Vec<Word>,
 }
 
 impl<'a> Outbox<'a> {
-    fn new(routes: Routes, send: Sender<'a>) -> Self {
-        Self { routes, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
+    fn new(layout: BucketLayout, send: Sender<'a>) -> Self {
+        Self { layout, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
     }
 
     /// Sends a record, sooner or later.
     #[inline]
-    pub fn push(&mut self, address: Address, record: &[Word]) -> Result<()> {
+    pub fn push(&mut self, address: BucketId, record: &[Word]) -> Result<()> {
         self.words.extend_from_slice(record);
         self.records.push((address, record.len() as u32));
         if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
@@ -104,7 +104,7 @@ impl<'a> Outbox<'a> {
     /// Sends a record to the bucket that a uniform hash picks.
     #[inline]
     pub fn push_by_hash(&mut self, hash: u64, record: &[Word]) -> Result<()> {
-        self.push(self.routes.address_of(hash), record)
+        self.push(self.layout.bucket_of_hash(hash), record)
     }
 
     #[inline(never)]
@@ -114,7 +114,7 @@ impl<'a> Outbox<'a> {
         }
         let ends = self.sort();
         let mut start = 0;
-        for (rank, ends) in ends.chunks(self.routes.buckets_per_node).enumerate() {
+        for (rank, ends) in ends.chunks(self.layout.buckets_per_node).enumerate() {
             for (bucket, &end) in ends.iter().enumerate() {
                 if end - start >= MESSAGE_WORDS || (bucket + 1 == ends.len() && end > start) {
                     (self.send)(rank, self.sorted[start..end].as_flattened())?;
@@ -128,7 +128,7 @@ impl<'a> Outbox<'a> {
     /// Moves the records into runs in `sorted`, and gives the end of each address's run.
     fn sort(&mut self) -> Vec<usize> {
         // A counting sort: each place is first the length of its run, and then where the next record goes.
-        let mut places = vec![0; self.routes.addresses()];
+        let mut places = vec![0; self.layout.addresses()];
         for &(address, len) in &self.records {
             places[address as usize] += len as usize;
         }
@@ -158,7 +158,7 @@ impl<'a> Outbox<'a> {
 
 /// What one node received.
 pub(crate) struct Inbox {
-    pub routes: Routes,
+    pub layout: BucketLayout,
     messages: Vec<Message>,
     /// What all nodes received, if the exchange has told.
     team_bytes: Option<u64>,
@@ -181,13 +181,13 @@ impl Inbox {
 
     /// The runs of each of this node's buckets.
     pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
-        let mut buckets = vec![Vec::new(); self.routes.buckets_per_node];
+        let mut buckets = vec![Vec::new(); self.layout.buckets_per_node];
         for message in &self.messages {
             let (mut words, _) = message.bytes.as_chunks();
             while let Some(&header) = words.split_off_first() {
                 let header = u64::from_le_bytes(header);
                 let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
-                buckets[(header >> 32) as usize % self.routes.buckets_per_node].push(run);
+                buckets[(header >> 32) as usize % self.layout.buckets_per_node].push(run);
             }
         }
         buckets
@@ -201,16 +201,16 @@ pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -
         messages.lock().push(Message { from, tag: 0, bytes: bytes.to_vec() });
         Ok(())
     };
-    let mut outbox = Outbox::new(Routes::ONE_BUCKET, &send);
+    let mut outbox = Outbox::new(BucketLayout::ONE_BUCKET, &send);
     let result = produce(&mut outbox)?;
     outbox.flush()?;
-    Ok((result, Inbox { routes: Routes::ONE_BUCKET, messages: messages.into_inner(), team_bytes: None }))
+    Ok((result, Inbox { layout: BucketLayout::ONE_BUCKET, messages: messages.into_inner(), team_bytes: None }))
 }
 
 /// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
 pub(crate) fn shuffle<I: Send, T: Send>(
     team: &Team,
-    routes: Routes,
+    layout: BucketLayout,
     items: Vec<I>,
     produce: impl Fn(I, &mut Outbox) -> Result<T> + Sync,
 ) -> Result<(Vec<T>, Inbox)> {
@@ -218,21 +218,21 @@ pub(crate) fn shuffle<I: Send, T: Send>(
     let fill = |send: Sender| {
         let idle = Mutex::new(Vec::new());
         results = team.map(items, |item| {
-            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(routes, send));
+            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(layout, send));
             let result = produce(item, &mut outbox);
             idle.lock().push(outbox);
             result
         })?;
         team.map(idle.into_inner(), |mut outbox| outbox.flush()).map(drop)
     };
-    let inbox = deliver(team, routes, fill)?;
+    let inbox = deliver(team, layout, fill)?;
     Ok((results, inbox))
 }
 
-fn deliver(team: &Team, routes: Routes, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
-    if !routes.is_light {
+fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
+    if !layout.is_light {
         let messages = team.exchange(|post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
-        return Ok(Inbox { routes, messages, team_bytes: None });
+        return Ok(Inbox { layout, messages, team_bytes: None });
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
@@ -240,5 +240,5 @@ fn deliver(team: &Team, routes: Routes, fill: impl FnOnce(Sender) -> Result<()>)
         Ok(())
     })?;
     let (messages, bytes) = team.exchange_light(posted.into_inner())?;
-    Ok(Inbox { routes, messages, team_bytes: Some(bytes) })
+    Ok(Inbox { layout, messages, team_bytes: Some(bytes) })
 }

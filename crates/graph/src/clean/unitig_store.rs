@@ -1,18 +1,18 @@
 //! The unitigs' side of cleaning: their records, and what their junctions last said of them.
 
 use thresh_exchange::Result;
-use thresh_rules::{Rules, Weight};
+use thresh_rules::{Coverage, Rules};
 
-use super::crossroads::Answer;
-use crate::census::Census;
-use crate::mail::{Address, Outbox};
+use super::junction_table::Answer;
+use crate::checksum::KmerChecksum;
+use crate::end_record::EndRecord;
 use crate::piece::{self, Piece};
 use crate::sequence::Word;
-use crate::visit::Visit;
+use crate::shuffle::{BucketId, Outbox};
 
 /// The unitigs of one bucket. They keep their numbers, so those that leave are only marked.
-pub(super) struct Home {
-    address: Address,
+pub(super) struct UnitigStore {
+    address: BucketId,
     records: Vec<Word>,
     unitigs: Vec<Unitig>,
     /// The unitigs before this one have been announced.
@@ -29,8 +29,8 @@ struct Unitig {
     present: bool,
 }
 
-impl Home {
-    pub fn new(address: Address, records: Vec<Word>) -> Self {
+impl UnitigStore {
+    pub fn new(address: BucketId, records: Vec<Word>) -> Self {
         let mut home = Self { address, records, unitigs: Vec::new(), announced: 0, removed: Vec::new() };
         home.number_from(0);
         home
@@ -44,12 +44,12 @@ impl Home {
     }
 
     /// Takes in one of each of the records that came, and gives their k-mers.
-    pub fn adopt_distinct<const W: usize>(&mut self, runs: &[&[Word]], k: usize) -> Census {
+    pub fn adopt_distinct<const W: usize>(&mut self, runs: &[&[Word]], k: usize) -> KmerChecksum {
         let mut pieces: Vec<_> = runs.iter().flat_map(|run| Piece::read_all(run)).collect();
         pieces.sort_unstable_by_key(|piece| piece.record);
         pieces.dedup_by_key(|piece| piece.record);
         pieces.iter().for_each(|piece| self.adopt(piece.record));
-        Census::of::<W>(pieces, k)
+        KmerChecksum::of::<W>(pieces, k)
     }
 
     /// The number of unitigs that are to be announced.
@@ -60,8 +60,8 @@ impl Home {
     /// Tells the junctions of the unitigs that came or were removed since the last time.
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
         for number in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.unitigs.len()) {
-            let farewell = !self.unitigs[number].present;
-            Visit::<W>::send_both(&self.piece(number), k, self.address, number as u64, farewell, outbox)?;
+            let is_removed = !self.unitigs[number].present;
+            EndRecord::<W>::send_both(&self.piece(number), k, self.address, number as u64, is_removed, outbox)?;
         }
         self.announced = self.unitigs.len();
         Ok(())
@@ -81,18 +81,18 @@ impl Home {
         for number in opened {
             let Piece { sequence, total_count, .. } = self.piece(number);
             let open = self.unitigs[number].answers.map(|answer| answer == Answer::Open);
-            piece::write(&mut records, open, total_count, sequence.bases(), sequence.words());
+            piece::write(&mut records, open, total_count, sequence.len(), sequence.words());
         }
         records
     }
 
     /// Removes the unitigs that are loose at both ends, and gives their k-mers.
-    pub fn remove_loose<const W: usize>(&mut self, k: usize) -> Census {
+    pub fn remove_loose<const W: usize>(&mut self, k: usize) -> KmerChecksum {
         self.remove::<W>(k, |_, answers| answers == [Answer::Loose; 2])
     }
 
     /// Removes the contigs that are not to be written, and gives their k-mers.
-    pub fn remove_unwritten<const W: usize>(&mut self, rules: &Rules) -> Census {
+    pub fn remove_unwritten<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
         self.remove::<W>(rules.k, |weight, answers| !rules.is_long_enough(weight) || answers.contains(&Answer::Doubted))
     }
 
@@ -104,7 +104,7 @@ impl Home {
         records
     }
 
-    fn remove<const W: usize>(&mut self, k: usize, goes: impl Fn(Weight, [Answer; 2]) -> bool) -> Census {
+    fn remove<const W: usize>(&mut self, k: usize, goes: impl Fn(Coverage, [Answer; 2]) -> bool) -> KmerChecksum {
         assert!(self.removed.is_empty(), "earlier removals have been announced");
         for (number, unitig) in self.unitigs.iter_mut().enumerate().filter(|(_, unitig)| unitig.present) {
             if goes(Piece::read(&self.records[unitig.offset as usize..]).weight(k), unitig.answers) {
@@ -112,7 +112,7 @@ impl Home {
                 self.removed.push(number);
             }
         }
-        Census::of::<W>(self.removed.iter().map(|&number| self.piece(number)), k)
+        KmerChecksum::of::<W>(self.removed.iter().map(|&number| self.piece(number)), k)
     }
 
     fn piece(&self, number: usize) -> Piece<'_> {

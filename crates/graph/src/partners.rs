@@ -1,4 +1,4 @@
-//! Which ends of a partition's k-mers are *mates*: alone at a junction of this partition, and on opposite sides of it.
+//! Which ends of a partition's k-mers are *partners*: alone at a junction of this partition, and on opposite sides of it.
 //!
 //! The ends of k-mer `i` are numbered `2i` and `2i + 1`. One hashing pass groups them by junction. For the usual
 //! partition that is done without branches, at over 100 bytes a k-mer. But the copies of a repeat can make a partition
@@ -6,11 +6,11 @@
 
 use thresh_dna::{Kmer, Solid};
 
-use crate::junction::Touch;
+use crate::junction::JunctionSide;
 
 /// No end.
 pub(crate) const NONE: u32 = u32::MAX;
-/// While ends are being matched, the mate of the first end at a junction that no path can pass.
+/// While ends are being matched, the partner of the first end at a junction that no path can pass.
 const BLOCKED: u32 = NONE - 1;
 /// A partition with more k-mers than this is large. Those of long k-mers, whose threads have more memory, may have twice
 /// as many.
@@ -37,9 +37,9 @@ const LEAVES: u32 = 1;
 const ENTERS: u32 = 1 << 8;
 const FOREIGN: u32 = 1 << 16;
 
-/// The mates of one partition at a time.
+/// The partners of one partition at a time.
 #[derive(Default)]
-pub(crate) struct Mates<const W: usize> {
+pub(crate) struct Partners<const W: usize> {
     /// An open-addressed table of the first end seen at each junction.
     slots: Vec<u32>,
     /// By end.
@@ -48,9 +48,9 @@ pub(crate) struct Mates<const W: usize> {
     sides: Vec<Side>,
     /// By the first end seen at the junction.
     meetings: Vec<Meeting>,
-    /// By end: the first end seen at its junction while grouping, and then its mate.
-    pub mates: Vec<u32>,
-    /// The ends without a mate.
+    /// By end: the first end seen at its junction while grouping, and then its partner.
+    pub partners: Vec<u32>,
+    /// The ends without a partner.
     pub starts: Vec<u32>,
 }
 
@@ -58,11 +58,11 @@ pub(crate) fn is_large<const W: usize>(solids: &[Solid<W>]) -> bool {
     solids.len() > QUICK_KMERS_MAX * W.min(2)
 }
 
-impl<const W: usize> Mates<W> {
+impl<const W: usize> Partners<W> {
     pub fn find_quickly(&mut self, solids: &[Solid<W>], k: usize) {
         self.find_junctions(solids, k);
         self.group_ends();
-        self.find_mates();
+        self.find_partners();
     }
 
     fn find_junctions(&mut self, solids: &[Solid<W>], k: usize) {
@@ -72,7 +72,7 @@ impl<const W: usize> Mates<W> {
         for (solid, (junctions, sides)) in solids.iter().zip(ends) {
             let strands = [solid.kmer, solid.kmer.reverse_complement(k)];
             for end in 0..2 {
-                let Touch { junction, enters, .. } = Touch::before(strands[end], strands[end ^ 1], k);
+                let JunctionSide { junction, enters, .. } = JunctionSide::before(strands[end], strands[end ^ 1], k);
                 let weight = if enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[end]) * FOREIGN;
                 (junctions[end], sides[end]) = (junction, Side { hash: hash(junction), weight });
             }
@@ -85,9 +85,9 @@ impl<const W: usize> Mates<W> {
         // So sparse that the probing loop, the only branch here, is nearly always predicted.
         refill(&mut self.slots, (4 * ends).next_power_of_two(), NONE);
         refill(&mut self.meetings, ends, Meeting::default());
-        self.mates.resize(ends, NONE);
+        self.partners.resize(ends, NONE);
         let (slots, junctions, meetings) = (&mut self.slots[..], &self.junctions[..], &mut self.meetings[..]);
-        for (end, (side, first)) in (0..).zip(self.sides.iter().zip(&mut self.mates)) {
+        for (end, (side, first)) in (0..).zip(self.sides.iter().zip(&mut self.partners)) {
             *first = first_end_at(slots, junctions, end, side.hash);
             let meeting = &mut meetings[*first as usize];
             meeting.weight += side.weight;
@@ -95,13 +95,13 @@ impl<const W: usize> Mates<W> {
         }
     }
 
-    fn find_mates(&mut self) {
-        self.starts.resize(self.mates.len(), NONE);
+    fn find_partners(&mut self) {
+        self.starts.resize(self.partners.len(), NONE);
         let mut starts = 0;
-        for (end, mate) in self.mates.iter_mut().enumerate() {
-            let meeting = self.meetings[*mate as usize];
+        for (end, partner) in self.partners.iter_mut().enumerate() {
+            let meeting = self.meetings[*partner as usize];
             let passable = meeting.weight == LEAVES + ENTERS;
-            *mate = std::hint::select_unpredictable(passable, meeting.ends ^ end as u32, NONE);
+            *partner = std::hint::select_unpredictable(passable, meeting.ends ^ end as u32, NONE);
             self.starts[starts] = end as u32;
             starts += usize::from(!passable);
         }
@@ -109,40 +109,40 @@ impl<const W: usize> Mates<W> {
     }
 }
 
-/// The mate of each end. No junction is stored: it is worked out again from the first end that was seen there.
+/// The partner of each end. No junction is stored: it is worked out again from the first end that was seen there.
 pub(crate) fn find_frugally<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
     // Even if no two ends meet, a fifth of the slots stay empty.
-    let (mut slots, mut mates) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
-    for end in (0..mates.len() as u32).filter(|&end| !solids[end as usize / 2].foreign[end as usize % 2]) {
+    let (mut slots, mut partners) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
+    for end in (0..partners.len() as u32).filter(|&end| !solids[end as usize / 2].foreign[end as usize % 2]) {
         let own = touch(solids, end, k);
         let mut slot = slot_of(hash(own.junction), &slots);
         while slots[slot] != NONE {
             let other = touch(solids, slots[slot], k);
             if other.junction == own.junction {
-                meet(&mut mates, slots[slot], end, other.enters != own.enters);
+                meet(&mut partners, slots[slot], end, other.enters != own.enters);
                 break;
             }
             slot = if slot + 1 == slots.len() { 0 } else { slot + 1 };
         }
         slots[slot] = slots[slot].min(end);
     }
-    mates.iter_mut().filter(|mate| **mate == BLOCKED).for_each(|mate| *mate = NONE);
-    mates
+    partners.iter_mut().filter(|partner| **partner == BLOCKED).for_each(|partner| *partner = NONE);
+    partners
 }
 
 #[inline(always)]
-fn touch<const W: usize>(solids: &[Solid<W>], end: u32, k: usize) -> Touch<W> {
+fn touch<const W: usize>(solids: &[Solid<W>], end: u32, k: usize) -> JunctionSide<W> {
     let kmer = solids[end as usize / 2].kmer;
     let (reverse, is_back) = (kmer.reverse_complement(k), end % 2 == 1);
-    Touch::before(kmer.replaced_if(is_back, reverse), reverse.replaced_if(is_back, kmer), k)
+    JunctionSide::before(kmer.replaced_if(is_back, reverse), reverse.replaced_if(is_back, kmer), k)
 }
 
-/// Another end comes to the junction of `first`. The second may be its mate, and a third parts them for good.
-fn meet(mates: &mut [u32], first: u32, end: u32, is_opposite: bool) {
-    match std::mem::replace(&mut mates[first as usize], BLOCKED) {
-        NONE if is_opposite => (mates[first as usize], mates[end as usize]) = (end, first),
+/// Another end comes to the junction of `first`. The second may be its partner, and a third parts them for good.
+fn meet(partners: &mut [u32], first: u32, end: u32, is_opposite: bool) {
+    match std::mem::replace(&mut partners[first as usize], BLOCKED) {
+        NONE if is_opposite => (partners[first as usize], partners[end as usize]) = (end, first),
         NONE | BLOCKED => {}
-        second => mates[second as usize] = NONE,
+        second => partners[second as usize] = NONE,
     }
 }
 
@@ -184,7 +184,7 @@ mod tests {
 
     /// So short a k fills much of the space of k-mers, so there are branches, palindromes and loops.
     #[test]
-    fn both_ways_find_the_same_mates() {
+    fn both_ways_find_the_same_partners() {
         let mut rng = fastrand::Rng::with_seed(1);
         for (k, kmers) in [(3, 0), (3, 1), (3, 12), (5, 100), (5, 300), (7, 2000)].repeat(20) {
             let draw = |_| Kmer([rng.u64(..1 << (2 * k))]).canonical(k);
@@ -194,9 +194,9 @@ mod tests {
                 Solid { kmer, count: 1, foreign, owned: true, carried: false }
             };
             let solids: Vec<_> = kmers.into_iter().map(solid).collect();
-            let mut quick = Mates::default();
+            let mut quick = Partners::default();
             quick.find_quickly(&solids, k);
-            assert_eq!(find_frugally(&solids, k), quick.mates);
+            assert_eq!(find_frugally(&solids, k), quick.partners);
         }
     }
 }

@@ -9,27 +9,27 @@ use crate::piece::Piece;
 
 /// The size and the checksum of a set of k-mers. Those of disjoint sets add up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct KmerChecksum {
     /// How many there are.
     pub kmers: u64,
     /// The wrapping sum of the digests of their canonical forms.
     pub checksum: u64,
 }
 
-impl Census {
+impl KmerChecksum {
     pub(crate) fn of<'a, const W: usize>(pieces: impl IntoIterator<Item = Piece<'a>>, k: usize) -> Self {
-        let mut census = Self::default();
+        let mut checksum = Self::default();
         for piece in pieces {
             piece.sequence.for_each_kmer::<W>(k, |forward, backward| {
                 let canonical = forward.replaced_if(backward < forward, backward);
-                census = census + Self { kmers: 1, checksum: canonical.digest() };
+                checksum = checksum + Self { kmers: 1, checksum: canonical.digest() };
             });
         }
-        census
+        checksum
     }
 }
 
-impl Add for Census {
+impl Add for KmerChecksum {
     type Output = Self;
 
     #[inline]
@@ -38,7 +38,7 @@ impl Add for Census {
     }
 }
 
-impl Sum for Census {
+impl Sum for KmerChecksum {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), Add::add)
     }
