@@ -5,13 +5,13 @@ use std::sync::{Arc, LazyLock};
 
 use thresh_cluster::{Folder, Node, Platform};
 use thresh_exchange::Threads;
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Endpoint, Secret};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What precedes the record, its source, ordinal, epoch and flags, a false length, and its batch.
 type Record<'a> = (&'a [u8], [u64; 4], Option<u64>, &'a [u8]);
 
-static GATE: LazyLock<Gate> = LazyLock::new(|| Gate::new(&Secret::from_bytes(b"unused")));
+static ENDPOINT: LazyLock<Endpoint> = LazyLock::new(|| Endpoint::new(&Secret::from_bytes(b"unused")));
 
 libfuzzer_sys::fuzz_target!(|records: Vec<Record>| {
     let mut segment = Vec::new();
@@ -23,6 +23,6 @@ libfuzzer_sys::fuzz_target!(|records: Vec<Record>| {
     }
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("batches-0-1"), segment).unwrap();
-    let platform = Platform::new(Arc::new(GATE.clone()), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
+    let platform = Platform::new(Arc::new(ENDPOINT.clone()), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
     thresh_fuzz::hurried_runtime().block_on(Node::start(thresh_fuzz::configure(folder.path()), platform)).unwrap();
 });

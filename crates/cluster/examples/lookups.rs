@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use thresh_cluster::Client;
 use thresh_dna::Kmer;
 use thresh_reads::InputError;
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Endpoint, Secret};
 
 const K: usize = 31;
 const POOL: usize = 1 << 24;
@@ -27,10 +27,10 @@ type Known = (Kmer<1>, u64);
 async fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [state, reads, kind, victim @ ..] = &args[..] else { bail!("usage: lookups STATE_DIR READS solid|rare [PID]") };
-    let gate = Arc::new(Gate::new(&Secret::load(&Path::new(state).join("secret"))?));
+    let endpoint = Arc::new(Endpoint::new(&Secret::load(&Path::new(state).join("secret"))?));
     let peers = std::fs::read_to_string(Path::new(state).join("peers"))?;
     let peers: Vec<String> = peers.lines().map(str::to_owned).collect();
-    let connect = || Client::new(gate.clone(), &peers, Duration::from_secs(120));
+    let connect = || Client::new(endpoint.clone(), &peers, Duration::from_secs(120));
 
     let pool = Arc::new(pool(&connect(), reads, kind == "solid").await?);
     let began = Instant::now();

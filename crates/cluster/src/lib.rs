@@ -38,4 +38,4 @@ pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::job_state::{Command, JobState, Outcome};
 pub use protocol::messages::Phase;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use source::{Declared, Extent, FileFacts, Source, Supply};
+pub use source::{Declared, FileFacts, Source, SourceChecksum, SourceKind};

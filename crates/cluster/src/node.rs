@@ -169,7 +169,7 @@ impl Node {
             Request::Status => self.direct(self.leader.status()),
             Request::StillSubmitting => self.direct(self.leader.tell(Event::ClientSeen)),
             Request::Stop => self.direct(self.leader.stop()),
-            Request::Close { source, extent } => self.direct(self.leader.close(source, extent).await),
+            Request::Close { source, checksum } => self.direct(self.leader.close(source, checksum).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Copy { epoch, id, batch, care } => {
                 self.hold_copy(Stamp { id, epoch, first: false }, batch, care).await

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use thresh_exchange::Scheduler;
-use thresh_transport::{Gate, Stream};
+use thresh_transport::{Endpoint, Stream};
 
 use crate::protocol::messages::Phase;
 
@@ -78,9 +78,9 @@ impl Platform {
     }
 }
 
-impl Network for Gate {
+impl Network for Endpoint {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        Box::pin(Gate::dial(self, address))
+        Box::pin(Endpoint::dial(self, address))
     }
 }
 

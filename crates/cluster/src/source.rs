@@ -52,20 +52,20 @@ pub(crate) fn hash_of(value: &impl Serialize) -> u64 {
 
 /// The number and digest of a source's batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
+pub struct SourceChecksum {
     /// How many batches.
     pub batches: u64,
     /// A digest of their ordinals and contents, whatever the order in which they were added.
     pub digest: u64,
 }
 
-impl Extent {
+impl SourceChecksum {
     /// Adds one batch.
     pub fn add(&mut self, ordinal: u64, batch_digest: u64) {
-        self.merge(Extent { batches: 1, digest: hash_of(&(ordinal, batch_digest)) });
+        self.merge(SourceChecksum { batches: 1, digest: hash_of(&(ordinal, batch_digest)) });
     }
 
-    pub(crate) fn merge(&mut self, other: Extent) {
+    pub(crate) fn merge(&mut self, other: SourceChecksum) {
         self.batches += other.batches;
         self.digest = self.digest.wrapping_add(other.digest);
     }
@@ -114,7 +114,7 @@ fn size_and_time(path: &Path) -> Option<(u64, Duration)> {
 
 /// How a source reaches the job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Supply {
+pub enum SourceKind {
     /// Nodes read it, and can read it again.
     File(FileFacts),
     /// A file that this node does not find. A job that has saved its batches does not need it.
@@ -129,7 +129,7 @@ pub struct Declared {
     /// A file's absolute path, or a stream's name.
     pub name: String,
     /// How it reaches the job.
-    pub supply: Supply,
+    pub kind: SourceKind,
     /// The bytes of text in each of its batches.
     pub batch_size: u64,
 }
@@ -137,17 +137,19 @@ pub struct Declared {
 impl Declared {
     /// A guess from a file's size: half of FASTQ is bases. It is 0 for a stream.
     pub fn likely_bases(&self) -> u64 {
-        let Supply::File(facts) = self.supply else { return 0 };
+        let SourceKind::File(facts) = self.kind else { return 0 };
         facts.likely_text_bytes() / 2
     }
 
     /// Batches belong to one job alone. Only its job state has the time of modification by which a change to the middle of
     /// a file is noticed, and nothing is known of a stream beforehand.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
-        match &self.supply {
-            Supply::File(facts) => Some(hash_of(&(&self.name, job, self.batch_size, facts.size, facts.fingerprint))),
-            Supply::AbsentFile => None,
-            Supply::Stream => Some(hash_of(&(&self.name, job))),
+        match &self.kind {
+            SourceKind::File(facts) => {
+                Some(hash_of(&(&self.name, job, self.batch_size, facts.size, facts.fingerprint)))
+            }
+            SourceKind::AbsentFile => None,
+            SourceKind::Stream => Some(hash_of(&(&self.name, job))),
         }
     }
 }
@@ -160,12 +162,12 @@ pub struct Source {
     /// As it was first named.
     pub declared: Declared,
     /// Set when a stream's client closes it.
-    pub closed: Option<Extent>,
+    pub closed: Option<SourceChecksum>,
 }
 
 impl Source {
     pub(crate) fn is_stream(&self) -> bool {
-        self.declared.supply == Supply::Stream
+        self.declared.kind == SourceKind::Stream
     }
 
     /// Whether it is a stream that no client has closed yet.
@@ -174,7 +176,7 @@ impl Source {
     }
 
     pub(crate) fn facts(&self) -> Option<&FileFacts> {
-        if let Supply::File(facts) = &self.declared.supply { Some(facts) } else { None }
+        if let SourceKind::File(facts) = &self.declared.kind { Some(facts) } else { None }
     }
 }
 

@@ -5,8 +5,8 @@ use std::{fmt, iter, ops::Range};
 use bytes::Bytes;
 use thresh_dna::{LETTERS, Stretches};
 
-use crate::layout::{self, Pairs, Parts};
-use crate::summary::{Summary, Tally};
+use crate::layout::{self, Entries, Parts};
+use crate::summary::{Summary, SummaryBuilder};
 
 /// Reads in their order, without names or qualities. Clones share the bytes, which are always well-formed.
 #[derive(Clone, PartialEq, Eq)]
@@ -58,9 +58,9 @@ impl Batch {
     /// Its totals. Takes a few nanoseconds per read.
     pub fn summary(&self) -> Summary {
         let parts = self.parts();
-        let mut tally = Tally::new(parts.reads, parts.bases.into());
-        for_each_stretch(&parts, |span| tally.add_stretch(span.end - span.start));
-        tally.finish()
+        let mut summary = SummaryBuilder::new(parts.reads, parts.bases.into());
+        for_each_stretch(&parts, |span| summary.add_stretch(span.end - span.start));
+        summary.finish()
     }
 
     /// The reads, split at letters other than ACGT. No span is empty. What `spans` held is dropped.
@@ -84,7 +84,7 @@ impl Batch {
                 LETTERS[bases.base(at as usize) as usize]
             }
         });
-        Pairs(parts.runs)
+        Entries(parts.runs)
             .flat_map(|[length, repeats]| iter::repeat_n(length as usize, repeats as usize))
             .map(move |length| letters.by_ref().take(length).collect())
     }
@@ -103,7 +103,7 @@ impl fmt::Debug for Batch {
 
 /// Whether the runs cover the bases exactly, and the gaps lie within them.
 fn tables_fit(parts: &Parts) -> bool {
-    let (mut runs, mut gaps) = (Pairs(parts.runs), Pairs(parts.gaps));
+    let (mut runs, mut gaps) = (Entries(parts.runs), Entries(parts.gaps));
     let totals = runs.try_fold((0u64, 0u64), |(reads, bases), [length, repeats]| {
         Some((reads.checked_add(repeats)?, bases.checked_add(length.checked_mul(repeats)?)?))
     });
@@ -116,7 +116,7 @@ fn tables_fit(parts: &Parts) -> bool {
 }
 
 fn gaps(table: &[u8]) -> impl Iterator<Item = Range<u32>> + '_ {
-    Pairs(table).scan(0, |end, [distance, length]| {
+    Entries(table).scan(0, |end, [distance, length]| {
         let start = *end + distance as u32;
         *end = start + length as u32;
         Some(start..*end)
@@ -129,7 +129,7 @@ fn for_each_stretch(parts: &Parts, mut visit: impl FnMut(Range<u32>)) {
     let mut next_gap = || gaps.next().unwrap_or(u32::MAX..u32::MAX);
     let mut gap = next_gap();
     let (mut start, mut read_end) = (0, 0);
-    for [length, repeats] in Pairs(parts.runs).filter(|&[length, _]| length > 0) {
+    for [length, repeats] in Entries(parts.runs).filter(|&[length, _]| length > 0) {
         for _ in 0..repeats {
             read_end += length as u32;
             while gap.start < read_end {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::batch::Batch;
-use crate::layout::{Parts, push_pair};
+use crate::layout::{Parts, push_entry};
 use crate::pack::{self, LANES, Packed};
 
 /// A batch in the making. The same reads give the same bytes, however they were added.
@@ -164,7 +164,10 @@ impl BatchBuilder {
 
     fn close_gap(&mut self) {
         if !self.open_gap.is_empty() {
-            push_pair(&mut self.gaps, [(self.open_gap.start - self.closed_gap_end) as u64, self.open_gap.len() as u64]);
+            push_entry(
+                &mut self.gaps,
+                [(self.open_gap.start - self.closed_gap_end) as u64, self.open_gap.len() as u64],
+            );
             self.closed_gap_end = self.open_gap.end;
         }
     }
@@ -183,7 +186,7 @@ impl BatchBuilder {
 
     fn close_run(&mut self) {
         if self.open_run[1] > 0 {
-            push_pair(&mut self.runs, self.open_run);
+            push_entry(&mut self.runs, self.open_run);
         }
     }
 }

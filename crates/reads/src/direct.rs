@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Direct reads must be aligned to the disk's blocks, in the file and in memory. Few disks have larger ones.
 const BLOCK: usize = 4 << 10;
 /// The size of one read. Smaller batches are not worth the trouble.
-const STAGE_BYTES: usize = 1 << 20;
+const READ_BYTES: usize = 1 << 20;
 /// The number of places at which the cache is asked for a file.
 const PROBES: u64 = 8;
 /// The disk is judged once it has had this long.
@@ -38,7 +38,7 @@ pub struct Direct {
 
 /// What one thread has read last.
 #[derive(Default)]
-pub struct Stage {
+pub struct AlignedBuffer {
     buffer: Vec<u8>,
     /// The part of the file that it holds.
     held: Range<u64>,
@@ -48,21 +48,26 @@ pub struct Stage {
 pub struct Reader<'a> {
     direct: &'a Direct,
     file: &'a File,
-    stage: &'a mut Stage,
+    aligned_buffer: &'a mut AlignedBuffer,
     batch_end: u64,
 }
 
 impl Direct {
     /// `None` if this part of the file is better read through the cache.
-    pub fn reader<'a>(&'a self, cached: &File, batch: Range<u64>, stage: &'a mut Stage) -> Option<Reader<'a>> {
+    pub fn reader<'a>(
+        &'a self,
+        cached: &File,
+        batch: Range<u64>,
+        aligned_buffer: &'a mut AlignedBuffer,
+    ) -> Option<Reader<'a>> {
         let is_slow = self.nanos.load(Relaxed) > TRIAL_NANOS.max(self.bytes.load(Relaxed) * NANOS_PER_BYTE_MAX);
-        let is_small = batch.end < batch.start + STAGE_BYTES as u64;
+        let is_small = batch.end < batch.start + READ_BYTES as u64;
         if is_slow || is_small {
             return None;
         }
         let file = self.file.get_or_init(|| is_cold(cached).then(|| system::reopen(cached)).flatten()).as_ref()?;
-        stage.held = 0..0;
-        Some(Reader { direct: self, file, stage, batch_end: batch.end })
+        aligned_buffer.held = 0..0;
+        Some(Reader { direct: self, file, aligned_buffer, batch_end: batch.end })
     }
 }
 
@@ -77,14 +82,14 @@ fn is_cold(file: &File) -> bool {
 impl Reader<'_> {
     /// Gives some of the bytes from `offset` on, or `None` if it cannot.
     pub fn read(&mut self, offset: u64) -> Option<&[u8]> {
-        let Stage { buffer, held } = self.stage;
-        buffer.resize(STAGE_BYTES + BLOCK, 0);
+        let AlignedBuffer { buffer, held } = self.aligned_buffer;
+        buffer.resize(READ_BYTES + BLOCK, 0);
         let skipped = buffer.as_ptr().align_offset(BLOCK);
-        let aligned = &mut buffer[skipped..][..STAGE_BYTES];
+        let aligned = &mut buffer[skipped..][..READ_BYTES];
         if !held.contains(&offset) {
             let start = offset - offset % BLOCK as u64;
             // The last record runs past the batch's end, though seldom far.
-            let wanted = (self.batch_end.abs_diff(start) as usize + BLOCK).next_multiple_of(BLOCK).min(STAGE_BYTES);
+            let wanted = (self.batch_end.abs_diff(start) as usize + BLOCK).next_multiple_of(BLOCK).min(READ_BYTES);
             let began = Instant::now();
             let count = self.file.read_at(&mut aligned[..wanted], start).unwrap_or(0);
             self.direct.nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
@@ -136,14 +141,15 @@ mod tests {
     #[test]
     fn direct_reads_give_the_bytes_of_the_file_from_any_offset() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let mut content = vec![0; 3 * STAGE_BYTES + 777];
+        let mut content = vec![0; 3 * READ_BYTES + 777];
         rng.fill(&mut content);
         let cached = tempfile::tempfile().unwrap();
         cached.write_all_at(&content, 0).unwrap();
         let (direct, file) = (Direct::default(), system::reopen(&cached).unwrap_or(cached));
         for _ in 0..20 {
             let (start, batch_end) = (rng.usize(..content.len()), rng.u64(..content.len() as u64));
-            let mut reader = Reader { direct: &direct, file: &file, stage: &mut Stage::default(), batch_end };
+            let mut reader =
+                Reader { direct: &direct, file: &file, aligned_buffer: &mut AlignedBuffer::default(), batch_end };
             let mut read = Vec::new();
             while let Some(more) = reader.read((start + read.len()) as u64) {
                 read.extend_from_slice(&more[..rng.usize(1..=more.len())]);

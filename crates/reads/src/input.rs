@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::{Codec, Decompressed};
-use crate::direct::{Direct, Reader, Stage};
+use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{Text, Window, sized_buffer};
@@ -26,7 +26,7 @@ const FINGERPRINT_BYTES: u64 = 64 << 10;
 /// The text from which a compression ratio is estimated.
 const SAMPLE_BYTES: u64 = 8 << 20;
 /// The size of a read where only a record or two are wanted.
-const GLANCE_BYTES: u64 = 4 << 10;
+const SHORT_READ_BYTES: u64 = 4 << 10;
 
 /// An open regular file that starts like FASTQ or FASTA.
 #[derive(Debug)]
@@ -43,7 +43,7 @@ pub struct Input {
 /// Memory that one thread reuses from batch to batch.
 #[derive(Default)]
 pub struct Scratch {
-    stage: Stage,
+    aligned_buffer: AlignedBuffer,
     buffer: Vec<u8>,
     builder: BatchBuilder,
 }
@@ -67,7 +67,7 @@ impl Input {
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
         let text = Decompressed::new(FromStart::new(&file))?;
-        let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(GLANCE_BYTES))))?;
+        let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
         Ok(Self { name, file, direct: Direct::default(), size, fingerprint, codec, format })
     }
 
@@ -116,7 +116,8 @@ impl Input {
 
     /// Packs the records that start in a range of the file.
     fn pack(&self, range: Range<u64>, scratch: &mut Scratch) -> Result<(), Cause> {
-        let mut direct = self.direct.reader(&self.file, range.start..range.end.min(self.size), &mut scratch.stage);
+        let mut direct =
+            self.direct.reader(&self.file, range.start..range.end.min(self.size), &mut scratch.aligned_buffer);
         let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));
         let mut parser = if range.start == 0 {
             Parser::from_start(Window::new(self.section(range.end, direct.as_mut()), 0, buffer))?
@@ -156,7 +157,7 @@ struct Section<'a, 'b> {
 impl Text for Section<'_, '_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
         // Reads shrink towards the wanted end, and grow again in case a long record runs past it.
-        let useful = self.wanted_end.abs_diff(offset) + GLANCE_BYTES;
+        let useful = self.wanted_end.abs_diff(offset) + SHORT_READ_BYTES;
         let count = useful.min(self.input.size - offset).min(buffer.len() as u64) as usize;
         if let Some(bytes) = self.direct.as_mut().filter(|_| count > 0).and_then(|direct| direct.read(offset)) {
             let count = count.min(bytes.len());

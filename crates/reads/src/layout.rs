@@ -83,7 +83,7 @@ pub fn verified_version(bytes: &[u8]) -> Option<u8> {
 }
 
 /// Appends a pair to a table.
-pub fn push_pair(table: &mut Vec<u8>, pair: [u64; 2]) {
+pub fn push_entry(table: &mut Vec<u8>, pair: [u64; 2]) {
     for mut number in pair {
         while number >= 0x80 {
             table.push(number as u8 | 0x80);
@@ -94,9 +94,9 @@ pub fn push_pair(table: &mut Vec<u8>, pair: [u64; 2]) {
 }
 
 /// The pairs of a table. Stops before a malformed one, which is then left in the field.
-pub struct Pairs<'a>(pub &'a [u8]);
+pub struct Entries<'a>(pub &'a [u8]);
 
-impl Iterator for Pairs<'_> {
+impl Iterator for Entries<'_> {
     type Item = [u64; 2];
 
     fn next(&mut self) -> Option<[u64; 2]> {

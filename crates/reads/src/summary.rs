@@ -41,12 +41,12 @@ impl Summary {
 }
 
 /// A summary in the making, dense so that a stretch costs one increment.
-pub(crate) struct Tally {
+pub(crate) struct SummaryBuilder {
     short: [u32; EXACT + 1],
     summary: Summary,
 }
 
-impl Tally {
+impl SummaryBuilder {
     pub fn new(reads: u64, bases: u64) -> Self {
         Self { short: [0; EXACT + 1], summary: Summary { reads, bases, ..Summary::default() } }
     }

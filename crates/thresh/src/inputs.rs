@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Declared, FileFacts, Supply};
+use thresh_cluster::{Declared, FileFacts, SourceKind};
 
 use crate::args::Job;
 
@@ -19,32 +19,32 @@ pub struct Pipe {
 /// first used. A pipe's stream is named by its path followed by `reader`, since one path is another pipe on each host.
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream = |name| Declared { name, supply: Supply::Stream, batch_size };
-    let supply_of =
-        |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.supply);
+    let stream = |name| Declared { name, kind: SourceKind::Stream, batch_size };
+    let kind_of =
+        |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
     for path in job.assembly.paths()? {
         let name =
             path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
         let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone(), batch_size };
         let is_descriptor = path == *"/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self");
-        let supply = match path.metadata() {
+        let kind = match path.metadata() {
             Ok(metadata) if metadata.is_dir() => bail!("{name} is a folder; name the files in it"),
             Ok(metadata) if metadata.is_file() && !is_descriptor => {
-                let known = if let Some(&Supply::File(facts)) = supply_of(&name) { Some(facts) } else { None };
-                Supply::File(FileFacts::of(&path, batch_size, known)?)
+                let known = if let Some(&SourceKind::File(facts)) = kind_of(&name) { Some(facts) } else { None };
+                SourceKind::File(FileFacts::of(&path, batch_size, known)?)
             }
-            Ok(_) => Supply::Stream,
-            Err(_) if supply_of(&pipe.stream) == Some(&Supply::Stream) => Supply::Stream,
+            Ok(_) => SourceKind::Stream,
+            Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => SourceKind::Stream,
             // Other nodes may have saved its batches, which the leader knows.
-            Err(_) if supply_of(&name).is_some() || job.cluster.peers.is_some() => Supply::AbsentFile,
+            Err(_) if kind_of(&name).is_some() || job.cluster.peers.is_some() => SourceKind::AbsentFile,
             Err(error) => bail!("cannot read {name}: {error}; check the path"),
         };
-        if supply == Supply::Stream {
+        if kind == SourceKind::Stream {
             inputs.push(stream(pipe.stream.clone()));
             pipes.push(pipe);
         } else {
-            inputs.push(Declared { name, supply, batch_size });
+            inputs.push(Declared { name, kind, batch_size });
         }
     }
     Ok((inputs, pipes))
@@ -58,6 +58,6 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
 
 /// Whether a job begun with `earlier` can go on with `inputs`, with nothing read through again.
 pub fn are_same(earlier: &[Declared], inputs: &[Declared]) -> bool {
-    let is_same = |a: &Declared, b: &Declared| a == b || a.name == b.name && b.supply == Supply::AbsentFile;
+    let is_same = |a: &Declared, b: &Declared| a == b || a.name == b.name && b.kind == SourceKind::AbsentFile;
     earlier.len() == inputs.len() && inputs.iter().all(|input| earlier.iter().any(|old| is_same(old, input)))
 }

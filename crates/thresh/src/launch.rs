@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Declared, Outcome, out};
-use thresh_transport::{Gate, Reservation, Secret};
+use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tracing::Level;
@@ -70,13 +70,14 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     }
 
     // These keep a dead node's port from being given to another program, so that the node can be restarted.
-    let ports: Vec<_> = (0..nodes).map(|_| Reservation::new()).collect::<Result<_, _>>()?;
-    let peers: Vec<_> = ports.iter().map(Reservation::address).collect::<Result<_, _>>()?;
+    let ports: Vec<_> = (0..nodes).map(|_| PortReservation::new()).collect::<Result<_, _>>()?;
+    let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let secret_file = setup::secret_file(job, &state)?;
     let config =
         setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;
-    let client = Arc::new(Client::new(Arc::new(Gate::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
+    let client =
+        Arc::new(Client::new(Arc::new(Endpoint::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
     let own_pipes = pipes::Pipes::check(own_pipes, state.node(0), config.job_id, is_resuming)?;
     output::prepare(&job.assembly, job.cluster.serve)?;
     let was_finished = out::is_finished(&job.assembly.out);
@@ -137,7 +138,7 @@ pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
         state.read_json(LAUNCH).context("the launcher's notes are gone")?;
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
+    let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let tell_launcher = |outcome: &Outcome| {
         let mut outcome = outcome.clone();
         if let Outcome::Failed(reason) | Outcome::BadInput(reason) = &mut outcome {
@@ -147,7 +148,7 @@ pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
     };
     member::runtime_for(&config)?
-        .block_on(member::run(config, args.rank, &state, listener, gate, refit, tell_launcher))
+        .block_on(member::run(config, args.rank, &state, listener, endpoint, refit, tell_launcher))
         .map(drop)
 }
 

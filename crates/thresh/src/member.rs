@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
 use thresh_exchange::Threads;
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 
 use crate::args::Job;
@@ -32,10 +32,11 @@ impl Member {
     /// Works until the job ends, and clears away its state unless that is of further use.
     pub fn serve(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
         let Self { config, node_id, state, listener, secret_file, shows_progress } = self;
-        let gate = Arc::new(Gate::new(&Secret::load(&secret_file)?));
-        let client = Arc::new(Client::new(gate.clone(), &config.spec.peers, config.pause_limit));
+        let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
+        let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
-            let working = own_pipes.feed_beside(&client, run(config, node_id, &state, listener, gate, refit, |_| ()));
+            let working =
+                own_pipes.feed_beside(&client, run(config, node_id, &state, listener, endpoint, refit, |_| ()));
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
@@ -61,7 +62,7 @@ pub async fn run(
     node: usize,
     state: &StateDir,
     listener: TcpListener,
-    gate: Arc<Gate>,
+    endpoint: Arc<Endpoint>,
     refit: Refit,
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
@@ -70,12 +71,12 @@ pub async fn run(
     std::fs::File::open(&state.0)?.sync_all()?;
     own.write("pid", &std::process::id().to_string())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };
-    let platform = Platform::new(gate.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads));
+    let platform = Platform::new(endpoint.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads));
     let platform = refit(Platform { observer: Arc::new(Thrift::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.0.display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),
-        Err(error) = gate.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
+        Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
     }
 }
 

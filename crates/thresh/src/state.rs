@@ -17,7 +17,7 @@ use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use thresh_cluster::{Declared, Supply};
+use thresh_cluster::{Declared, SourceKind};
 
 use crate::claim::Claim;
 use crate::volume::Volume;
@@ -84,8 +84,8 @@ impl StateDir {
 
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes`, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
-        let files = inputs.iter().filter_map(|input| match input.supply {
-            Supply::File(facts) => Some((Path::new(&input.name), facts.size)),
+        let files = inputs.iter().filter_map(|input| match input.kind {
+            SourceKind::File(facts) => Some((Path::new(&input.name), facts.size)),
             _ => None,
         });
         let files: Vec<_> = files.collect();

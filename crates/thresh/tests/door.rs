@@ -8,7 +8,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
 use common::{Bench, Running, peer_addresses, until};
-use thresh_transport::{Gate, Secret, write_frame};
+use thresh_transport::{Endpoint, Secret, write_frame};
 use tokio::io::AsyncWriteExt;
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
@@ -93,14 +93,14 @@ fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
     }
 
     // Nor does it harm if a holder of the secret talks nonsense.
-    let gate = Gate::new(&Secret::load(&target.bench.path("out/state/secret")).unwrap());
+    let endpoint = Endpoint::new(&Secret::load(&target.bench.path("out/state/secret")).unwrap());
     let version = env!("CARGO_PKG_VERSION");
     let greeting = [&[version.len() as u8], version.as_bytes(), &[0]].concat();
     let (runtime, mut admitted) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
     runtime.block_on(async {
         let sequels: [&[u8]; 4] = [&noise, &[0xff; 64], &[0, 0, 0, 0x3f, 1], &[2, 0, 0, 0, 0, 0x7f]];
         for (peer, sequel) in target.peers.iter().flat_map(|peer| sequels.map(|sequel| (peer, sequel))) {
-            let mut stream = gate.dial(peer).await.unwrap();
+            let mut stream = endpoint.dial(peer).await.unwrap();
             write_frame(&mut stream, &[&greeting]).await.unwrap();
             let _ = stream.write_all(sequel).await.and(stream.flush().await);
             admitted.push(stream);

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Bench, Running, peer_addresses};
-use thresh_transport::{Gate, Secret, read_frame, write_frame};
+use thresh_transport::{Endpoint, Secret, read_frame, write_frame};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
@@ -71,7 +71,7 @@ fn a_host_with_other_options_is_refused_by_name_and_may_try_again() {
 fn another_version_is_refused_by_name() {
     let (bench, peers) = (Bench::new(), peer_addresses(2));
     bench.write_shares_of_reads(1);
-    let gate = Gate::new(&Secret::load_or_create(&bench.path("secret")).unwrap());
+    let endpoint = Endpoint::new(&Secret::load_or_create(&bench.path("secret")).unwrap());
     let listener = thresh_transport::listen(&peers[0]).unwrap();
     let greet_as_old = |mut stream| {
         tokio::spawn(async move {
@@ -80,7 +80,7 @@ fn another_version_is_refused_by_name() {
         });
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.spawn(async move { gate.serve(listener, greet_as_old).await });
+    runtime.spawn(async move { endpoint.serve(listener, greet_as_old).await });
 
     let complaint = format!("{} runs thresh 0.0.1, but this is {}", peers[0], env!("CARGO_PKG_VERSION"));
     assert!(bench.fail(&format!("status --peers {} --secret-file secret", peers[0])).contains(&complaint));

@@ -4,7 +4,7 @@
 use std::io;
 
 use rustix::time::{ClockId, clock_gettime};
-use thresh_transport::{Gate, Secret, Stream, listen, read_frame, write_frame};
+use thresh_transport::{Endpoint, Secret, Stream, listen, read_frame, write_frame};
 use tokio::net::{TcpListener, TcpStream};
 
 const CONNECTIONS: usize = 400;
@@ -12,17 +12,17 @@ const FRAME_BYTES: usize = 256 << 10;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> io::Result<()> {
-    let gate = Gate::new(&Secret::from_bytes(b"benchmark"));
+    let endpoint = Endpoint::new(&Secret::from_bytes(b"benchmark"));
     let listener = listen("127.0.0.1:0")?;
     let address = listener.local_addr()?.to_string();
     let (admit, mut admitted) = tokio::sync::mpsc::unbounded_channel();
-    let server = gate.clone();
+    let server = endpoint.clone();
     tokio::spawn(async move { server.serve(listener, move |stream| drop(admit.send(stream))).await });
 
     let (start, resident) = (cpu_seconds(), resident_kib()?);
     let mut pairs = Vec::new();
     for _ in 0..CONNECTIONS {
-        pairs.push((gate.dial(&address).await?, admitted.recv().await.expect("the server runs")));
+        pairs.push((endpoint.dial(&address).await?, admitted.recv().await.expect("the server runs")));
     }
     println!("handshake: {:.0} us", (cpu_seconds() - start) * 1e6 / CONNECTIONS as f64);
     for pair in &mut pairs {

@@ -1,15 +1,15 @@
 //! Mutually authenticated connections from one shared secret.
 //!
-//! Whoever holds the job's [`Secret`] can make a [`Gate`], which dials and accepts TLS 1.3 [`Stream`]s. Both ends
+//! Whoever holds the job's [`Secret`] can make a [`Endpoint`], which dials and accepts TLS 1.3 [`Stream`]s. Both ends
 //! prove that they hold the secret; neither clocks nor host names play a part. A stream says nothing about *which*
 //! holder is at the other end. [`write_frame`] and [`read_frame`] carry messages over it.
 
+mod endpoint;
 mod frame;
-mod gate;
 mod secret;
 mod socket;
 mod tls;
 
+pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};
 pub use frame::{read_frame, write_frame};
-pub use gate::{Duplex, Gate, Reservation, Stream, listen};
 pub use secret::Secret;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::net::TcpStream;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use thresh_transport::{Gate, Secret, listen};
+use thresh_transport::{Endpoint, Secret, listen};
 
 #[tokio::test]
 async fn strangers_give_up_their_descriptors_to_a_member() {
@@ -15,10 +15,10 @@ async fn strangers_give_up_their_descriptors_to_a_member() {
     let mut hoard: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
     hoard.truncate(hoard.len() - 5);
 
-    let gate = Gate::new(&Secret::from_bytes(b"job"));
+    let endpoint = Endpoint::new(&Secret::from_bytes(b"job"));
     tokio::select! {
         biased;
-        dialled = gate.dial(&address) => assert!(dialled.is_ok()),
-        failure = gate.serve(listener, drop) => panic!("{failure:?}"),
+        dialled = endpoint.dial(&address) => assert!(dialled.is_ok()),
+        failure = endpoint.serve(listener, drop) => panic!("{failure:?}"),
     }
 }

@@ -1,15 +1,15 @@
-//! The gate on real loopback sockets.
+//! The endpoint on real loopback sockets.
 
 use std::io::ErrorKind;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use thresh_transport::{Gate, Reservation, Secret, listen, read_frame, write_frame};
+use thresh_transport::{Endpoint, PortReservation, Secret, listen, read_frame, write_frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-fn gate(secret: &str) -> Gate {
-    Gate::new(&Secret::from_bytes(secret.as_bytes()))
+fn endpoint(secret: &str) -> Endpoint {
+    Endpoint::new(&Secret::from_bytes(secret.as_bytes()))
 }
 
 fn start_echo() -> String {
@@ -23,12 +23,12 @@ fn start_echo() -> String {
             }
         });
     };
-    tokio::spawn(async move { gate("job").serve(listener, echo).await });
+    tokio::spawn(async move { endpoint("job").serve(listener, echo).await });
     address
 }
 
 async fn assert_echoes(address: String, length: usize) {
-    let mut stream = gate("job").dial(&address).await.unwrap();
+    let mut stream = endpoint("job").dial(&address).await.unwrap();
     let (mut sent, mut received) = (vec![0; length], Vec::new());
     fastrand::Rng::with_seed(length as u64).fill(&mut sent);
     write_frame(&mut stream, &[&sent]).await.unwrap();
@@ -46,17 +46,17 @@ async fn members_exchange_frames_of_any_size() {
 
 #[tokio::test]
 async fn a_stranger_and_an_absent_peer_are_told_apart() {
-    assert_eq!(gate("other").dial(&start_echo()).await.err().unwrap().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(endpoint("other").dial(&start_echo()).await.err().unwrap().kind(), ErrorKind::PermissionDenied);
     // Bound, so that no other test takes the port, but not listening.
     let absent = tokio::net::TcpSocket::new_v4().unwrap();
     absent.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let refusal = gate("job").dial(&absent.local_addr().unwrap().to_string()).await.err().unwrap();
+    let refusal = endpoint("job").dial(&absent.local_addr().unwrap().to_string()).await.err().unwrap();
     assert_eq!(refusal.kind(), ErrorKind::ConnectionRefused);
 }
 
 #[tokio::test]
 async fn a_reserved_port_outlasts_its_listeners_and_refuses_dials_between_them() {
-    let port = Reservation::new().unwrap();
+    let port = PortReservation::new().unwrap();
     let address = port.address().unwrap();
     for _ in 0..2 {
         drop(listen(&address).unwrap());

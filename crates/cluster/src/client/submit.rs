@@ -9,7 +9,7 @@ use thresh_reads::Batch;
 
 use super::{Client, ClientError, PROMPT};
 use crate::protocol::{Request, Response, registrar};
-use crate::source::{BatchId, Extent, Source};
+use crate::source::{BatchId, Source, SourceChecksum};
 
 /// The first limit on saving a batch, which waits for two disks.
 const SAVING: Duration = Duration::from_secs(4);
@@ -69,16 +69,16 @@ impl Submission<'_> {
     }
 
     /// Says that the stream consists of these batches, all of which have been saved.
-    pub async fn close(&self, extent: Extent) -> Result<(), ClientError> {
+    pub async fn close(&self, checksum: SourceChecksum) -> Result<(), ClientError> {
         let (client, source) = (self.client, &self.source);
         let members = client.job_update(None).await?.view.members(client.nodes);
         let request = Request::Reach(source.id);
         // The job would find this out too, but only after the stream had been closed for good.
         let answers = join_all(members.iter().map(|&node| client.caller.call_within(PROMPT, node, &request))).await;
-        if answers.iter().any(|answer| matches!(answer, Ok(Response::Reach(reach)) if *reach > extent.batches)) {
-            let complaint = format!("more has been saved of {source} than the {} batches given now", extent.batches);
+        if answers.iter().any(|answer| matches!(answer, Ok(Response::Reach(reach)) if *reach > checksum.batches)) {
+            let complaint = format!("more has been saved of {source} than the {} batches given now", checksum.batches);
             return Err(ClientError::Refused(format!("{complaint}; submit the whole stream, from its start")));
         }
-        client.tell(&Request::Close { source: source.id, extent }).await
+        client.tell(&Request::Close { source: source.id, checksum }).await
     }
 }

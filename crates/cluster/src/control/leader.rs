@@ -18,7 +18,7 @@ use crate::protocol::job_state::{Command, JobState};
 use crate::protocol::messages::{Heartbeat, JobUpdate, heartbeat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::Caller;
-use crate::source::{Extent, SourceId};
+use crate::source::{SourceChecksum, SourceId};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A beat that comes during an election waits this long for its result.
@@ -79,8 +79,8 @@ impl Leader {
         let (effects, mut queue) = mpsc::unbounded_channel();
         let (coordinator, first) = Coordinator::new(self.now(), self.config.clone(), elected.ledger, former);
         *self.office.lock() = Some(Office { term, coordinator, effects });
-        let mut errands = JoinSet::new();
-        first.into_iter().for_each(|effect| self.carry_out(effect, &mut errands));
+        let mut tasks = JoinSet::new();
+        first.into_iter().for_each(|effect| self.carry_out(effect, &mut tasks));
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut candidates = Vec::new();
@@ -93,8 +93,8 @@ impl Leader {
             tokio::select! {
                 biased;
                 _ = standing.changed() => {}
-                Some(effect) = queue.recv() => self.carry_out(effect, &mut errands),
-                Some(Ok(event)) = errands.join_next() => {
+                Some(effect) = queue.recv() => self.carry_out(effect, &mut tasks),
+                Some(Ok(event)) = tasks.join_next() => {
                     // The coordinator must see what it proposed before it proposes again.
                     self.refresh(&standing.borrow().clone());
                     self.feed(event);
@@ -110,12 +110,12 @@ impl Leader {
         }
     }
 
-    fn carry_out(&self, effect: Effect, errands: &mut JoinSet<Event>) {
+    fn carry_out(&self, effect: Effect, tasks: &mut JoinSet<Event>) {
         match effect {
             Effect::Warn(warning) => tracing::warn!("{warning}"),
             Effect::Propose(command) => {
                 let proposal = self.council.propose(command);
-                errands.spawn(async {
+                tasks.spawn(async {
                     // A refusal means that the term is over, which the standing shows.
                     let _ = proposal.await;
                     Event::Answered
@@ -123,7 +123,7 @@ impl Leader {
             }
             Effect::Probe(node) => {
                 let caller = self.caller.clone();
-                errands.spawn(async move {
+                tasks.spawn(async move {
                     if is_gone(&caller, node).await { Event::Gone(node) } else { Event::NotGone(node) }
                 });
             }
@@ -249,14 +249,14 @@ impl Leader {
         self.tell(Event::Stop)
     }
 
-    pub async fn close(&self, id: SourceId, extent: Extent) -> Response {
+    pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
         let is_in_office = self.feed(Event::ClientSeen).is_some();
-        let is_committed = self.council.propose(Command::Close(id, extent)).await.is_ok();
+        let is_committed = self.council.propose(Command::Close(id, checksum)).await.is_ok();
         if !is_in_office || !is_committed {
             return self.not_leader();
         }
         match self.council.watch().borrow().ledger.source(id) {
-            Some(source) if source.closed == Some(extent) => Response::Done,
+            Some(source) if source.closed == Some(checksum) => Response::Done,
             Some(source) => Response::Refused(format!("{source} was closed with other reads than these")),
             None => Response::Refused("the job has no such stream".to_owned()),
         }

@@ -66,7 +66,7 @@ pub(super) fn recall(
     };
     let Some(milestone) = context.team.all_reduce(own, further)? else { return Ok(None) };
     let roll = roll::call(context, &context.node.store.holdings(milestone.source), &[])?;
-    if roll.totals.extents.get(&milestone.source).map_or(0, |extent| extent.batches) != milestone.batches {
+    if roll.totals.checksums.get(&milestone.source).map_or(0, |checksum| checksum.batches) != milestone.batches {
         return Ok(None);
     }
     Copies::restore(context, &roll.to_copy)?;

@@ -15,7 +15,7 @@ use thresh_exchange::{Result, Team};
 use super::context::EpochContext;
 use crate::config::Location;
 use crate::protocol::registrar;
-use crate::source::{BatchId, Extent, Pledge, SourceId};
+use crate::source::{BatchId, Pledge, SourceChecksum, SourceId};
 use crate::store::Held;
 use crate::store::witnesses::Seating;
 
@@ -67,7 +67,7 @@ pub(super) struct Roll {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Totals {
     /// Of all that the team holds.
-    pub extents: BTreeMap<SourceId, Extent>,
+    pub checksums: BTreeMap<SourceId, SourceChecksum>,
     tails: BTreeMap<SourceId, Tail>,
     /// Whether any member holds less than it did before the roll call.
     pub has_forgotten: bool,
@@ -92,7 +92,10 @@ impl Totals {
     }
 
     fn merge(mut self, other: Self) -> Self {
-        other.extents.into_iter().for_each(|(source, extent)| self.extents.entry(source).or_default().merge(extent));
+        other
+            .checksums
+            .into_iter()
+            .for_each(|(source, checksum)| self.checksums.entry(source).or_default().merge(checksum));
         other.tails.into_iter().for_each(|(source, tail)| self.reach(source, tail));
         Self { has_forgotten: self.has_forgotten || other.has_forgotten, ..self }
     }
@@ -168,7 +171,7 @@ impl<'a> Registrar<'a> {
             self.orders.extend(superseded.iter().map(|claim| (claim.rank, (Order::Forget, id))));
             self.totals.has_forgotten |= !superseded.is_empty();
             if !sound.is_empty() {
-                self.totals.extents.entry(id.source).or_default().add(id.ordinal, digest);
+                self.totals.checksums.entry(id.source).or_default().add(id.ordinal, digest);
                 self.direct_holders(id, &sound);
             }
             if self.streams.contains(&id.source) {
@@ -238,7 +241,7 @@ mod tests {
         let claims = vec![holder((2, 0, 6, 4)), witness((2, 0, 6, 2)), witness((1, 0, 5, 1)), latest];
         let Registrar { register, orders, totals, .. } = Registrar::new(&locations, 5, [7].into(), true).decide(claims);
         assert_eq!(register, [(id(0), 5)].into());
-        assert!(totals.extents.is_empty() && totals.has_forgotten);
+        assert!(totals.checksums.is_empty() && totals.has_forgotten);
         let expected = [(2, Order::Forget), (2, Order::Witness(latest.says)), (1, Order::Witness(latest.says))];
         assert_eq!(orders, expected.map(|(rank, order)| (rank, (order, id(0)))));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
-use crate::source::{Declared, Extent, Source, SourceId, hash_of};
+use crate::source::{Declared, Source, SourceChecksum, SourceId, hash_of};
 
 /// Older faults are forgotten, which bounds the job state and the job updates.
 const MOST_FAULTS: usize = 200;
@@ -62,7 +62,7 @@ pub enum Command {
     /// Commits the job to the inputs that a node names.
     Declare(usize, Vec<Declared>),
     /// Ends a stream.
-    Close(SourceId, Extent),
+    Close(SourceId, SourceChecksum),
     /// Starts an epoch, because of these faults.
     Regroup(ViewRecord, Vec<Fault>),
     /// Lets the team of this epoch acknowledge batches, unless another has followed it.
@@ -84,9 +84,9 @@ impl thresh_council::Ledger for JobState {
         match command {
             Command::Found(job) => self.job = self.job.or(Some(job)),
             Command::Declare(slot, inputs) => self.declare(slot, inputs),
-            Command::Close(id, extent) => {
+            Command::Close(id, checksum) => {
                 for source in Arc::make_mut(&mut self.sources).iter_mut().filter(|source| source.id == id) {
-                    source.closed.get_or_insert(extent);
+                    source.closed.get_or_insert(checksum);
                 }
             }
             Command::Regroup(view, faults) if view.epoch > self.view.epoch => {

@@ -10,7 +10,7 @@ use thresh_report::Fault;
 
 use super::job_state::Outcome;
 use crate::config::Location;
-use crate::source::{Declared, Extent, Source, SourceId};
+use crate::source::{Declared, Source, SourceChecksum, SourceId};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);
@@ -70,7 +70,7 @@ pub(crate) struct Hello {
 pub(crate) struct Recollection {
     pub epoch: u64,
     pub trusted: u64,
-    pub closed: BTreeMap<SourceId, Extent>,
+    pub closed: BTreeMap<SourceId, SourceChecksum>,
 }
 
 impl Recollection {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
 use self::status::Status;
-use crate::source::{BatchId, Extent, Pledge, SourceId, hash_of};
+use crate::source::{BatchId, Pledge, SourceChecksum, SourceId, hash_of};
 
 /// Names one scatter: the epoch, the manifest of the input, and k.
 pub(crate) type ScatterId = (u64, u64, usize);
@@ -59,7 +59,7 @@ pub(crate) enum Request {
     /// To the leader, from a client that has more reads to come.
     StillSubmitting,
     /// To the leader: a stream has no more batches.
-    Close { source: SourceId, extent: Extent },
+    Close { source: SourceId, checksum: SourceChecksum },
     /// To the leader: end the job.
     Stop,
     /// To a batch's registrar in that epoch: save it.

@@ -39,7 +39,7 @@ impl Desk {
         if registrar(id, self.copier.members.len()) != self.copier.rank {
             return Response::Later("another node registers this batch".to_owned());
         }
-        if source.closed.is_some_and(|extent| ordinal >= extent.batches) {
+        if source.closed.is_some_and(|checksum| ordinal >= checksum.batches) {
             return Response::Refused(format!("{source} is closed, and has no batch {ordinal}"));
         }
         if !is_trusted {

@@ -41,8 +41,8 @@ pub fn run(seed: u64, plant: Option<Plant>) -> Result<Verdict, String> {
     // Results are synced, which is slow on a real disk.
     let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let mut child = Command::new(std::env::current_exe().unwrap());
-    child.args(["one_seed", "--exact", "--ignored", "--nocapture"]).current_dir(&folder);
-    let output = child.env(ORDER, serde_json::to_string(&(seed, plant)).unwrap()).output().unwrap();
+    child.args(["one_seed", "--exact", "--ignored", "--nocapture"]);
+    let output = child.env(ORDER, serde_json::to_string(&(seed, plant, folder.path())).unwrap()).output().unwrap();
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     match stdout.lines().find_map(|line| line.split_once(VERDICT_MARK)) {
         Some((_, verdict)) => {
@@ -69,7 +69,9 @@ pub fn run_all(seeds: Vec<u64>) -> BTreeMap<String, u64> {
 /// The child's side of [`run`].
 pub fn obey() {
     let Ok(order) = std::env::var(ORDER) else { return };
-    let (seed, plant): (u64, Option<Plant>) = serde_json::from_str(&order).unwrap();
+    let (seed, plant, folder): (u64, Option<Plant>, std::path::PathBuf) = serde_json::from_str(&order).unwrap();
+    // A seed writes its files to the working directory, which must not be the crate's own folder.
+    std::env::set_current_dir(folder).unwrap();
     // SAFETY: it only sets a timer, whose signal ends the process.
     unsafe { libc::alarm(WATCHDOG) };
     // A new thread has drawn no keys for its hash maps yet.

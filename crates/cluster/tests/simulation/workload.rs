@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
-use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, Supply};
+use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
 use thresh_reads::{Batch, InputError};
 use thresh_reference::{Assembly, Reads};
@@ -82,7 +82,7 @@ impl Workload {
     }
 
     pub fn streams(&self) -> impl Iterator<Item = (usize, &Input)> {
-        self.inputs.iter().enumerate().filter(|(_, input)| input.declared.supply == Supply::Stream)
+        self.inputs.iter().enumerate().filter(|(_, input)| input.declared.kind == SourceKind::Stream)
     }
 
     pub fn out_of(&self, host: &str) -> PathBuf {
@@ -135,19 +135,19 @@ impl Input {
         let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
         let (name, batch_size) = (format!("reads-{number}"), pick(&[300, 700, 2000]));
         let batches = Mutex::new(Vec::new());
-        let supply = if spec.peers.len() > 1 && one_in(2) {
+        let kind = if spec.peers.len() > 1 && one_in(2) {
             let keep = |_, batch| {
                 batches.lock().push(batch);
                 Ok::<_, InputError>(())
             };
             thresh_reads::for_each_batch_of(&name, &text[..], batch_size, 1, keep).unwrap();
-            Supply::Stream
+            SourceKind::Stream
         } else {
             write_file(Path::new(&name), &text, one_in(3));
-            Supply::File(FileFacts::of(Path::new(&name), batch_size, None).unwrap())
+            SourceKind::File(FileFacts::of(Path::new(&name), batch_size, None).unwrap())
         };
         let named_by = (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len()));
-        Self { declared: Declared { name, supply, batch_size }, named_by, batches: batches.into_inner() }
+        Self { declared: Declared { name, kind, batch_size }, named_by, batches: batches.into_inner() }
     }
 }
 

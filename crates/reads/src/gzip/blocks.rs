@@ -22,7 +22,7 @@ pub fn history_block(history: impl Iterator<Item = u8>) -> Vec<u8> {
 ///
 /// We cannot shift the stream instead, because its stored blocks and trailers are aligned to bytes.
 pub fn lead_in(first_byte: u8, shift: u64) -> Vec<u8> {
-    // Pairs of a value and its width. The block is 93 bits long, so some number of them ends at any bit of a byte.
+    // Entries of a value and its width. The block is 93 bits long, so some number of them ends at any bit of a byte.
     const EMPTY_BLOCK: [(u64, u32); 7] = [
         (0b100, 3),             // not final, with its own codes
         (15 << 10, 14),         // 257 literals, 1 distance, 19 lengths for the code of their code lengths

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::Client;
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Endpoint, Secret};
 
 use crate::args::peer_list;
 use crate::machine;
@@ -59,8 +59,8 @@ impl Contact {
         });
         let peers =
             peer_list(&peers).context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
-        let gate = Gate::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
-        let client = Client::new(Arc::new(gate), &peers, Duration::from_secs(self.timeout));
+        let endpoint = Endpoint::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
+        let client = Client::new(Arc::new(endpoint), &peers, Duration::from_secs(self.timeout));
         machine::runtime(machine::cores().min(8))?.block_on(command(Arc::new(client)))
     }
 }

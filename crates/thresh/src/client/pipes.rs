@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Client, Extent, Outcome};
+use thresh_cluster::{Client, Outcome, SourceChecksum};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -72,7 +72,7 @@ impl Pipes {
 }
 
 impl Feeder {
-    fn saved(&self) -> Option<Extent> {
+    fn saved(&self) -> Option<SourceChecksum> {
         StateDir(self.folder.clone()).read_json(&self.receipt)
     }
 
@@ -106,8 +106,8 @@ impl Feeder {
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
         let reads = reads.with_context(|| format!("cannot read {name}"))?;
-        let extent = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
-        StateDir::create(&self.folder)?.write_json(&self.receipt, &extent)?;
-        Ok(runtime.block_on(stream.close(extent))?)
+        let checksum = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
+        StateDir::create(&self.folder)?.write_json(&self.receipt, &checksum)?;
+        Ok(runtime.block_on(stream.close(checksum))?)
     }
 }

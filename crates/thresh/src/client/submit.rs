@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use thresh_cluster::{Extent, Submission};
+use thresh_cluster::{SourceChecksum, Submission};
 use thresh_reads::Batch;
 use tokio::runtime::Handle;
 
@@ -46,10 +46,10 @@ pub fn run(args: &Args) -> Result<()> {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
         let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
-        let extent = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
+        let checksum = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
         if !args.no_close {
-            stream.close(extent).await?;
-            writeln!(stdout(), "closed {}", extent.batches)?;
+            stream.close(checksum).await?;
+            writeln!(stdout(), "closed {}", checksum.batches)?;
         }
         Ok(())
     })
@@ -62,7 +62,7 @@ pub fn submit_all(
     name: &str,
     reads: impl Read + Send,
     saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
-) -> Result<Extent> {
+) -> Result<SourceChecksum> {
     measure(stream.source().declared.batch_size, name, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
         saved(ordinal, batch)
@@ -75,11 +75,11 @@ pub fn measure(
     name: &str,
     reads: impl Read + Send,
     visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
-) -> Result<Extent> {
-    let extent = Mutex::new(Extent::default());
+) -> Result<SourceChecksum> {
+    let checksum = Mutex::new(SourceChecksum::default());
     thresh_reads::for_each_batch_of(name, reads, batch_size, IN_FLIGHT, |ordinal, batch| {
-        extent.lock().add(ordinal, batch.digest());
+        checksum.lock().add(ordinal, batch.digest());
         visit(ordinal, &batch)
     })?;
-    Ok(extent.into_inner())
+    Ok(checksum.into_inner())
 }

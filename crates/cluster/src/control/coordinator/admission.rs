@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Coordinator, Effect, Follower, Unheard};
 use crate::protocol::job_state::{Command, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, Report};
-use crate::source::{Declared, Supply, hash_of};
+use crate::source::{Declared, SourceKind, hash_of};
 
 impl Coordinator {
     pub fn on_heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) -> Result<Vec<Effect>, Unheard> {
@@ -83,7 +83,7 @@ impl Coordinator {
 
     fn check_inputs(&self, node: usize, inputs: &[Declared]) -> Result<(), Unheard> {
         let refusal = if !self.job_state.declarations.contains_key(&self.slot(node)) {
-            let absent = inputs.iter().find(|input| input.supply == Supply::AbsentFile);
+            let absent = inputs.iter().find(|input| input.kind == SourceKind::AbsentFile);
             absent.map(|input| format!("node {node} cannot find `{}`; check the path", input.name))
         } else if inputs.is_empty() && self.config.spec.own_inputs {
             // A blank replacement for a lost host can still do its share of the work.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
-use crate::source::{Extent, Source, list_numbers};
+use crate::source::{Source, SourceChecksum, list_numbers};
 use crate::store::Held;
 
 /// What is known of one source: by one member, or, once merged, by all.
@@ -18,7 +18,7 @@ pub(super) struct Census {
     batches: Option<u64>,
     /// What a stream was closed with, but only if every member has heard of that. Only then has each looked at its
     /// store after the last batch was saved.
-    pub closed: Option<Extent>,
+    pub closed: Option<SourceChecksum>,
     /// The ranks that can read the file.
     readers: FixedBitSet,
     /// Times of modification other than the one that the job began with, each with the first rank that sees it.
@@ -27,7 +27,7 @@ pub(super) struct Census {
 
 /// Reading to be done. The source is given by its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Errand {
+pub(super) enum ReadTask {
     Batch {
         source: usize,
         ordinal: u64,
@@ -78,7 +78,7 @@ impl Census {
     }
 
     fn known_batches(&self) -> Option<u64> {
-        self.batches.or(self.closed.map(|extent| extent.batches))
+        self.batches.or(self.closed.map(|checksum| checksum.batches))
     }
 
     fn missing(&self) -> impl Iterator<Item = u64> {
@@ -104,8 +104,8 @@ impl Census {
 }
 
 /// Shares the reading of missing batches among the ranks that can do it, by their loads in bytes.
-pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> Vec<Vec<Errand>> {
-    let mut errands = vec![Vec::new(); ranks];
+pub(super) fn assign_tasks(sources: &[Source], censuses: &[Census], ranks: usize) -> Vec<Vec<ReadTask>> {
+    let mut tasks = vec![Vec::new(); ranks];
     let mut loads = vec![0; ranks];
     let readable =
         censuses.iter().enumerate().filter(|(_, census)| !census.is_complete() && !census.readers.is_clear());
@@ -115,18 +115,18 @@ pub(super) fn errands(sources: &[Source], censuses: &[Census], ranks: usize) -> 
     files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), std::cmp::Reverse(facts.size)));
     for (source, census, facts) in files {
         let mut readers: BTreeSet<(u64, usize)> = census.readers.ones().map(|rank| (loads[rank], rank)).collect();
-        let mut assign = |errand, bytes| {
+        let mut assign = |task, bytes| {
             let (_, rank) = readers.pop_first().expect("it has readers");
-            errands[rank].push(errand);
+            tasks[rank].push(task);
             loads[rank] += bytes;
             readers.insert((loads[rank], rank));
         };
         match facts.batches {
-            Some(batches) => {
-                census.missing().for_each(|ordinal| assign(Errand::Batch { source, ordinal }, 1 + facts.size / batches))
-            }
-            None => assign(Errand::Whole { source }, 1 + facts.likely_text_bytes()),
+            Some(batches) => census
+                .missing()
+                .for_each(|ordinal| assign(ReadTask::Batch { source, ordinal }, 1 + facts.size / batches)),
+            None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes()),
         }
     }
-    errands
+    tasks
 }

@@ -8,33 +8,33 @@ use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Input, InputError, Scratch};
 
-use super::census::{Census, Errand};
+use super::census::{Census, ReadTask};
 use crate::job::context::EpochContext;
 use crate::job::copies::Copies;
 use crate::memory::Workload;
 use crate::protocol::job_state::Outcome;
-use crate::source::{BatchId, Declared, Extent, FileFacts, Source, Supply};
+use crate::source::{BatchId, Declared, FileFacts, Source, SourceChecksum, SourceKind};
 
 /// Sampling a file with this much text takes under a hundredth of the time of reading it.
 const SAMPLED_FROM_BYTES: u64 = 1 << 30;
 
-/// Runs this member's errands, and waits for their second copies. `files` are as it saw them for the census.
+/// Runs this member's tasks, and waits for their second copies. `files` are as it saw them for the census.
 pub(super) fn read(
     context: &EpochContext,
     sources: &[Source],
     files: &[Declared],
     censuses: &[Census],
-    errands: &[Errand],
+    tasks: &[ReadTask],
 ) -> Result<()> {
-    let halt = |error: InputError| Halt::from(error).interrupt(context);
+    let stop = |error: InputError| ReadError::from(error).interrupt(context);
     let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
-    for &errand in errands {
-        match errand {
-            Errand::Whole { source } => wholes.push(source),
-            Errand::Batch { source, ordinal } => {
+    for &task in tasks {
+        match task {
+            ReadTask::Whole { source } => wholes.push(source),
+            ReadTask::Batch { source, ordinal } => {
                 batches.push((source, ordinal));
                 if let Entry::Vacant(unopened) = inputs.entry(source) {
-                    unopened.insert(Input::open(&sources[source].declared.name).map_err(halt)?);
+                    unopened.insert(Input::open(&sources[source].declared.name).map_err(stop)?);
                 }
             }
         }
@@ -62,7 +62,7 @@ pub(super) fn read(
     context.team.for_each(batches.len(), Scratch::default, |scratch, index| {
         let (source, ordinal) = batches[index];
         let batch = inputs[&source].read_batch(ordinal, sources[source].declared.batch_size, scratch);
-        save(source, ordinal, batch.map_err(halt)?)
+        save(source, ordinal, batch.map_err(stop)?)
     })?;
     copies.finish()
 }
@@ -70,8 +70,8 @@ pub(super) fn read(
 /// A batch that may be of another version of the file must not be saved. The next census finds out whether it was.
 fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
     let name = &source.declared.name;
-    match files.iter().find(|file| file.name == *name).map(|file| &file.supply) {
-        Some(Supply::File(facts)) if facts.are_outdated(Path::new(name)) => {
+    match files.iter().find(|file| file.name == *name).map(|file| &file.kind) {
+        Some(SourceKind::File(facts)) if facts.are_outdated(Path::new(name)) => {
             Err(Interrupted::Local(format!("{source} was modified while it was being read")))
         }
         _ => Ok(()),
@@ -86,14 +86,14 @@ fn read_whole(
     take: impl Fn(u64, Batch) -> Result<()> + Sync,
 ) -> Result<()> {
     context.reporter.expect(likely_batches(source) as usize);
-    let take = |ordinal, batch| context.team.check().and_then(|()| take(ordinal, batch)).map_err(Halt::Team);
+    let take = |ordinal, batch| context.team.check().and_then(|()| take(ordinal, batch)).map_err(ReadError::Team);
     let on_rereading = || {
         context.reporter.expect(1);
         context.reporter.advance();
     };
     let Declared { name, batch_size, .. } = &source.declared;
     let read = thresh_reads::for_each_batch_watched(name, *batch_size, threads, on_rereading, take);
-    read.map(drop).map_err(|halt| halt.interrupt(context))
+    read.map(drop).map_err(|stop| stop.interrupt(context))
 }
 
 /// For the progress bar alone. Only a file that takes long to read is worth sampling for a better guess.
@@ -109,38 +109,38 @@ fn likely_batches(source: &Source) -> u64 {
 
 /// Why reading stopped.
 #[derive(Debug, thiserror::Error)]
-enum Halt {
+enum ReadError {
     #[error(transparent)]
     Input(#[from] InputError),
     #[error(transparent)]
     Team(Interrupted),
 }
 
-impl Halt {
+impl ReadError {
     fn interrupt(self, context: &EpochContext) -> Interrupted {
         match self {
-            Halt::Input(error) if error.is_bad_content() => {
+            ReadError::Input(error) if error.is_bad_content() => {
                 // After `BadInput` the job's state is removed, and acknowledged reads would go with it.
                 let has_streams = context.node.sources().iter().any(Source::is_stream);
                 let outcome = if has_streams { Outcome::Failed } else { Outcome::BadInput };
                 context.fail(outcome(error.to_string()))
             }
-            Halt::Input(error) => Interrupted::Local(error.to_string()),
-            Halt::Team(cause) => cause,
+            ReadError::Input(error) => Interrupted::Local(error.to_string()),
+            ReadError::Team(cause) => cause,
         }
     }
 }
 
-/// Reads the file as it is now, and gives the extent of those of its batches that the team holds. If the team holds
+/// Reads the file as it is now, and gives the checksum of those of its batches that the team holds. If the team holds
 /// all, that includes any further ones, which show that it has grown.
-pub(super) fn extent_of(context: &EpochContext, source: &Source, census: &Census) -> Result<Extent> {
-    let extent = Mutex::new(Extent::default());
+pub(super) fn checksum_of(context: &EpochContext, source: &Source, census: &Census) -> Result<SourceChecksum> {
+    let checksum = Mutex::new(SourceChecksum::default());
     read_whole(context, source, context.team.threads(), |ordinal, batch| {
         if census.holds(ordinal) || census.is_complete() {
-            extent.lock().add(ordinal, batch.digest());
+            checksum.lock().add(ordinal, batch.digest());
         }
         context.reporter.advance();
         Ok(())
     })?;
-    Ok(extent.into_inner())
+    Ok(checksum.into_inner())
 }

@@ -26,7 +26,7 @@ use crate::job::copies::Copies;
 use crate::job::roll::{self, Roll};
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, Phase, State};
-use crate::source::{BatchId, Declared, FileFacts, Source, SourceId, Supply, hash_of};
+use crate::source::{BatchId, Declared, FileFacts, Source, SourceId, SourceKind, hash_of};
 use crate::store::Held;
 use crate::store::desk::Desk;
 
@@ -85,10 +85,10 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
                 return seal(context, &holdings, roll);
             }
         }
-        let errands = census::errands(&sources, &censuses, context.team.size());
-        if errands.iter().any(|errands| !errands.is_empty()) {
+        let tasks = census::assign_tasks(&sources, &censuses, context.team.size());
+        if tasks.iter().any(|tasks| !tasks.is_empty()) {
             context.reporter.set_state(State::Working);
-            files::read(context, &sources, &files, &censuses, &errands[context.team.rank()])?;
+            files::read(context, &sources, &files, &censuses, &tasks[context.team.rank()])?;
         } else {
             await_rest(context, &sources, &censuses, desk.as_ref().and_then(|desk| desk.hindrance.clone()))?;
         }
@@ -100,10 +100,10 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
 fn take_census(context: &EpochContext, sources: &[Source], files: &mut [Declared]) -> Result<(Vec<Held>, Vec<Census>)> {
     let job = context.node.job_update.borrow().job;
     let mut seen = BTreeMap::new();
-    for file in files.iter_mut().filter(|file| file.supply != Supply::Stream) {
-        let earlier = if let Supply::File(facts) = file.supply { Some(facts) } else { None };
+    for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
+        let earlier = if let SourceKind::File(facts) = file.kind { Some(facts) } else { None };
         let facts = FileFacts::of(Path::new(&file.name), file.batch_size, earlier).ok();
-        file.supply = facts.map_or(Supply::AbsentFile, Supply::File);
+        file.kind = facts.map_or(SourceKind::AbsentFile, SourceKind::File);
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }
     let holdings: Vec<_> = sources.iter().map(|source| context.node.store.holdings(source.id)).collect();
@@ -127,7 +127,7 @@ fn call_roll(context: &EpochContext, sources: &[Source], censuses: &[Census], ho
 /// Lets clients hand in batches, and has the team earn the trust that it needs to acknowledge them.
 fn open_desk(context: &EpochContext, sources: &[Source], censuses: &[Census], roll: &mut Roll) -> Result<Arc<Desk>> {
     let streams = || sources.iter().zip(censuses).filter(|(source, _)| source.is_stream());
-    let held = |source: &Source| roll.totals.extents.get(&source.id).copied().unwrap_or_default();
+    let held = |source: &Source| roll.totals.checksums.get(&source.id).copied().unwrap_or_default();
     let hindrance = if context.lacks_second_host() {
         Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned())
     } else if streams().all(|(source, census)| census.closed == Some(held(source))) {
@@ -186,7 +186,7 @@ fn check_contents(
     unchanged: &mut Unchanged,
 ) -> Result<()> {
     for (source, census) in sources.iter().zip(censuses) {
-        let held = roll.totals.extents.get(&source.id).copied().unwrap_or_default();
+        let held = roll.totals.checksums.get(&source.id).copied().unwrap_or_default();
         if census.is_complete() && census.closed.is_some_and(|closed| closed != held) {
             let complaint = format!("the batches saved of {source} are not those that it was closed with");
             return Err(context.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
@@ -194,7 +194,7 @@ fn check_contents(
         let seen_here_first = census.new_times.iter().filter(|&(_, &rank)| rank == context.team.rank());
         for (&modified, _) in seen_here_first.filter(|_| !census.is_blank()) {
             let finding = (source.id, modified, held.digest);
-            if !unchanged.contains(&finding) && files::extent_of(context, source, census)? != held {
+            if !unchanged.contains(&finding) && files::checksum_of(context, source, census)? != held {
                 let complaint = format!("{source} has changed since this job began");
                 return Err(
                     context.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
@@ -221,12 +221,12 @@ fn seal(context: &EpochContext, holdings: &[Held], roll: Roll) -> Result<Reads> 
     context.team.spawn(async move { drop(store.sync().await.inspect(|()| reporter.all_saved())) });
 
     let (mut first_numbers, mut batches) = (BTreeMap::new(), 0);
-    for (&source, extent) in &roll.totals.extents {
+    for (&source, checksum) in &roll.totals.checksums {
         first_numbers.insert(source, batches);
-        batches += extent.batches as usize;
+        batches += checksum.batches as usize;
     }
     let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
     let to_scan = roll.to_scan.into_iter().map(|id| (number(id), id)).collect();
     let to_assist = roll.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
-    Ok(Reads { manifest: hash_of(&roll.totals.extents), summary, batches, to_scan, to_assist, carried: None })
+    Ok(Reads { manifest: hash_of(&roll.totals.checksums), summary, batches, to_scan, to_assist, carried: None })
 }

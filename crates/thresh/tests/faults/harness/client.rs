@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use thresh_cluster::{Client, ClientError, Extent};
+use thresh_cluster::{Client, ClientError, SourceChecksum};
 use thresh_dna::Kmer;
 use thresh_reads::Batch;
 use tokio::runtime::Handle;
@@ -42,12 +42,12 @@ impl Job {
     /// A client that takes the job to be huge, with `outsider` at all the further addresses.
     pub fn stop_among_many(&self, outsider: usize) -> impl FnOnce() + Send + use<> {
         let peers = [self.peers(), &vec![self.peers()[outsider].clone(); 2000]].concat();
-        let (client, runtime) = (Client::new(self.gate.clone(), &peers, PATIENCE), self.runtime.handle().clone());
+        let (client, runtime) = (Client::new(self.endpoint.clone(), &peers, PATIENCE), self.runtime.handle().clone());
         move || runtime.block_on(client.stop()).unwrap()
     }
 
     fn client(&self, patience: Duration) -> Client {
-        Client::new(self.gate.clone(), self.peers(), patience)
+        Client::new(self.endpoint.clone(), self.peers(), patience)
     }
 }
 
@@ -97,15 +97,15 @@ impl Stream {
     }
 
     /// Of its first `batches`.
-    pub fn extent(batches: usize) -> Extent {
-        let mut extent = Extent::default();
-        SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| extent.add(ordinal, batch.digest()));
-        extent
+    pub fn checksum(batches: usize) -> SourceChecksum {
+        let mut checksum = SourceChecksum::default();
+        SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| checksum.add(ordinal, batch.digest()));
+        checksum
     }
 
     /// Says that the stream consists of its first `batches`.
     pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
-        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(Self::extent(batches)).await })
+        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(Self::checksum(batches)).await })
     }
 
     #[track_caller]

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use thresh_cluster::{CONTIGS, Client, MANIFEST, Role, Status};
 use thresh_report::Run;
-use thresh_transport::{Gate, Secret};
+use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 
 use super::sample::BATCH_BYTES;
@@ -91,7 +91,7 @@ pub struct Job {
     killed: Vec<Process>,
     peers: Vec<String>,
     pub(super) runtime: Runtime,
-    pub(super) gate: Arc<Gate>,
+    pub(super) endpoint: Arc<Endpoint>,
     _claim: TcpListener,
     folder: TempDir,
 }
@@ -120,7 +120,7 @@ impl Job {
             submitter: None,
             killed: Vec::new(),
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
-            gate: Arc::new(Gate::new(&Secret::load_or_create(&folder.path().join("secret")).unwrap())),
+            endpoint: Arc::new(Endpoint::new(&Secret::load_or_create(&folder.path().join("secret")).unwrap())),
             _claim,
             folder,
         }
@@ -258,7 +258,7 @@ impl Job {
 
     fn status(&self) -> Option<Status> {
         // A client that has found a leader stays with it, even if that has been cut off.
-        let client = Client::new(self.gate.clone(), &self.peers, PATIENCE / 20);
+        let client = Client::new(self.endpoint.clone(), &self.peers, PATIENCE / 20);
         self.runtime.block_on(client.status()).ok()
     }
 

@@ -43,13 +43,13 @@ pub type Stream = Box<dyn Duplex>;
 
 /// Makes connections between holders of one secret. Cheap to clone.
 #[derive(Clone)]
-pub struct Gate {
+pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
-impl Gate {
-    /// A gate that admits exactly those who hold `secret`.
+impl Endpoint {
+    /// An endpoint that admits exactly those who hold `secret`.
     pub fn new(secret: &Secret) -> Self {
         let (client, server) = tls::configure(secret).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
@@ -88,17 +88,17 @@ impl Gate {
     pub async fn serve(&self, listener: std::net::TcpListener, on_stream: impl Fn(Stream)) -> io::Result<Infallible> {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
-        let mut lobby = Lobby::new();
+        let mut pending = PendingHandshakes::new();
         loop {
             tokio::select! {
                 biased;
-                Some(stream) = lobby.next_admitted() => on_stream(stream),
+                Some(stream) = pending.next_admitted() => on_stream(stream),
                 accepted = listener.accept() => match accepted {
-                    Ok((tcp, _)) => lobby.enter(admit(self.acceptor.clone(), tcp)),
+                    Ok((tcp, _)) => pending.enter(admit(self.acceptor.clone(), tcp)),
                     Err(error) => {
                         // Most likely we are out of descriptors, and a stranger may be holding them.
                         tracing::debug!(%error, "cannot accept a connection");
-                        lobby.drop_oldest();
+                        pending.drop_oldest();
                         tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
                     }
                 },
@@ -124,14 +124,14 @@ async fn admit(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Stream> {
 }
 
 /// The handshakes under way.
-struct Lobby {
+struct PendingHandshakes {
     handshakes: JoinSet<(u64, io::Result<Stream>)>,
     by_arrival: BTreeMap<u64, AbortHandle>,
     arrivals: u64,
     capacity: usize,
 }
 
-impl Lobby {
+impl PendingHandshakes {
     fn new() -> Self {
         // Strangers must leave the job descriptors for its own work.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -154,7 +154,7 @@ impl Lobby {
         }
     }
 
-    /// `None` if the lobby is empty. Safe to cancel.
+    /// `None` if the pending is empty. Safe to cancel.
     async fn next_admitted(&mut self) -> Option<Stream> {
         loop {
             let Ok((arrival, outcome)) = self.handshakes.join_next().await? else { continue };
@@ -189,9 +189,9 @@ fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
 /// A loopback port that the kernel hands out to nobody else, even between one [`listen`] on it and the next.
 ///
 /// It is bound but does not listen, so a dial is still refused while there is no listener.
-pub struct Reservation(socket2::Socket);
+pub struct PortReservation(socket2::Socket);
 
-impl Reservation {
+impl PortReservation {
     /// Takes any free port.
     pub fn new() -> io::Result<Self> {
         bind((Ipv4Addr::LOCALHOST, 0).into()).map(Self)
