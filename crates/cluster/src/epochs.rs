@@ -88,7 +88,7 @@ impl Epochs {
             };
             epoch = job_update.view.epoch;
             self.node_context.store.fence(epoch);
-            self.node_context.desk.send_replace(None);
+            self.node_context.submit_handler.send_replace(None);
             if job_update.admitted {
                 let superseded = async { drop(job_updates.wait_for(|it| it.view.epoch > epoch).await) };
                 tokio::select! { biased; () = superseded => {}, () = self.take_part(job_update, &mut kept) => {} }

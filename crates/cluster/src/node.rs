@@ -28,13 +28,13 @@ use crate::out;
 use crate::platform::Platform;
 use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::GATHERING;
-use crate::protocol::{Care, Purpose, Request, Response};
-use crate::rpc::{self, Caller};
+use crate::protocol::{Durability, Purpose, Request, Response};
+use crate::rpc::{self, RpcClient};
 use crate::source::{BatchId, Pledge};
 use crate::store::{Stamp, Store};
 
 /// A batch that comes while the team is forming waits this long for the desk to open, and again for trust.
-const DESK_WAIT: Duration = Duration::from_millis(500);
+const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 /// After the end, members of the council stay this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
@@ -72,7 +72,7 @@ impl Node {
         };
         let (store, diary) = platform.scheduler.offload(open).await?;
 
-        let caller = Arc::new(Caller::new(platform.network.clone(), &config.spec.peers));
+        let caller = Arc::new(RpcClient::new(platform.network.clone(), &config.spec.peers));
         let seat = thresh_council::Config {
             rank: config.node as u32,
             incarnation,
@@ -93,7 +93,7 @@ impl Node {
             scheduler: platform.scheduler.clone(),
             budget: Arc::new(Workload::of(&config, 0).budget(config.memory, &config.spill_dir)),
             observer: platform.observer.clone(),
-            desk: watch::Sender::new(None),
+            submit_handler: watch::Sender::new(None),
             backlog: Mutex::default(),
             query_index: Mutex::default(),
             run_stats: Mutex::new(RunStats::new()),
@@ -171,8 +171,8 @@ impl Node {
             Request::Stop => self.direct(self.leader.stop()),
             Request::Close { source, checksum } => self.direct(self.leader.close(source, checksum).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
-            Request::Copy { epoch, id, batch, care } => {
-                self.hold_copy(Stamp { id, epoch, first: false }, batch, care).await
+            Request::Copy { epoch, id, batch, durability } => {
+                self.hold_copy(Stamp { id, epoch, first: false }, batch, durability).await
             }
             Request::Witness(pledge) => self.witness(pledge).await,
             Request::Steal { scatter, batch, rank } => match &*context.backlog.lock() {
@@ -200,10 +200,10 @@ impl Node {
         let query_index = self.query_index()?;
         let asked = query_index.clone();
         let counts = self.context.scheduler.offload(move || asked.look_up(plan, &keys)).await;
-        if let (Err(cause), Some(desk)) = (&counts, &*self.context.desk.borrow())
+        if let (Err(cause), Some(handler)) = (&counts, &*self.context.submit_handler.borrow())
             && query_index.is_damaged.load(Relaxed)
         {
-            desk.interrupter.interrupt(Interrupted::Local(cause.clone()));
+            handler.interrupter.interrupt(Interrupted::Local(cause.clone()));
         }
         counts
     }
@@ -219,12 +219,13 @@ impl Node {
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
-        let mut desks = self.context.desk.subscribe();
-        let opened = desks.wait_for(|desk| desk.as_ref().is_some_and(|desk| desk.copier.epoch >= epoch));
-        let Ok(Some(desk)) = timeout(DESK_WAIT, async { opened.await.ok()?.clone() }).await else {
+        let mut handlers = self.context.submit_handler.subscribe();
+        let opened =
+            handlers.wait_for(|handler| handler.as_ref().is_some_and(|handler| handler.replicator.epoch >= epoch));
+        let Ok(Some(handler)) = timeout(SUBMIT_WAIT, async { opened.await.ok()?.clone() }).await else {
             return Response::Later("the team is not ready".to_owned());
         };
-        let is_trusted = self.await_trust(desk.copier.epoch).await;
+        let is_trusted = self.await_trust(handler.replicator.epoch).await;
         let sources = self.context.sources();
         match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
             (None, _) => Response::Refused("the job has no such stream".to_owned()),
@@ -232,21 +233,21 @@ impl Node {
             _ if id.ordinal >= MOST_BATCHES => {
                 Response::Refused("too many batches; use a larger --batch-size".to_owned())
             }
-            (Some(source), Ok(batch)) => desk.submit(source, id.ordinal, batch, is_trusted).await,
+            (Some(source), Ok(batch)) => handler.submit(source, id.ordinal, batch, is_trusted).await,
         }
     }
 
     async fn await_trust(&self, epoch: u64) -> bool {
         let mut job_updates = self.context.job_update.clone();
         let news = job_updates.wait_for(|it| it.view.trusted == epoch || it.view.epoch > epoch);
-        matches!(timeout(DESK_WAIT, news).await, Ok(Ok(latest)) if latest.view.trusted == epoch)
+        matches!(timeout(SUBMIT_WAIT, news).await, Ok(Ok(latest)) if latest.view.trusted == epoch)
     }
 
-    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, care: Care) -> Response {
+    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, durability: Durability) -> Response {
         let Ok(batch) = Batch::decode(batch) else {
             return Response::Later("a copy was damaged on its way".to_owned());
         };
-        self.keep(stamp.epoch, |limit| self.context.store.take(stamp, batch, care, limit)).await
+        self.keep(stamp.epoch, |limit| self.context.store.take(stamp, batch, durability, limit)).await
     }
 
     async fn witness(&self, pledge: Pledge) -> Response {
@@ -268,8 +269,10 @@ impl Node {
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {
                 // The sender accuses the link, and of its two ends the leader could pick the wrong one.
-                if let Some(desk) = self.context.desk.borrow().as_ref().filter(|desk| desk.copier.epoch == epoch) {
-                    desk.interrupter.interrupt(Interrupted::Local(error.to_string()));
+                if let Some(handler) =
+                    self.context.submit_handler.borrow().as_ref().filter(|handler| handler.replicator.epoch == epoch)
+                {
+                    handler.interrupter.interrupt(Interrupted::Local(error.to_string()));
                 }
                 Response::Later(error.to_string())
             }

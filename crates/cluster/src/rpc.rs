@@ -73,7 +73,7 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
 }
 
 /// Calls nodes by number, over one connection to each that is made when first needed.
-pub(crate) struct Caller {
+pub(crate) struct RpcClient {
     network: Arc<dyn Network>,
     peers: Arc<[String]>,
     lines: Mutex<BTreeMap<usize, Arc<Line>>>,
@@ -94,7 +94,7 @@ struct LineState {
     failure: Option<(ErrorKind, String)>,
 }
 
-impl Caller {
+impl RpcClient {
     pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
         Self { network, peers: peers.into(), lines: Mutex::default(), calls: AtomicU64::new(0) }
     }

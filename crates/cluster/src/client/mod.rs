@@ -18,7 +18,7 @@ use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, LEAST_LINK_TIMEOUT};
 use crate::protocol::status::Status;
 use crate::protocol::{Request, Response};
-use crate::rpc::Caller;
+use crate::rpc::RpcClient;
 
 /// The limit on a call that needs no disk. Each retry gets a little longer, in case the job is merely busy.
 const PROMPT: Duration = Duration::from_millis(1500);
@@ -36,9 +36,9 @@ pub enum ClientError {
 
 /// Talks to the nodes of one job.
 pub struct Client {
-    caller: Caller,
+    caller: RpcClient,
     /// Batches and lookups have connections of their own.
-    bulk: Caller,
+    bulk: RpcClient,
     nodes: usize,
     patience: Duration,
     /// Whom to ask next: the leader, if it is known.
@@ -83,7 +83,7 @@ impl Attempts {
 impl Client {
     /// `peers` is the job's own list. Connections are made when they are needed.
     pub fn new(network: Arc<dyn Network>, peers: &[String], patience: Duration) -> Self {
-        let [caller, bulk] = [(); 2].map(|()| Caller::new(network.clone(), peers));
+        let [caller, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), peers));
         let (job_update, directory) = Default::default();
         Self { caller, bulk, nodes: peers.len(), patience, contact: AtomicUsize::new(0), job_update, directory }
     }

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use thresh_reads::Batch;
 
 use super::{Client, ClientError, PROMPT};
-use crate::protocol::{Request, Response, registrar};
+use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchId, Source, SourceChecksum};
 
 /// The first limit on saving a batch, which waits for two disks.
@@ -59,8 +59,7 @@ impl Submission<'_> {
         loop {
             let members = job_update.view.members(client.nodes);
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
-            match client.bulk.call_within(attempts.limit(SAVING), members[registrar(id, members.len())], &request).await
-            {
+            match client.bulk.call_within(attempts.limit(SAVING), members[primary(id, members.len())], &request).await {
                 Ok(Response::Done) => return Ok(()),
                 answer => attempts.after(answer).await?,
             }

@@ -23,7 +23,7 @@ use crate::out::Found;
 use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, LEAST_LINK_TIMEOUT, Report, State, heartbeat_interval};
 use crate::protocol::{Request, Response};
-use crate::rpc::Caller;
+use crate::rpc::RpcClient;
 use crate::source::hash_of;
 use crate::store::Store;
 
@@ -43,7 +43,7 @@ pub(crate) struct Follower {
     pub config: Arc<Config>,
     pub council: Arc<dyn Council<JobState>>,
     pub council_file: Arc<CouncilFile>,
-    pub caller: Arc<Caller>,
+    pub caller: Arc<RpcClient>,
     pub progress: Arc<Progress>,
     pub store: Arc<Store>,
     pub found: Found,

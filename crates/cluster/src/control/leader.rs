@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::protocol::job_state::{Command, JobState};
 use crate::protocol::messages::{Heartbeat, JobUpdate, heartbeat_interval};
 use crate::protocol::{Request, Response};
-use crate::rpc::Caller;
+use crate::rpc::RpcClient;
 use crate::source::{SourceChecksum, SourceId};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -28,7 +28,7 @@ const PROBE_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) struct Leader {
     config: Arc<Config>,
     council: Arc<dyn Council<JobState>>,
-    caller: Arc<Caller>,
+    caller: Arc<RpcClient>,
     started: Instant,
     office: Mutex<Option<Office>>,
     /// `None` while this node does not lead.
@@ -47,7 +47,7 @@ impl Leader {
     pub fn new(
         config: Arc<Config>,
         council: Arc<dyn Council<JobState>>,
-        caller: Arc<Caller>,
+        caller: Arc<RpcClient>,
         messages: Arc<AtomicU64>,
     ) -> Self {
         let job_update = watch::Sender::new(None);
@@ -284,7 +284,7 @@ fn voters(standing: &Standing<JobState>) -> Vec<usize> {
 }
 
 /// Whether a node's address refuses connections. A process that is dying may first break a few instead.
-pub(super) async fn is_gone(caller: &Caller, node: usize) -> bool {
+pub(super) async fn is_gone(caller: &RpcClient, node: usize) -> bool {
     for attempt in 0..6 {
         match caller.call_within(PROBE_LIMIT, node, &Request::Ping).await.map_err(|error| error.kind()) {
             Err(ErrorKind::ConnectionRefused) => return true,

@@ -10,7 +10,7 @@ use thresh_council::{BoxFuture, Peers, Rank, Slate};
 use crate::config::host_part;
 use crate::platform::{Disk, Platform};
 use crate::protocol::{Request, Response};
-use crate::rpc::Caller;
+use crate::rpc::RpcClient;
 
 const LOG: &str = "council";
 const NEXT_LOG: &str = "council.next";
@@ -28,7 +28,7 @@ pub(crate) fn seeds(peers: &[String]) -> Vec<usize> {
     by_turn.into_iter().take(if peers.len() < 5 { 3 } else { 5 }).map(|(_, node)| node).collect()
 }
 
-pub(crate) struct CouncilCalls(pub Arc<Caller>);
+pub(crate) struct CouncilCalls(pub Arc<RpcClient>);
 
 impl Peers for CouncilCalls {
     fn call(&self, rank: Rank, request: Vec<u8>) -> BoxFuture<io::Result<Vec<u8>>> {

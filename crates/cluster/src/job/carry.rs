@@ -8,11 +8,11 @@ use thresh_exchange::Result;
 use thresh_graph::{Chunk, Contigs};
 use thresh_reads::{Batch, BatchBuilder};
 
+use super::batch_writer::BatchWriter;
 use super::context::EpochContext;
-use super::copies::Copies;
 use super::findings::Findings;
 use super::ingest::Reads;
-use super::roll;
+use super::reconcile;
 use crate::source::{BatchId, SourceId, hash_of};
 
 /// A round that is done.
@@ -45,7 +45,7 @@ pub(super) fn save(
     let ids = (counts[..team.rank()].iter().sum()..).map(|ordinal| BatchId { source, ordinal });
     let own: Vec<(BatchId, &Chunk)> = ids.zip(contigs.chunks()).collect();
 
-    let (copies, next_k) = (Copies::new(context), findings.next_k());
+    let (copies, next_k) = (BatchWriter::new(context), findings.next_k());
     let own = team.map(own, |(id, chunk)| copies.save(id, pack(chunk, next_k)).map(|()| id))?;
     copies.finish()?;
     context.barrier()?;
@@ -65,12 +65,12 @@ pub(super) fn recall(
         std::cmp::max_by_key(a, b, |it: &Option<Milestone>| it.as_ref().map(|it| (it.findings.rounds.len(), it.epoch)))
     };
     let Some(milestone) = context.team.all_reduce(own, further)? else { return Ok(None) };
-    let roll = roll::call(context, &context.node.store.holdings(milestone.source), &[])?;
-    if roll.totals.checksums.get(&milestone.source).map_or(0, |checksum| checksum.batches) != milestone.batches {
+    let reconciled = reconcile::reconcile_replicas(context, &context.node.store.replicas(milestone.source), &[])?;
+    if reconciled.totals.checksums.get(&milestone.source).map_or(0, |checksum| checksum.batches) != milestone.batches {
         return Ok(None);
     }
-    Copies::restore(context, &roll.to_copy)?;
-    let input = milestone.input(reads, roll.to_scan);
+    BatchWriter::restore(context, &reconciled.to_copy)?;
+    let input = milestone.input(reads, reconciled.to_scan);
     Ok(Some((milestone.findings, input)))
 }
 

@@ -12,14 +12,14 @@
 //!
 //! Every step works with a `context`. `ingest` and `carry` both save batches, by `copies` and a `roll` call.
 
+mod batch_writer;
 mod carry;
 pub mod context;
-mod copies;
 mod count;
 mod findings;
 mod ingest;
 mod publish;
-mod roll;
+mod reconcile;
 mod walk;
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -19,7 +19,7 @@ use crate::source::{BatchId, Pledge, SourceChecksum, SourceId, hash_of};
 pub(crate) type ScatterId = (u64, u64, usize);
 
 /// The rank that registers a batch, in a team of `size`.
-pub(crate) fn registrar(id: BatchId, size: usize) -> usize {
+pub(crate) fn primary(id: BatchId, size: usize) -> usize {
     (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
 }
 
@@ -37,7 +37,7 @@ pub(crate) enum Purpose {
 
 /// What a node does with a copy before it answers. Each includes the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Care {
+pub(crate) enum Durability {
     Write,
     Sync,
     /// It becomes a witness too.
@@ -62,12 +62,12 @@ pub(crate) enum Request {
     Close { source: SourceId, checksum: SourceChecksum },
     /// To the leader: end the job.
     Stop,
-    /// To a batch's registrar in that epoch: save it.
+    /// To a batch's primary in that epoch: save it.
     Submit { epoch: u64, id: BatchId, batch: Bytes },
     /// To any node: one more than the last ordinal that it knows of in a stream.
     Reach(SourceId),
     /// To any node: hold the second copy of a batch.
-    Copy { epoch: u64, id: BatchId, batch: Bytes, care: Care },
+    Copy { epoch: u64, id: BatchId, batch: Bytes, durability: Durability },
     /// To a member of the pledge's epoch: sync it.
     Witness(Pledge),
     /// To a batch's scanner: leave it to the member of this rank.

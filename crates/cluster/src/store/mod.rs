@@ -10,10 +10,10 @@
 //!   epoch is in the holdings with which both of its holders begin the next, and likewise for its witnesses.
 //! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
 
-pub mod copier;
-pub mod desk;
 mod pledges;
+pub mod replicator;
 mod segment;
+pub mod submit;
 pub mod witnesses;
 
 use std::collections::BTreeMap;
@@ -28,14 +28,14 @@ use tokio::time::{Instant, timeout_at};
 
 use self::segment::Record;
 use crate::platform::{File, Platform};
-use crate::protocol::Care;
+use crate::protocol::Durability;
 use crate::source::{BatchId, Pledge, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
 
 /// What is known of a copy without reading it.
 #[derive(Clone)]
-pub(crate) struct Held {
+pub(crate) struct Replica {
     pub stamp: Stamp,
     pub digest: u64,
     pub is_last: bool,
@@ -44,7 +44,7 @@ pub(crate) struct Held {
     offset: u64,
 }
 
-impl Held {
+impl Replica {
     fn new(stamp: Stamp, batch: &Batch, file: Arc<dyn File>, offset: u64) -> Self {
         Self { stamp, digest: batch.digest(), is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
     }
@@ -68,7 +68,7 @@ pub(crate) struct Store {
 
 #[derive(Default)]
 struct State {
-    held: BTreeMap<BatchId, Held>,
+    held: BTreeMap<BatchId, Replica>,
     pledges: BTreeMap<BatchId, Pledge>,
     /// The earliest epoch that is not over.
     fence: u64,
@@ -90,7 +90,7 @@ impl Store {
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
             let take_in = |offset, record| match record {
-                Record::Copy(stamp, batch) => copies.push(Held::new(stamp, &batch, file.clone(), offset)),
+                Record::Copy(stamp, batch) => copies.push(Replica::new(stamp, &batch, file.clone(), offset)),
                 Record::Pledge(pledge) => state.learn(pledge),
             };
             if let Err(error) = segment::scan(&*file, take_in) {
@@ -101,7 +101,7 @@ impl Store {
             state.has_unsynced_names = true;
         }
         // Of several under one name, the pledged one counts, or else the latest.
-        let is_pledged = |held: &Held| state.pledges.get(&held.stamp.id).is_some_and(|it| it.digest == held.digest);
+        let is_pledged = |held: &Replica| state.pledges.get(&held.stamp.id).is_some_and(|it| it.digest == held.digest);
         copies.sort_by_key(|held| (is_pledged(held), held.stamp.epoch));
         state.held.extend(copies.into_iter().map(|held| (held.stamp.id, held)));
         Ok(Self {
@@ -120,7 +120,7 @@ impl Store {
     }
 
     /// The copies held of a source, in order.
-    pub fn holdings(&self, source: SourceId) -> Vec<Held> {
+    pub fn replicas(&self, source: SourceId) -> Vec<Replica> {
         self.state.lock().held.range(BatchId::all_of(source)).map(|(_, held)| held.clone()).collect()
     }
 
@@ -141,7 +141,7 @@ impl Store {
             }
         }
         let (file, offset) = self.append(|file, offset| segment::write_copy(file, offset, stamp, batch))?;
-        let held = Held::new(stamp, batch, file, offset);
+        let held = Replica::new(stamp, batch, file, offset);
 
         let mut state = self.state.lock();
         let is_in_time = stamp.epoch >= state.fence;
@@ -189,7 +189,7 @@ impl Store {
     /// Forgets every copy that is damaged for certain. One that merely cannot be read just now is kept.
     fn scrub(&self) {
         let Some(_alone) = self.scrubbing.try_lock() else { return };
-        let all: Vec<Held> = self.state.lock().held.values().cloned().collect();
+        let all: Vec<Replica> = self.state.lock().held.values().cloned().collect();
         let is_damage = |error: io::Error| matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
         all.iter().filter(|held| held.read().is_err_and(is_damage)).for_each(|held| self.forget(held.stamp.id));
     }
@@ -225,11 +225,17 @@ impl Store {
     }
 
     /// [`Store::put`] without blocking, followed by a pledge and a sync as far as `care` asks for them.
-    pub async fn take(self: &Arc<Self>, stamp: Stamp, batch: Batch, care: Care, limit: Duration) -> io::Result<bool> {
-        let pledge = (care == Care::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));
+    pub async fn take(
+        self: &Arc<Self>,
+        stamp: Stamp,
+        batch: Batch,
+        durability: Durability,
+        limit: Duration,
+    ) -> io::Result<bool> {
+        let pledge = (durability == Durability::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));
         let write =
             move |store: &Store| Ok(store.put(stamp, &batch)? && pledge.map_or(Ok(true), |it| store.pledge(it))?);
-        self.write(write, care != Care::Write, limit).await
+        self.write(write, durability != Durability::Write, limit).await
     }
 
     /// Runs `write`, which blocks and gives whether it was in time, and then syncs if asked to.

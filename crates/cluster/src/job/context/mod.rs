@@ -22,11 +22,11 @@ use crate::control::progress::Reporter;
 use crate::platform::{Network, Observer};
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, Phase, State, View};
-use crate::rpc::Caller;
+use crate::rpc::RpcClient;
 use crate::source::Source;
 use crate::store::Store;
-use crate::store::copier::{Copier, Turns, partners};
-use crate::store::desk::Desk;
+use crate::store::replicator::{Replicator, Turns, partners};
+use crate::store::submit::SubmitHandler;
 use crate::store::witnesses::Seating;
 
 /// The parts of a node that outlast its epochs.
@@ -40,7 +40,7 @@ pub(crate) struct NodeContext {
     pub budget: Arc<Budget>,
     pub observer: Arc<dyn Observer>,
     /// Takes batches from clients, once the present team is ready for them.
-    pub desk: watch::Sender<Option<Arc<Desk>>>,
+    pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to cut, which others may ask to take over.
     pub backlog: Mutex<Option<Arc<Backlog>>>,
     /// Answers lookups, once counting is over.
@@ -64,7 +64,7 @@ pub(crate) struct EpochContext {
     /// The node number of each rank.
     pub members: Vec<usize>,
     pub locations: Vec<Location>,
-    pub copier: Arc<Copier>,
+    pub replicator: Arc<Replicator>,
     pub reporter: Reporter,
 }
 
@@ -73,8 +73,8 @@ impl EpochContext {
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
         let members = view.members(node.config.spec.peers.len());
         let locations = team.all_gather(node.config.location.clone())?;
-        let [caller, prober] = [(); 2].map(|()| Caller::new(node.network.clone(), &node.config.spec.peers));
-        let copier = Copier {
+        let [caller, prober] = [(); 2].map(|()| RpcClient::new(node.network.clone(), &node.config.spec.peers));
+        let replicator = Replicator {
             caller,
             prober,
             patience: view.link_timeout,
@@ -86,7 +86,7 @@ impl EpochContext {
             turns: Turns::default(),
             limit: view.disk_timeout(),
         };
-        Ok(Self { node, team, view, members, locations, copier: Arc::new(copier), reporter })
+        Ok(Self { node, team, view, members, locations, replicator: Arc::new(replicator), reporter })
     }
 
     pub fn config(&self) -> &Config {

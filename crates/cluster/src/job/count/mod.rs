@@ -136,9 +136,9 @@ impl Table {
         self.inboxes.retain(|(shards, inbox)| !shards.is_empty() && !inbox.is_spoilt());
         let mut inventories = team.all_gather(self.inventory())?;
 
-        let mut holdings = BTreeMap::<Option<u64>, usize>::new();
-        inventories.iter().for_each(|inventory| *holdings.entry(inventory.plan).or_default() += inventory.shards());
-        let chosen = holdings.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
+        let mut replicas = BTreeMap::<Option<u64>, usize>::new();
+        inventories.iter().for_each(|inventory| *replicas.entry(inventory.plan).or_default() += inventory.shards());
+        let chosen = replicas.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
         if inventories[team.rank()].plan != chosen {
             *self = Self { subject, ..Self::default() };
         }
@@ -275,7 +275,7 @@ impl Table {
     fn send_replicas(&mut self, context: &EpochContext) -> Result<()> {
         let lacks_replica = |sealed: &Sealed| sealed.replica_on.is_none_or(|node| !context.members.contains(&node));
         let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_replica(sealed));
-        let work: Vec<_> = lacking.zip(context.copier.partners.iter().copied().cycle()).collect();
+        let work: Vec<_> = lacking.zip(context.replicator.partners.iter().copied().cycle()).collect();
         let replicas = Arc::new(Replicas { budget: context.node.budget.clone(), arrived: Mutex::default() });
         context.team.exchange_into(replicas.clone(), |post| {
             let send = |((&shard, sealed), partner): ((&u32, &mut Sealed), usize)| {

@@ -60,7 +60,7 @@ impl<'a> Offers<'a> {
     async fn ask(&self, scanner: usize, batch: usize) -> Result<bool> {
         let (context, request) =
             (self.context, Request::Steal { scatter: self.id, batch, rank: self.context.team.rank() });
-        match context.copier.call(context.members[scanner], &request).await {
+        match context.replicator.call(context.members[scanner], &request).await {
             Ok(answer) => Ok(matches!(answer, Response::Done)),
             Err(error) => Err(Interrupted::Link { peer: scanner, cause: error.to_string() }),
         }

@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Input, InputError, Scratch};
 
-use super::census::{Census, ReadTask};
+use super::inventory::{BatchInventory, ReadTask};
+use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
-use crate::job::copies::Copies;
 use crate::memory::Workload;
 use crate::protocol::job_state::Outcome;
 use crate::source::{BatchId, Declared, FileFacts, Source, SourceChecksum, SourceKind};
@@ -18,12 +18,12 @@ use crate::source::{BatchId, Declared, FileFacts, Source, SourceChecksum, Source
 /// Sampling a file with this much text takes under a hundredth of the time of reading it.
 const SAMPLED_FROM_BYTES: u64 = 1 << 30;
 
-/// Runs this member's tasks, and waits for their second copies. `files` are as it saw them for the census.
+/// Runs this member's tasks, and waits for their second copies. `files` are as it saw them for the inventory.
 pub(super) fn read(
     context: &EpochContext,
     sources: &[Source],
     files: &[Declared],
-    censuses: &[Census],
+    inventories: &[BatchInventory],
     tasks: &[ReadTask],
 ) -> Result<()> {
     let stop = |error: InputError| ReadError::from(error).interrupt(context);
@@ -39,7 +39,7 @@ pub(super) fn read(
             }
         }
     }
-    let copies = Copies::new(context);
+    let copies = BatchWriter::new(context);
     let save = |source: usize, ordinal, batch| {
         ensure_unmodified(&sources[source], files)?;
         copies.save(BatchId { source: sources[source].id, ordinal }, batch)
@@ -49,7 +49,7 @@ pub(super) fn read(
     let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
     context.team.map(wholes, |source| {
         let save_if_missing = |ordinal, batch| {
-            if !censuses[source].holds(ordinal) {
+            if !inventories[source].holds(ordinal) {
                 return save(source, ordinal, batch);
             }
             // It may take minutes to get to the first missing batch, and a member that shows no progress is left out.
@@ -67,7 +67,7 @@ pub(super) fn read(
     copies.finish()
 }
 
-/// A batch that may be of another version of the file must not be saved. The next census finds out whether it was.
+/// A batch that may be of another version of the file must not be saved. The next inventory finds out whether it was.
 fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
     let name = &source.declared.name;
     match files.iter().find(|file| file.name == *name).map(|file| &file.kind) {
@@ -133,10 +133,14 @@ impl ReadError {
 
 /// Reads the file as it is now, and gives the checksum of those of its batches that the team holds. If the team holds
 /// all, that includes any further ones, which show that it has grown.
-pub(super) fn checksum_of(context: &EpochContext, source: &Source, census: &Census) -> Result<SourceChecksum> {
+pub(super) fn checksum_of(
+    context: &EpochContext,
+    source: &Source,
+    inventory: &BatchInventory,
+) -> Result<SourceChecksum> {
     let checksum = Mutex::new(SourceChecksum::default());
     read_whole(context, source, context.team.threads(), |ordinal, batch| {
-        if census.holds(ordinal) || census.is_complete() {
+        if inventory.holds(ordinal) || inventory.is_complete() {
             checksum.lock().add(ordinal, batch.digest());
         }
         context.reporter.advance();

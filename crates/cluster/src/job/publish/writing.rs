@@ -109,7 +109,7 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
 /// Into a part on each member, and a copy on its partner.
 fn write_parts(context: &EpochContext, text: &Text) -> Result<Written> {
     let team = &*context.team;
-    let partner = context.copier.partners.first().copied();
+    let partner = context.replicator.partners.first().copied();
     let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
     let (mut files, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
     for (rank, holders) in team.all_gather(own_holders.clone())?.into_iter().enumerate() {

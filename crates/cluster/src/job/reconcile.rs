@@ -1,4 +1,4 @@
-//! The roll call: each batch's holders and witnesses tell its registrar, which says who scans it, who makes a second
+//! The roll call: each batch's holders and witnesses tell its primary, which says who scans it, who makes a second
 //! copy and who becomes a further witness.
 //!
 //! A name stands for what its latest pledge says or, if it has none, for its latest copy.
@@ -14,12 +14,12 @@ use thresh_exchange::{Result, Team};
 
 use super::context::EpochContext;
 use crate::config::Location;
-use crate::protocol::registrar;
+use crate::protocol::primary;
 use crate::source::{BatchId, Pledge, SourceChecksum, SourceId};
-use crate::store::Held;
+use crate::store::Replica;
 use crate::store::witnesses::Seating;
 
-/// What a member tells a registrar of one batch.
+/// What a member tells a primary of one batch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Claim {
     rank: usize,
@@ -34,7 +34,7 @@ enum Role {
     Witness,
 }
 
-/// What a registrar tells a member to do with one batch.
+/// What a primary tells a member to do with one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Order {
     /// Cut it into super-k-mers.
@@ -51,7 +51,7 @@ enum Order {
 
 /// One member's result.
 #[derive(Default)]
-pub(super) struct Roll {
+pub(super) struct Reconciled {
     /// The digests of the batches that it registers, whether or not any member holds them.
     pub register: BTreeMap<BatchId, u64>,
     /// Each batch is scanned by exactly one member. Ascending.
@@ -102,41 +102,45 @@ impl Totals {
 }
 
 /// The whole team must call this, each member with the copies and the pledges that it has.
-pub(super) fn call(context: &EpochContext, holdings: &[Held], pledges: &[Pledge]) -> Result<Roll> {
+pub(super) fn reconcile_replicas(
+    context: &EpochContext,
+    replicas: &[Replica],
+    pledges: &[Pledge],
+) -> Result<Reconciled> {
     let (team, rank) = (&*context.team, context.team.rank());
-    let copies = holdings.iter().map(|&Held { stamp, digest, is_last, .. }| Claim {
+    let copies = replicas.iter().map(|&Replica { stamp, digest, is_last, .. }| Claim {
         rank,
         role: Role::Holder { first: stamp.first },
         says: Pledge { id: stamp.id, epoch: stamp.epoch, digest, is_last },
     });
     let claims = copies.chain(pledges.iter().map(|&says| Claim { rank, role: Role::Witness, says }));
-    let claims = send(team, claims.map(|claim| (registrar(claim.says.id, team.size()), claim)))?;
+    let claims = send(team, claims.map(|claim| (primary(claim.says.id, team.size()), claim)))?;
 
-    let firsts = holdings.iter().filter(|held| held.stamp.first).count();
+    let firsts = replicas.iter().filter(|held| held.stamp.first).count();
     let (most, all) = team.all_reduce((firsts, firsts), |a, b| (a.0.max(b.0), a.1 + b.1))?;
     // No member has taken in much over 5% more than its share.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = context.node.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
-    let Registrar { register, totals, orders, .. } =
-        Registrar::new(&context.locations, context.view.epoch, streams, firsts_are_even).decide(claims);
+    let Primary { register, totals, orders, .. } =
+        Primary::new(&context.locations, context.view.epoch, streams, firsts_are_even).decide(claims);
 
-    let mut roll = Roll { register, ..Roll::default() };
+    let mut reconciled = Reconciled { register, ..Reconciled::default() };
     for (order, id) in send(team, orders)? {
         match order {
-            Order::Scan => roll.to_scan.push(id),
-            Order::Assist(scanner) => roll.to_assist.push((id, scanner)),
-            Order::Copy => roll.to_copy.push(id),
+            Order::Scan => reconciled.to_scan.push(id),
+            Order::Assist(scanner) => reconciled.to_assist.push((id, scanner)),
+            Order::Copy => reconciled.to_copy.push(id),
             Order::Forget => context.node.store.forget(id),
-            Order::Witness(pledge) => roll.to_witness.push(pledge),
+            Order::Witness(pledge) => reconciled.to_witness.push(pledge),
         }
     }
-    roll.to_scan.sort_unstable();
-    roll.to_assist.sort_unstable();
-    Ok(Roll { totals: team.all_reduce(totals, Totals::merge)?, ..roll })
+    reconciled.to_scan.sort_unstable();
+    reconciled.to_assist.sort_unstable();
+    Ok(Reconciled { totals: team.all_reduce(totals, Totals::merge)?, ..reconciled })
 }
 
-/// A registrar's decisions.
-struct Registrar<'a> {
+/// A primary's decisions.
+struct Primary<'a> {
     locations: &'a [Location],
     seating: Seating,
     spans_hosts: bool,
@@ -152,7 +156,7 @@ struct Registrar<'a> {
     orders: Vec<(usize, (Order, BatchId))>,
 }
 
-impl<'a> Registrar<'a> {
+impl<'a> Primary<'a> {
     fn new(locations: &'a [Location], epoch: u64, streams: BTreeSet<SourceId>, firsts_are_even: bool) -> Self {
         let (seating, spans_hosts) = (Seating::of(locations), Location::span_hosts(locations));
         let (scans, (register, totals, orders)) = (vec![0; locations.len()], Default::default());
@@ -183,7 +187,7 @@ impl<'a> Registrar<'a> {
     }
 
     fn direct_holders(&mut self, id: BatchId, holders: &[Claim]) {
-        // A registrar sees too few of a large team's batches to balance them as well as even ingestion already has.
+        // A primary sees too few of a large team's batches to balance them as well as even ingestion already has.
         let cost = |claim: &&Claim| {
             let is_first = claim.role == Role::Holder { first: true };
             (!(self.firsts_are_even && is_first), self.scans[claim.rank], !is_first)
@@ -239,7 +243,7 @@ mod tests {
         let witness = |claim| Claim { role: Role::Witness, ..holder(claim) };
         let latest = witness((0, 0, 5, 3));
         let claims = vec![holder((2, 0, 6, 4)), witness((2, 0, 6, 2)), witness((1, 0, 5, 1)), latest];
-        let Registrar { register, orders, totals, .. } = Registrar::new(&locations, 5, [7].into(), true).decide(claims);
+        let Primary { register, orders, totals, .. } = Primary::new(&locations, 5, [7].into(), true).decide(claims);
         assert_eq!(register, [(id(0), 5)].into());
         assert!(totals.checksums.is_empty() && totals.has_forgotten);
         let expected = [(2, Order::Forget), (2, Order::Witness(latest.says)), (1, Order::Witness(latest.says))];
@@ -250,7 +254,7 @@ mod tests {
     fn a_batch_is_copied_unless_two_hosts_hold_its_latest_content() {
         let locations = locations();
         let claims = [(0, 0, 5, 1), (2, 0, 5, 1), (0, 1, 6, 1), (1, 1, 6, 1), (0, 2, 7, 1), (2, 2, 8, 2)].map(holder);
-        let Registrar { register, orders, .. } = Registrar::new(&locations, 3, [].into(), true).decide(claims.to_vec());
+        let Primary { register, orders, .. } = Primary::new(&locations, 3, [].into(), true).decide(claims.to_vec());
         assert_eq!(register.into_values().collect::<Vec<_>>(), [5, 6, 8]);
         let (scan, copy, forget) = (Order::Scan, Order::Copy, Order::Forget);
         let expected = [

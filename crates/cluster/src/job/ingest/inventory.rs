@@ -7,11 +7,11 @@ use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 use crate::source::{Source, SourceChecksum, list_numbers};
-use crate::store::Held;
+use crate::store::Replica;
 
 /// What is known of one source: by one member, or, once merged, by all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Census {
+pub(super) struct BatchInventory {
     /// The ordinals of the batches that are held.
     held: FixedBitSet,
     /// How many batches it has, if that is known yet.
@@ -38,13 +38,13 @@ pub(super) enum ReadTask {
     },
 }
 
-impl Census {
+impl BatchInventory {
     /// What `rank` knows, given the time of modification of the file as it sees it, if it does.
-    pub fn of(source: &Source, holdings: &[Held], rank: usize, seen_time: Option<Duration>) -> Self {
-        let last_held = || holdings.iter().find(|held| held.is_last).map(|held| held.stamp.id.ordinal + 1);
+    pub fn of(source: &Source, replicas: &[Replica], rank: usize, seen_time: Option<Duration>) -> Self {
+        let last_held = || replicas.iter().find(|held| held.is_last).map(|held| held.stamp.id.ordinal + 1);
         let is_new = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
         Self {
-            held: holdings.iter().map(|held| held.stamp.id.ordinal as usize).collect(),
+            held: replicas.iter().map(|held| held.stamp.id.ordinal as usize).collect(),
             batches: source.facts().and_then(|facts| facts.batches.or_else(last_held)),
             closed: source.closed,
             readers: seen_time.map(|_| rank).into_iter().collect(),
@@ -104,17 +104,19 @@ impl Census {
 }
 
 /// Shares the reading of missing batches among the ranks that can do it, by their loads in bytes.
-pub(super) fn assign_tasks(sources: &[Source], censuses: &[Census], ranks: usize) -> Vec<Vec<ReadTask>> {
+pub(super) fn assign_tasks(sources: &[Source], inventories: &[BatchInventory], ranks: usize) -> Vec<Vec<ReadTask>> {
     let mut tasks = vec![Vec::new(); ranks];
     let mut loads = vec![0; ranks];
-    let readable =
-        censuses.iter().enumerate().filter(|(_, census)| !census.is_complete() && !census.readers.is_clear());
+    let readable = inventories
+        .iter()
+        .enumerate()
+        .filter(|(_, inventory)| !inventory.is_complete() && !inventory.readers.is_clear());
     let mut files: Vec<_> =
-        readable.filter_map(|(index, census)| Some((index, census, sources[index].facts()?))).collect();
+        readable.filter_map(|(index, inventory)| Some((index, inventory, sources[index].facts()?))).collect();
     // What cannot be divided is placed first, the largest first.
     files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), std::cmp::Reverse(facts.size)));
-    for (source, census, facts) in files {
-        let mut readers: BTreeSet<(u64, usize)> = census.readers.ones().map(|rank| (loads[rank], rank)).collect();
+    for (source, inventory, facts) in files {
+        let mut readers: BTreeSet<(u64, usize)> = inventory.readers.ones().map(|rank| (loads[rank], rank)).collect();
         let mut assign = |task, bytes| {
             let (_, rank) = readers.pop_first().expect("it has readers");
             tasks[rank].push(task);
@@ -122,7 +124,7 @@ pub(super) fn assign_tasks(sources: &[Source], censuses: &[Census], ranks: usize
             readers.insert((loads[rank], rank));
         };
         match facts.batches {
-            Some(batches) => census
+            Some(batches) => inventory
                 .missing()
                 .for_each(|ordinal| assign(ReadTask::Batch { source, ordinal }, 1 + facts.size / batches)),
             None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes()),

@@ -1,6 +1,6 @@
 //! Where clients hand in batches.
 //!
-//! In each epoch every batch name has one *registrar*, which has learnt from the roll call what any member holds or
+//! In each epoch every batch name has one *primary*, which has learnt from the roll call what any member holds or
 //! has witnessed under that name. So it alone can tell a batch that is sent again, which is welcome, from another under
 //! the same name. It acts only in a team that is trusted to know of every batch that has been acknowledged.
 //!
@@ -14,15 +14,15 @@ use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Interrupter};
 use thresh_reads::Batch;
 
-use super::copier::Copier;
+use super::replicator::Replicator;
 use super::{Stamp, Store};
-use crate::protocol::{Care, Response, registrar};
+use crate::protocol::{Durability, Response, primary};
 use crate::source::{BatchId, Source, SourceId};
 
 /// One member's desk in one epoch.
-pub(crate) struct Desk {
+pub(crate) struct SubmitHandler {
     pub store: Arc<Store>,
-    pub copier: Arc<Copier>,
+    pub replicator: Arc<Replicator>,
     pub interrupter: Interrupter,
     /// Why this team cannot be trusted to acknowledge batches, if it cannot.
     pub hindrance: Option<String>,
@@ -32,11 +32,11 @@ pub(crate) struct Desk {
     pub register: Mutex<BTreeMap<BatchId, u64>>,
 }
 
-impl Desk {
+impl SubmitHandler {
     /// Answers [`Response::Done`] only once the batch is synced on two nodes, and its pledge on enough witnesses.
     pub async fn submit(&self, source: &Source, ordinal: u64, batch: Batch, is_trusted: bool) -> Response {
         let id = BatchId { source: source.id, ordinal };
-        if registrar(id, self.copier.members.len()) != self.copier.rank {
+        if primary(id, self.replicator.members.len()) != self.replicator.rank {
             return Response::Later("another node registers this batch".to_owned());
         }
         if source.closed.is_some_and(|checksum| ordinal >= checksum.batches) {
@@ -51,9 +51,9 @@ impl Desk {
         if *self.register.lock().entry(id).or_insert(batch.digest()) != batch.digest() {
             return Response::Refused(format!("batch {ordinal} of {source} was submitted before with other reads"));
         }
-        let stamp = Stamp { id, epoch: self.copier.epoch, first: true };
-        let here = self.store.take(stamp, batch.clone(), Care::Pledge, self.copier.limit);
-        let (here, there) = tokio::join!(biased; here, self.copier.copy(id, &batch, Care::Pledge));
+        let stamp = Stamp { id, epoch: self.replicator.epoch, first: true };
+        let here = self.store.take(stamp, batch.clone(), Durability::Pledge, self.replicator.limit);
+        let (here, there) = tokio::join!(biased; here, self.replicator.copy(id, &batch, Durability::Pledge));
         match here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time)) {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),

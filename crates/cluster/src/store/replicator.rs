@@ -11,8 +11,8 @@ use thresh_reads::Batch;
 
 use super::witnesses::Seating;
 use crate::config::Location;
-use crate::protocol::{Care, Request, Response};
-use crate::rpc::Caller;
+use crate::protocol::{Durability, Request, Response};
+use crate::rpc::RpcClient;
 use crate::source::{BatchId, Pledge, SourceId};
 
 /// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
@@ -47,10 +47,10 @@ impl Turns {
 ///
 /// Beats and the council must not queue behind batches. Nor may a connection outlast its epoch: an idle one to a host
 /// that has lost power looks sound, and its failure would be held against that host's next process.
-pub(crate) struct Copier {
-    pub caller: Caller,
+pub(crate) struct Replicator {
+    pub caller: RpcClient,
     /// Pings members, over connections on which nothing waits for a disk.
-    pub prober: Caller,
+    pub prober: RpcClient,
     pub epoch: u64,
     pub rank: usize,
     /// The node number of each rank.
@@ -65,15 +65,16 @@ pub(crate) struct Copier {
     pub patience: Duration,
 }
 
-impl Copier {
+impl Replicator {
     /// Has the next partner take a batch. One that is pledged gets enough witnesses, of which this member must be one.
-    pub async fn copy(&self, id: BatchId, batch: &Batch, care: Care) -> Result<(), Interrupted> {
+    pub async fn copy(&self, id: BatchId, batch: &Batch, durability: Durability) -> Result<(), Interrupted> {
         if self.partners.is_empty() {
             return Ok(());
         }
         let partner = self.partners[self.turns.take(id.source) % self.partners.len()];
-        let mut requests = vec![(partner, Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), care })];
-        if care == Care::Pledge {
+        let mut requests =
+            vec![(partner, Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), durability })];
+        if durability == Durability::Pledge {
             // The further witnesses depend only on the partner, which bounds the number of connections.
             let witnesses = self.seating.further_witnesses(&[self.rank, partner], self.rank + partner);
             requests.extend(witnesses.into_iter().map(|it| (it, Request::Witness(Pledge::of(id, self.epoch, batch)))));
