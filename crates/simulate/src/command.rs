@@ -7,10 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
+use thresh_files::SimulatedFiles;
 
-use crate::output::{Layout, Sink, write_genome, write_reads};
+use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_reads};
 use crate::truth::Tally;
 use crate::{Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
+
+const PROBES: &str = "probes.fa";
 
 const DETAILS: &str = "\
 It writes paired reads (L1_R1.fq, L1_R2.fq, ...), genome.fa, repeats.bed and truth.json. The same options give the \
@@ -178,17 +181,26 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
         file_ratio: args.files.file_ratio.unwrap_or(file_ratio),
         gzip: args.files.gzip,
     };
-    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-    if args.files.genome || (args.shard.is_none() && !args.files.no_genome) {
-        write_genome(simulation.genome(), dir, threads)?;
+    let with_genome = args.files.genome || (args.shard.is_none() && !args.files.no_genome);
+    let truth_name = format!("{}truth.json", layout.prefix());
+    let mut names = layout.names();
+    names.push(truth_name.clone());
+    names.extend(GENOME_FILES.iter().filter(|_| with_genome).map(|&name| name.to_owned()));
+    names.extend((args.checks.probes > 0).then(|| PROBES.to_owned()));
+    let cannot_write = || format!("cannot write in {}", dir.display());
+    let mut folder = SimulatedFiles::begin(dir, &layout.prefix(), &names).with_context(cannot_write)?;
+
+    if with_genome {
+        write_genome(simulation.genome(), &mut folder, threads)?;
     }
     let tally = Tally::new(simulation, &args.checks.k, args.checks.probes);
-    let truth = write_reads(simulation, layout, &tally, dir, threads)?;
+    let truth = write_reads(simulation, layout, &tally, &mut folder, threads)?;
     if !truth.probes.is_empty() {
         let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));
-        Sink::create(dir.join("probes.fa"))?.write(records.collect::<String>().as_bytes())?;
+        write_file(&mut folder, PROBES, records.collect::<String>().as_bytes())?;
     }
-    Sink::create(dir.join(format!("{}truth.json", layout.prefix())))?.write(&serde_json::to_vec_pretty(&truth)?)?;
+    write_file(&mut folder, &truth_name, &serde_json::to_vec_pretty(&truth)?)?;
+    folder.install().with_context(cannot_write)?;
     eprintln!("wrote {} reads ({} bases) to {}", truth.reads, truth.bases, dir.display());
     Ok(())
 }

@@ -3,13 +3,13 @@
 //! Threads make blocks of a fixed number of pairs, and the blocks are written in order. With gzip each is one member.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use thresh_files::SimulatedFiles;
 
 use crate::chance::Dice;
 use crate::ordered::map_in_order;
@@ -17,6 +17,9 @@ use crate::sequencer::Read;
 use crate::shard::pieces;
 use crate::truth::Tally;
 use crate::{Genome, Shard, Simulation, Truth};
+
+/// The names of the files that [`write_genome`] writes.
+pub const GENOME_FILES: [&str; 2] = ["genome.fa", "repeats.bed"];
 
 const BLOCK_PAIRS: u64 = 4096;
 const FASTA_LINE: usize = 80;
@@ -54,19 +57,23 @@ impl Layout {
         if self.shard == Shard::WHOLE { String::new() } else { format!("S{}_", self.shard.index) }
     }
 
-    /// The files of a lane.
-    fn paths(&self, dir: &Path, lane: usize) -> Vec<PathBuf> {
+    /// The names of all files of reads.
+    pub(crate) fn names(&self) -> Vec<String> {
+        (0..self.files as usize / self.mates().len()).flat_map(|lane| self.names_in_lane(lane)).collect()
+    }
+
+    fn names_in_lane(&self, lane: usize) -> Vec<String> {
         let (prefix, extension) = (self.prefix(), if self.gzip { "fq.gz" } else { "fq" });
-        self.mates().iter().map(|mate| dir.join(format!("{prefix}L{}{mate}.{extension}", lane + 1))).collect()
+        self.mates().iter().map(|mate| format!("{prefix}L{}{mate}.{extension}", lane + 1)).collect()
     }
 }
 
-/// Writes a shard's reads into an existing folder, and gives their totals.
+/// Writes a shard's reads, and gives their totals.
 pub fn write_reads(
     simulation: &Simulation,
     layout: Layout,
     tally: &Tally,
-    dir: &Path,
+    folder: &mut SimulatedFiles,
     threads: usize,
 ) -> Result<Truth> {
     let qualities = Qualities::new(simulation.recipe().seed);
@@ -85,22 +92,24 @@ pub fn write_reads(
     };
     let mut truth = tally.blank_truth(layout.shard);
     for (lane, pairs) in layout.lanes(simulation.pairs()).enumerate() {
-        let mut files = layout.paths(dir, lane).into_iter().map(Sink::create).collect::<Result<Vec<_>>>()?;
+        let names = layout.names_in_lane(lane);
+        let mut files = names.iter().map(|name| Sink::create(folder, name)).collect::<Result<Vec<_>>>()?;
         // An empty lane still gets a block, since a gzip file needs a member.
         let blocks = pieces(pairs.clone(), BLOCK_PAIRS).chain(pairs.is_empty().then_some(pairs));
         map_in_order(blocks, threads, make_block, |(texts, totals)| {
             truth.add(&totals);
-            files.iter_mut().zip(&texts).try_for_each(|(file, text)| file.write(text))
+            files.iter_mut().zip(&texts).try_for_each(|(file, text)| file.append(text))
         })?;
+        files.into_iter().try_for_each(|file| file.finish(folder))?;
     }
     Ok(truth)
 }
 
-/// Writes `genome.fa` and `repeats.bed` into an existing folder.
-pub fn write_genome(genome: &Genome, dir: &Path, threads: usize) -> Result<()> {
-    let mut fasta = Sink::create(dir.join("genome.fa"))?;
+/// Writes `genome.fa` and `repeats.bed`.
+pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize) -> Result<()> {
+    let mut fasta = Sink::create(folder, GENOME_FILES[0])?;
     for chromosome in 0..genome.ploidy() {
-        fasta.write(format!(">chr{}\n", chromosome + 1).as_bytes())?;
+        fasta.append(format!(">chr{}\n", chromosome + 1).as_bytes())?;
         let make_lines = |range| {
             let mut lines = Vec::new();
             for line in genome.letters(chromosome, range).chunks(FASTA_LINE) {
@@ -110,33 +119,58 @@ pub fn write_genome(genome: &Genome, dir: &Path, threads: usize) -> Result<()> {
             lines
         };
         let blocks = pieces(0..genome.chromosome_len(), 10_000 * FASTA_LINE as u64);
-        map_in_order(blocks, threads, make_lines, |lines| fasta.write(&lines))?;
+        map_in_order(blocks, threads, make_lines, |lines| fasta.append(&lines))?;
     }
-    let Sink { file, path } = Sink::create(dir.join("repeats.bed"))?;
-    let mut bed = BufWriter::new(file);
-    genome.write_repeats(&mut bed).and_then(|()| bed.flush()).with_context(|| cannot_write(&path))
+    fasta.finish(folder)?;
+    let mut bed = Sink::create(folder, GENOME_FILES[1])?;
+    let mut buffered = BufWriter::new(&mut bed);
+    genome.write_repeats(&mut buffered).and_then(|()| buffered.flush()).context(cannot_write(GENOME_FILES[1]))?;
+    drop(buffered);
+    bed.finish(folder)
 }
 
-/// A file that names itself in its errors.
-pub struct Sink {
+/// Writes a whole file.
+pub fn write_file(folder: &mut SimulatedFiles, name: &str, content: &[u8]) -> Result<()> {
+    let mut file = Sink::create(folder, name)?;
+    file.append(content)?;
+    file.finish(folder)
+}
+
+/// A file that is being written. It names itself in its errors, and keeps the checksum by which a later simulation
+/// will recognise it.
+struct Sink {
     file: File,
-    path: PathBuf,
+    name: String,
+    crc32: crc32fast::Hasher,
 }
 
 impl Sink {
-    /// Creates or empties the file.
-    pub fn create(path: PathBuf) -> Result<Self> {
-        Ok(Self { file: File::create(&path).with_context(|| cannot_write(&path))?, path })
+    fn create(folder: &SimulatedFiles, name: &str) -> Result<Self> {
+        let file = folder.create(name).with_context(|| cannot_write(name))?;
+        Ok(Self { file, name: name.to_owned(), crc32: crc32fast::Hasher::new() })
     }
 
-    /// Appends to it.
-    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.write_all(bytes).with_context(|| cannot_write(&self.name))
+    }
+
+    fn finish(self, folder: &mut SimulatedFiles) -> Result<()> {
+        folder.finish(&self.name, self.crc32.finalize()).with_context(|| cannot_write(&self.name))
     }
 }
 
-fn cannot_write(path: &Path) -> String {
-    format!("cannot write {}", path.display())
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&written| self.crc32.update(&bytes[..written]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn cannot_write(name: &str) -> String {
+    format!("cannot write {name}")
 }
 
 fn gzip(text: &[u8]) -> Vec<u8> {

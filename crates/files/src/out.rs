@@ -1,0 +1,171 @@
+//! OUT, the folder of an assembly: whether one may be written there, and how it takes the place of an older one.
+//!
+//! An assembly is finished if and only if its last file is there. That is `contigs.fa`, or `manifest.json` if the
+//! contigs are left in parts. The swap keeps this true at every moment:
+//!
+//! 1. All new files are written and synced as drafts, while the old assembly is untouched.
+//! 2. [`Drafts::remove_old_assembly`] removes the old last file, then the other old files, and then their receipt.
+//! 3. [`Drafts::publish`] writes the new receipt, renames the new files into place, and renames the last file last.
+//!
+//! If that is interrupted, OUT has no last file and a receipt for all that is left, so a rerun needs no `--force`.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use crate::drafts::{Drafts, remove_drafts};
+use crate::receipt::{Entry, Receipt};
+use crate::{destructive, is_taken, name, names_in, not_ours, sync_folder};
+
+/// The contigs.
+pub const CONTIGS: &str = "contigs.fa";
+/// The list of parts, which takes the place of the contigs under `--parts`.
+pub const MANIFEST: &str = "manifest.json";
+/// The graph.
+pub const GRAPH: &str = "graph.gfa";
+/// The k-mer spectrum.
+pub const SPECTRUM: &str = "spectrum.tsv";
+/// The list of the files that thresh has written in OUT.
+pub const RECEIPT: &str = "thresh-assembly.json";
+
+const LAST_FILES: [&str; 2] = [CONTIGS, MANIFEST];
+const PART_PREFIX: &str = "part-";
+const SERVING_PREFIX: &str = ".serving-";
+
+/// The id of the finished assembly in `out`, if there is one that thresh has written.
+pub fn finished(out: &Path) -> io::Result<Option<u64>> {
+    let is_finished = |receipt: &Receipt| {
+        LAST_FILES.iter().any(|name| is_taken(&out.join(name)) && receipt.files.iter().any(|it| it.name == *name))
+    };
+    Ok(Receipt::read(&out.join(RECEIPT))?.filter(is_finished).map(|receipt| receipt.id))
+}
+
+/// Fails if `out` holds a finished assembly, unless `may_replace` accepts its id.
+pub fn ensure_unfinished(out: &Path, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
+    if finished(out)?.is_none_or(may_replace) {
+        return Ok(());
+    }
+    let message = format!("{} holds a finished assembly; choose another OUT, or add --force", out.display());
+    Err(io::Error::new(ErrorKind::AlreadyExists, message))
+}
+
+/// Whether `out` has a file of this name that thresh did not make.
+pub fn is_foreign(out: &Path, name: &str) -> io::Result<bool> {
+    // Another node may be in the middle of a swap, so the file and the receipt that are seen may not belong together.
+    // A file is foreign only if it looks so each time.
+    for _ in 0..3 {
+        let is_ours = |receipt: Receipt| receipt.covers(out, name);
+        if !is_taken(&out.join(name)) || Receipt::read(&out.join(RECEIPT))?.is_some_and(is_ours) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Fails if writing files of these names would overwrite one that thresh did not make.
+pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
+    for name in names {
+        if is_foreign(out, name)? {
+            return Err(not_ours(&out.join(name), "choose another OUT"));
+        }
+    }
+    Ok(())
+}
+
+/// Makes `out` if need be, and tries whether a file can be made in it.
+pub fn ensure_writable(out: &Path) -> io::Result<()> {
+    fs::create_dir_all(out)?;
+    destructive::scratch_file(out).map(drop)
+}
+
+/// The files that publishing a new assembly in `out` would delete.
+pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
+    let listed = Receipt::read(&out.join(RECEIPT))?.into_iter().flat_map(|it| it.files).map(|entry| entry.name);
+    let is_ours = |it: &String| name::parse::<3>(PART_PREFIX, it).or(name::parse(crate::DRAFT_PREFIX, it)).is_some();
+    Ok(listed.chain(names_in(out).into_iter().filter(is_ours)).map(|name| out.join(name)).collect())
+}
+
+/// What was asked for by the command whose whole and unchanged assembly is in `out`. Fails if there is none.
+pub fn request(out: &Path) -> io::Result<Value> {
+    let receipt = finished(out)?.and(Receipt::read(&out.join(RECEIPT))?);
+    let receipt = receipt.ok_or_else(|| io::Error::other(format!("{} holds no finished assembly", out.display())))?;
+    match receipt.files.iter().find(|entry| !receipt.covers(out, &entry.name)) {
+        Some(entry) => Err(io::Error::other(format!("{} is missing or changed", out.join(&entry.name).display()))),
+        None => Ok(receipt.request),
+    }
+}
+
+/// Deletes all drafts. The caller must know that nothing is writing in `out`.
+pub fn remove_all_drafts(out: &Path) {
+    let _ = remove_drafts(out, |_| true);
+}
+
+/// Whether the job that wrote assembly `id` has stayed up to answer queries, and has not been stopped. Its nodes may
+/// then be restarted although OUT is finished.
+pub fn is_serving(out: &Path, id: u64) -> bool {
+    is_taken(&out.join(serving_mark(id)))
+}
+
+/// Records that the job that wrote assembly `id` has been stopped.
+pub fn end_serving(out: &Path, id: u64) {
+    let _ = destructive::remove_file(&out.join(serving_mark(id)));
+}
+
+fn serving_mark(id: u64) -> String {
+    name::checked(SERVING_PREFIX, [id], "job")
+}
+
+impl Drafts {
+    /// Step 2 of the swap. It first fences off earlier attempts and other jobs. A finished assembly is removed only
+    /// under `force`. Files of this very assembly, from an earlier attempt, stay until they are replaced.
+    pub fn remove_old_assembly(&self, force: bool) -> io::Result<()> {
+        let out = &self.folder;
+        remove_drafts(out, |[epoch, id, _]| id != self.id || epoch < self.epoch)?;
+        ensure_unfinished(out, |id| force || id == self.id)?;
+        let Some(old) = Receipt::read(&out.join(RECEIPT))?.filter(|old| old.id != self.id) else { return Ok(()) };
+        let (last, others): (Vec<_>, Vec<_>) =
+            old.intact(out).into_iter().map(|entry| entry.name).partition(|name| LAST_FILES.contains(&name.as_str()));
+        let is_old_part = |it: &String| name::parse(PART_PREFIX, it).is_some_and(|[_, id, _]| id != self.id);
+        let parts = names_in(out).into_iter().filter(is_old_part);
+        let others = others.into_iter().chain(parts).chain([serving_mark(old.id)]).collect();
+        for names in [last, others, vec![RECEIPT.to_owned()]] {
+            names.iter().try_for_each(|name| self.discard(name))?;
+            sync_folder(out)?;
+        }
+        Ok(())
+    }
+
+    /// Steps 2 and 3 of the swap. `files` must end with the contigs or the manifest.
+    pub fn publish(&self, files: &[Entry], request: Value, force: bool) -> io::Result<()> {
+        // The user may have put a file here while the job was running.
+        ensure_no_clash(&self.folder, files.iter().map(|entry| entry.name.as_str()))?;
+        self.remove_old_assembly(force)?;
+        self.install(RECEIPT, request, files)
+    }
+
+    /// Makes [`is_serving`] true of this assembly.
+    pub fn begin_serving(&self) -> io::Result<()> {
+        File::options().append(true).create(true).open(self.folder.join(serving_mark(self.id)))?.sync_all()
+    }
+
+    /// The name of a part of the file `whole`. It differs from the name of every other attempt's parts.
+    pub fn part_name(&self, rank: usize, whole: &str) -> String {
+        name::checked(PART_PREFIX, [self.epoch, self.id, rank as u64], whole)
+    }
+
+    /// Renames drafts of parts into place. Until a manifest lists them, they are not yet a result.
+    pub fn install_parts<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
+        names.into_iter().try_for_each(|name| self.rename_into_place(name))?;
+        sync_folder(&self.folder)
+    }
+
+    /// Deletes the parts that earlier attempts and unfinished jobs have left.
+    pub fn remove_earlier_parts(&self) -> io::Result<()> {
+        let is_earlier = |[epoch, id, _]: [u64; 3]| id != self.id || epoch < self.epoch;
+        let parts =
+            names_in(&self.folder).into_iter().filter(|it| name::parse(PART_PREFIX, it).is_some_and(is_earlier));
+        parts.into_iter().try_for_each(|name| self.discard(&name))
+    }
+}

@@ -1,0 +1,60 @@
+//! The folder that `thresh simulate` writes. It replaces the files of an earlier simulation, and no others.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use crate::drafts::{Drafts, remove_drafts};
+use crate::receipt::{Entry, Receipt};
+use crate::{is_taken, names_in, not_ours};
+
+const RECEIPT_ENDING: &str = "thresh-simulation.json";
+
+/// The files of one simulation, which are drafts until all are complete.
+pub struct SimulatedFiles {
+    drafts: Drafts,
+    receipt: String,
+    finished: Vec<Entry>,
+}
+
+impl SimulatedFiles {
+    /// Fails if one of `names` is taken by a file that thresh did not make. Shards that write into one folder at the
+    /// same time must differ in `prefix`, which gives each a receipt of its own.
+    pub fn begin(folder: &Path, prefix: &str, names: &[String]) -> io::Result<Self> {
+        let receipt = format!("{prefix}{RECEIPT_ENDING}");
+        let id = xxhash_rust::xxh3::xxh3_64(receipt.as_bytes());
+        fs::create_dir_all(folder)?;
+        Receipt::read(&folder.join(&receipt))?;
+        names.iter().try_for_each(|name| ensure_replaceable(folder, name))?;
+        remove_drafts(folder, |[_, owner, _]| owner == id)?;
+        let drafts = Drafts::new(folder, id, 0, fastrand::u64(..));
+        drafts.prepare_swap()?;
+        Ok(Self { drafts, receipt, finished: Vec::new() })
+    }
+
+    /// Makes the draft of a file.
+    pub fn create(&self, name: &str) -> io::Result<File> {
+        self.drafts.create(name)
+    }
+
+    /// Records that a draft is complete and has this checksum.
+    pub fn finish(&mut self, name: &str, crc32: u32) -> io::Result<()> {
+        self.drafts.entry(name, crc32).map(|entry| self.finished.push(entry))
+    }
+
+    /// Renames the finished drafts into place.
+    pub fn install(self) -> io::Result<()> {
+        self.finished.iter().try_for_each(|entry| ensure_replaceable(&self.drafts.folder, &entry.name))?;
+        self.drafts.install(&self.receipt, serde_json::Value::Null, &self.finished)
+    }
+}
+
+/// Every shard writes the same genome and probes, so any shard's receipt may be the one that lists a file.
+fn ensure_replaceable(folder: &Path, name: &str) -> io::Result<()> {
+    let is_listed = || {
+        let receipts = names_in(folder).into_iter().filter(|name| name.ends_with(RECEIPT_ENDING));
+        receipts.filter_map(|receipt| Receipt::read(&folder.join(receipt)).ok()?).any(|it| it.covers(folder, name))
+    };
+    let path = folder.join(name);
+    if !is_taken(&path) || is_listed() { Ok(()) } else { Err(not_ours(&path, "choose another folder with -o")) }
+}
