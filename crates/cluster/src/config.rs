@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use thresh_exchange::Routing;
+use thresh_assembly::Workload;
+use thresh_exchange::{Grid, Routing};
 use thresh_rules::Options;
 use thresh_table::Remedies;
 
@@ -107,4 +108,22 @@ pub struct Config {
     pub send_budget: usize,
     /// How long the job may be unable to go on before it fails.
     pub pause_limit: Duration,
+}
+
+impl Config {
+    /// What this node's need for memory depends on, if the reads of the job have so many bases.
+    pub fn workload(&self, bases: u64) -> Workload {
+        let nodes = self.spec.peers.len();
+        let links = Grid::new(nodes, self.spec.routing).peers(0).len();
+        let options = self.spec.options.clone();
+        Workload {
+            bases,
+            share_spared: 0.0,
+            options,
+            nodes,
+            links,
+            threads: self.threads,
+            send_budget: self.send_budget,
+        }
+    }
 }

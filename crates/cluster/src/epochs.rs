@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::control::progress::{Progress, Reporter};
 use crate::job::context::{EpochContext, NodeContext};
-use crate::job::{self, Kept};
+use crate::job::{self, Cache};
 use crate::platform::Network;
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State, View};
@@ -79,8 +79,8 @@ impl Epochs {
     /// Never returns.
     pub async fn run(self) {
         let mut job_updates = self.node_context.job_update.clone();
-        // The program of one epoch hands what it has kept to that of the next.
-        let mut kept: BoxFuture<Kept> = async { Kept::default() }.boxed();
+        // The program of one epoch hands its cache to that of the next.
+        let mut cache: BoxFuture<Cache> = async { Cache::default() }.boxed();
         let mut epoch = 0;
         loop {
             let Ok(job_update) = job_updates.wait_for(|it| it.view.epoch > epoch).await.map(|it| it.clone()) else {
@@ -91,13 +91,13 @@ impl Epochs {
             self.node_context.submit_handler.send_replace(None);
             if job_update.admitted {
                 let superseded = async { drop(job_updates.wait_for(|it| it.view.epoch > epoch).await) };
-                tokio::select! { biased; () = superseded => {}, () = self.take_part(job_update, &mut kept) => {} }
+                tokio::select! { biased; () = superseded => {}, () = self.take_part(job_update, &mut cache) => {} }
             }
         }
     }
 
     /// Never returns, and may be cancelled at any point.
-    async fn take_part(&self, job_update: JobUpdate, kept: &mut BoxFuture<'static, Kept>) {
+    async fn take_part(&self, job_update: JobUpdate, cache: &mut BoxFuture<'static, Cache>) {
         let reporter = self.progress.begin_epoch(job_update.view.epoch);
         let members = job_update.view.members(self.node_context.config.spec.peers.len());
         let (team, _links) = match self.form_team(&job_update, &members).await {
@@ -108,8 +108,8 @@ impl Epochs {
             }
         };
         if let Some(Membership(team)) = &team {
-            let handed_on = (&mut *kept).await;
-            *kept = self.start_program(team.clone(), job_update.view, reporter.clone(), handed_on);
+            let handed_on = (&mut *cache).await;
+            *cache = self.start_program(team.clone(), job_update.view, reporter.clone(), handed_on);
             let cause = team.interruption().await;
             report(&reporter, &members, cause);
         }
@@ -155,15 +155,15 @@ impl Epochs {
         team: Arc<Team>,
         view: View,
         reporter: Reporter,
-        mut kept: Kept,
-    ) -> BoxFuture<'static, Kept> {
+        mut cache: Cache,
+    ) -> BoxFuture<'static, Cache> {
         let node_context = self.node_context.clone();
         let program = move || {
             let context = EpochContext::new(node_context, team.clone(), view, reporter);
-            if let Err(cause) = context.and_then(|context| job::assemble(&context, &mut kept)) {
+            if let Err(cause) = context.and_then(|context| job::run(&context, &mut cache)) {
                 team.interrupter().interrupt(cause);
             }
-            kept
+            cache
         };
         let progress = self.progress.clone();
         self.node_context.scheduler.offload_apart(move || progress.while_program_runs(program)).boxed()

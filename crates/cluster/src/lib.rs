@@ -6,13 +6,12 @@
 //! |---|---|
 //! | `node`, `client` | The two ends of every request |
 //! | `epochs` | Forms each team, and runs the program on it |
-//! | `job` | The program that takes reads to contigs, run by every member of a team |
+//! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `store` | Saved batches, on this node and on a second, and the pledges of their digests |
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
-//! | `memory` | What a node needs, and how it divides what it has |
 //! | `config`, `source` | What a job is, and where its reads come from |
 
 mod client;
@@ -20,7 +19,6 @@ mod config;
 mod control;
 mod epochs;
 mod job;
-mod memory;
 mod node;
 pub mod out;
 mod platform;
@@ -31,11 +29,10 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, JobSpec, Location};
-pub use memory::{Workload, mebibytes};
 pub use node::Node;
 pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::job_state::{Command, JobState, Outcome};
-pub use protocol::messages::Phase;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use source::{Declared, FileFacts, Source, SourceChecksum, SourceKind};
+pub use thresh_assembly::{Phase, Workload, mebibytes};

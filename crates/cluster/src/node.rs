@@ -23,7 +23,6 @@ use crate::control::progress::Progress;
 use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
 use crate::epochs::{Epochs, Lobby};
 use crate::job::context::{NodeContext, QueryIndex, RunStats};
-use crate::memory::Workload;
 use crate::out;
 use crate::platform::Platform;
 use crate::protocol::job_state::{JobState, Outcome};
@@ -87,11 +86,12 @@ impl Node {
         let context = Arc::new(NodeContext {
             config: config.clone(),
             store,
+            disk: platform.disk.clone(),
             network: platform.network.clone(),
             job_update: job_update.subscribe(),
             gauges: gauges.clone(),
             scheduler: platform.scheduler.clone(),
-            budget: Arc::new(Workload::of(&config, 0).budget(config.memory, &config.spill_dir)),
+            budget: Arc::new(config.workload(0).budget(config.memory, &config.spill_dir)),
             observer: platform.observer.clone(),
             submit_handler: watch::Sender::new(None),
             backlog: Mutex::default(),
@@ -175,8 +175,8 @@ impl Node {
                 self.hold_copy(Stamp { id, epoch, first: false }, batch, durability).await
             }
             Request::Witness(pledge) => self.witness(pledge).await,
-            Request::Steal { scatter, batch, rank } => match &*context.backlog.lock() {
-                Some(backlog) if backlog.grant(scatter, batch, rank) => Response::Done,
+            Request::Steal { scan, batch, rank } => match &*context.backlog.lock() {
+                Some(backlog) if backlog.grant(scan, batch, rank) => Response::Done,
                 _ => Response::Refused("the batch is taken".to_owned()),
             },
             Request::Reach(source) => Response::Reach(context.store.reach(source)),

@@ -41,6 +41,13 @@ impl Contigs {
         Ok(Self { k, layout, chunks, join_rounds })
     }
 
+    /// Sorts the contigs of saved chunks over the team, which need not be the team that saved them. Each node passes any
+    /// share of the chunks, as [`Chunk::to_bytes`] gave them.
+    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
+        let lists = chunks.iter().map(|bytes| bytes.as_chunks().0).collect();
+        with_width!(k, W => Self::sort::<W>(team, k, lists, 0))
+    }
+
     /// The length of their k-mers.
     pub fn k(&self) -> usize {
         self.k
@@ -84,6 +91,11 @@ impl Chunk {
         let mut records = Vec::with_capacity(unsorted.len());
         order.iter().for_each(|&(_, offset)| records.extend_from_slice(Piece::read(&unsorted[offset..]).record));
         Self { records, count: order.len() }
+    }
+
+    /// The contigs in the form that [`Contigs::restore`] takes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.records.as_flattened().to_vec()
     }
 
     /// The contigs, in order.

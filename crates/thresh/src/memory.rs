@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Observer, Phase, Workload, mebibytes};
+use thresh_cluster::{Config, Observer, Phase, mebibytes};
 
 use crate::machine;
 
@@ -46,7 +46,7 @@ impl Observer for Thrift {
 
     /// What one phase has freed is seldom what the next can use. A scatter can use none of it, and may follow a round.
     fn enter(&self, _: u64, _: usize, phase: Phase) {
-        if self.is_on.load(Relaxed) || phase == Phase::Scatter {
+        if self.is_on.load(Relaxed) || phase == Phase::SCATTER {
             give_back();
         }
     }
@@ -62,7 +62,7 @@ pub fn prepare_children(config: &Config) {
 }
 
 fn is_short(config: &Config) -> bool {
-    config.memory < READING_SLACK * Workload::of(config, 0).floor()
+    config.memory < READING_SLACK * config.workload(0).floor()
 }
 
 fn give_back() {
@@ -77,7 +77,7 @@ fn shun_huge_pages() {
 
 /// Refuses a node that no input would fit in.
 pub fn check(config: &Config) -> Result<()> {
-    let workload = Workload::of(config, config.inputs.iter().map(|input| input.likely_bases()).sum());
+    let workload = config.workload(config.inputs.iter().map(|input| input.likely_bases()).sum());
     ensure!(
         config.memory >= workload.floor(),
         "each node needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, or lower \

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, JobSpec, Location, Workload};
+use thresh_cluster::{Config, Declared, JobSpec, Location};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
 use thresh_transport::Secret;
@@ -73,7 +73,7 @@ pub fn configure(
         pause_limit: Duration::from_secs(cluster.pause_limit),
     };
     config.send_budget =
-        cluster.send_buffer.map_or_else(|| Workload::of(&config, 0).usual_send_budget(), |bytes| bytes as usize);
+        cluster.send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
     memory::check(&config).map(|()| config)
 }
 

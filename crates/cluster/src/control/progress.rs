@@ -10,6 +10,9 @@ use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Phase, Report, State};
 
+/// More than the phases of any stage.
+const POSITIONS_PER_STAGE: u32 = 256;
+
 pub(crate) struct Progress {
     /// Only a change of state, or a request for trust, wakes the watchers.
     report: watch::Sender<Report>,
@@ -57,7 +60,13 @@ impl Progress {
 }
 
 impl Reporter {
+    /// Moves on to the position of the stage that has `number` stages before it.
+    pub fn begin_stage(&self, number: u16) {
+        self.update(|report| report.position = report.position.max(u32::from(number) * POSITIONS_PER_STAGE));
+    }
+
     pub fn enter(&self, k: usize, phase: Phase) {
+        self.update(|report| report.position += 1);
         self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
         self.progress.observer.enter(self.epoch, k, phase);
     }

@@ -1,11 +1,11 @@
 //! What a node and its leader tell each other. Neither a heartbeat nor a job update grows with the number of nodes.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
 use super::job_state::Outcome;
@@ -20,35 +20,6 @@ pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(6);
 /// The time between a node's heartbeats. It grows with the job so that the leader hears at most a thousand a second.
 pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
-}
-
-/// The steps from reads to contigs, in order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Phase {
-    /// The team is forming.
-    #[default]
-    Start,
-    /// Reads are packed into batches and saved.
-    Ingest,
-    /// Super-k-mers go to their owners.
-    Scatter,
-    /// Owners count and compact their partitions.
-    Count,
-    /// Fragments find their neighbours in other partitions.
-    Link,
-    /// Fragments become unitigs.
-    Join,
-    /// Errors are removed and gaps bridged.
-    Clean,
-    /// The results are verified and written.
-    Publish,
-}
-
-impl fmt::Display for Phase {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.pad(&format!("{self:?}").to_lowercase())
-    }
 }
 
 /// What a node says of itself once.
@@ -106,6 +77,9 @@ pub(crate) enum State {
 pub(crate) struct Report {
     pub epoch: u64,
     pub state: State,
+    /// Rises with each phase. A team that skips stages comes to a stage at the same position as one that ran them, so
+    /// positions can be compared between epochs.
+    pub position: u32,
     /// 0 before the first round.
     pub k: usize,
     pub phase: Phase,

@@ -15,8 +15,8 @@ use self::messages::{Heartbeat, JobUpdate};
 use self::status::Status;
 use crate::source::{BatchId, Pledge, SourceChecksum, SourceId, hash_of};
 
-/// Names one scatter: the epoch, the manifest of the input, and k.
-pub(crate) type ScatterId = (u64, u64, usize);
+/// Names one pass over the reads: the epoch, and the number of passes that its team made before.
+pub(crate) type ScanId = (u64, u64);
 
 /// The rank that registers a batch, in a team of `size`.
 pub(crate) fn primary(id: BatchId, size: usize) -> usize {
@@ -71,7 +71,7 @@ pub(crate) enum Request {
     /// To a member of the pledge's epoch: sync it.
     Witness(Pledge),
     /// To a batch's scanner: leave it to the member of this rank.
-    Steal { scatter: ScatterId, batch: usize, rank: usize },
+    Steal { scan: ScanId, batch: usize, rank: usize },
     /// To any node: who owns which k-mers.
     Directory,
     /// To an owner: the counts of k-mers, each with its place under that plan.

@@ -188,6 +188,11 @@ impl thresh_cluster::Disk for Disk {
         Ok(Arc::new(File { disk: self.clone(), number: volume.names[name] }))
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.lock().change_names(|names| _ = names.remove(name));
+        Ok(())
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut volume = self.0.lock();
         let number = *volume.names.get(from).ok_or(ErrorKind::NotFound)?;

@@ -7,7 +7,7 @@ use thresh_cluster::Phase;
 use crate::entropy::{millis, one_in, pick};
 
 pub const PHASES: [Phase; 8] =
-    [Phase::Start, Phase::Ingest, Phase::Scatter, Phase::Count, Phase::Link, Phase::Join, Phase::Clean, Phase::Publish];
+    [Phase::START, Phase::INGEST, Phase::SCATTER, Phase::COUNT, Phase::LINK, Phase::JOIN, Phase::CLEAN, Phase::PUBLISH];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -101,7 +101,7 @@ pub fn draw() -> Vec<Fault> {
     let mut faults: Vec<_> =
         (0..pick(&[1, 2, 2, 3, 3, 4, 5, 6])).map(|number| draw_fault(number > 0 && one_in(2))).collect();
     if one_in(4) {
-        let trigger = Trigger::During { phase: Phase::Ingest, odds: 30 };
+        let trigger = Trigger::During { phase: Phase::INGEST, odds: 30 };
         faults.push(Fault { kind: Kind::ClientsDie, trigger, ..draw_fault(false) });
     }
     if one_in(2) && !faults.iter().any(|fault| fault.kind.destroys_data()) {
@@ -125,7 +125,7 @@ fn draw_fault(follows: bool) -> Fault {
     } else {
         &[Victims::AnyNode, Victims::Leader]
     };
-    let (phase, odds) = (if one_in(4) { Phase::Ingest } else { pick(&PHASES) }, pick(&[1, 3, 10, 30]));
+    let (phase, odds) = (if one_in(4) { Phase::INGEST } else { pick(&PHASES) }, pick(&[1, 3, 10, 30]));
     Fault {
         kind,
         victims: pick(victims),

@@ -14,7 +14,7 @@ use crate::entropy::{millis, one_in};
 use crate::faults::{self, Blow};
 use crate::judge::Judge;
 use crate::network::Port;
-use crate::schedule::{Fault, Kind, Trigger};
+use crate::schedule::{Fault, Kind, PHASES, Trigger};
 use crate::workload::LONG_PAUSE_LIMIT;
 
 /// A job must publish within this long of the end of its last fault.
@@ -163,7 +163,7 @@ impl World {
 
     /// That of the foremost node.
     fn place(&self) -> Option<Place> {
-        self.cluster.places().max()
+        self.cluster.places().max_by_key(|&(epoch, k, phase)| (epoch, k, PHASES.iter().position(|&it| it == phase)))
     }
 
     fn start_processes(&mut self) {
@@ -189,7 +189,7 @@ impl World {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);
         }
-        if self.cluster.is_busy() && (phase == Phase::Publish || self.finished.is_some()) && self.judge.check_output() {
+        if self.cluster.is_busy() && (phase == Phase::PUBLISH || self.finished.is_some()) && self.judge.check_output() {
             self.finished.get_or_insert(now);
         }
         if self.in_force.is_empty() && self.finished.is_some_and(|finished| now > finished + Duration::from_secs(1)) {

@@ -83,10 +83,10 @@ fn describe(status: &Status, units_per_second: Option<f64>) -> String {
     }
     if let Some(rate) = units_per_second {
         parts.push(match status.phase {
-            Phase::Ingest | Phase::Scatter => {
+            Phase::INGEST | Phase::SCATTER => {
                 format!("{}/s of input", ByteSize((rate * status.batch_size as f64) as u64).display().si())
             }
-            Phase::Count => format!("{rate:.0} shards/s"),
+            Phase::COUNT => format!("{rate:.0} shards/s"),
             _ => format!("{rate:.0} pieces/s"),
         });
         parts.push(format!("{:.0} s left", status.total.saturating_sub(status.done) as f64 / rate));

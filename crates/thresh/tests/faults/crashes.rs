@@ -92,7 +92,7 @@ fn a_second_node_is_lost_while_second_copies_are_being_restored_from_files() {
     let mut job = Setup::nodes(5).without_stream().start();
     let [first, second, ..] = job.followers()[..] else { unreachable!() };
     let epoch = job.run_until([first], Spot::COUNT);
-    job.hold(second, Spot::new(Phase::Ingest, 1).after_epoch(epoch));
+    job.hold(second, Spot::new(Phase::INGEST, 1).after_epoch(epoch));
     job.destroy(first);
     job.await_hold(second);
     job.destroy(second);
@@ -126,7 +126,7 @@ fn a_loss_in_a_later_round_does_not_undo_the_first() {
     let epoch = job.run_until([3], Spot::LATER_SCATTER);
     job.destroy(3);
     let Run { rounds, .. } = job.survives_losing(&[3]);
-    let is_redone = |event: &Event| matches!(event, Event::Entered(at) if at.epoch > epoch && at.round == 0 && at.phase > Phase::Ingest);
+    let is_redone = |event: &Event| matches!(event, Event::Entered(at) if at.epoch > epoch && at.round == 0 && at.phase != Phase::INGEST);
     assert!(rounds.len() > 1 && !job.events().iter().any(|(_, event)| is_redone(event)));
 }
 

@@ -32,7 +32,7 @@ fn torn_copies_are_repaired_before_a_run() {
 /// Node 1's copies are damaged under it, before it has read them. Once they have been made good, node 2's are lost.
 fn repair_during_the_run(damage: fn(&Job, usize)) {
     let mut job = Setup::nodes(3).start();
-    let epoch = job.run_until([1], Spot::new(Phase::Scatter, 0));
+    let epoch = job.run_until([1], Spot::new(Phase::SCATTER, 0));
     damage(&job, 1);
     job.run_until([2], Spot::JOIN.after_epoch(epoch));
     job.destroy(2);

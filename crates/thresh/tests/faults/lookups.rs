@@ -52,7 +52,7 @@ fn nothing_is_answered_before_the_barrier_and_everything_right_after_it() {
     let early = look_up(&job);
     job.run_until([2], Spot::COUNT);
     assert!(!job.answers_lookups());
-    job.run_until(job.all(), Spot::new(Phase::Link, 0));
+    job.run_until(job.all(), Spot::new(Phase::LINK, 0));
     early();
     look_up(&job)();
     job.release_all();
@@ -76,7 +76,7 @@ fn lookups_are_exact_while_owners_die_and_return_after_publishing() {
     job.release_all();
     job.supply_stream();
     for _ in 0..3 {
-        let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::Publish));
+        let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::PUBLISH));
         job.await_status("all serve", |status| status.published && is_whole(status));
         let leader = job.await_whole_raft_group().leader;
         let during = look_up(&job);

@@ -17,7 +17,7 @@ fn counts_are_exact_with_messages_doubled_and_reordered_in_every_phase() {
     job.release_all();
     job.supply_stream();
     job.succeeds();
-    for phase in [Phase::Ingest, Phase::Scatter, Phase::Count, Phase::Link, Phase::Join, Phase::Clean, Phase::Publish] {
+    for phase in [Phase::INGEST, Phase::SCATTER, Phase::COUNT, Phase::LINK, Phase::JOIN, Phase::CLEAN, Phase::PUBLISH] {
         assert!(job.has_seen(&Event::Doubled(phase)), "nothing was doubled in {phase}");
         assert!(job.has_seen(&Event::Overtaken(phase)), "nothing was overtaken in {phase}");
     }

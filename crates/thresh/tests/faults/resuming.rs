@@ -17,7 +17,7 @@ fn after_a_power_cut_with_other_threads_and_the_inputs_gone(spot: Spot) {
     let mut job = Setup::nodes(3).start();
     job.run_until([1], spot);
     // In ingest, the job still needs the file, and the client carries on by itself.
-    if spot.phase > Phase::Ingest {
+    if spot.phase != Phase::INGEST {
         job.await_status("all is saved", |status| status.saved);
         [FILE, STREAM].iter().for_each(|name| fs::remove_file(job.path(name)).unwrap());
     }
@@ -126,10 +126,61 @@ fn reading_past_the_saved_batches_of_a_compressed_file_counts_as_progress() {
     job.kill([0]);
     assert_eq!(segments(&job), 1);
 
-    job.hold(0, Spot::new(Phase::Ingest, Spot::LATE_INGEST.steps / 2).after_epoch(epoch));
+    job.hold(0, Spot::new(Phase::INGEST, Spot::LATE_INGEST.steps / 2).after_epoch(epoch));
     job.start_all();
     job.await_hold(0);
     assert_eq!(segments(&job), 1, "it showed progress only once it had new batches to save");
     job.release_all();
     job.succeeds();
+}
+
+/// Kills every process at the spot and runs the job again. Gives the k of each round, and the phases of the second run.
+fn phases_after_a_requeue(spot: Spot, returning: std::ops::Range<usize>) -> (Vec<usize>, Vec<(usize, String)>) {
+    let mut job = Setup::nodes(3).without_stream().start();
+    job.run_until([1], spot);
+    job.kill(job.all());
+    job.release_all();
+    returning.for_each(|node| job.start_node(node));
+    let run = job.succeeds();
+    (run.rounds.iter().map(|round| round.k).collect(), run.phases.into_iter().map(|it| (it.k, it.phase)).collect())
+}
+
+#[test]
+fn a_requeued_job_does_not_repeat_the_rounds_that_it_had_finished() {
+    for returning in [0..3, 1..3] {
+        let (ks, phases) = phases_after_a_requeue(Spot::LATER_CLEAN, returning);
+        assert!(phases.iter().all(|(k, _)| *k != ks[0]) && phases.contains(&(ks[1], "count".into())), "{phases:?}");
+    }
+}
+
+#[test]
+fn a_job_that_is_requeued_while_publishing_only_publishes() {
+    for returning in [0..3, 1..3] {
+        let (_, phases) = phases_after_a_requeue(Spot::PUBLISH, returning);
+        assert!(phases.iter().all(|(_, phase)| phase == "ingest" || phase == "publish"), "{phases:?}");
+    }
+}
+
+fn checkpoint_files(job: &Job, node: usize) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(job.path(&format!("state/node-{node}"))).unwrap().map(|entry| entry.unwrap());
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("checkpoint-")).map(|it| it.path()).collect()
+}
+
+#[test]
+fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
+    let mut job = interrupted(Spot::PUBLISH);
+    for node in job.all() {
+        let files = checkpoint_files(&job, node);
+        assert!(matches!(files.len(), 1 | 2), "only the choice of k and the last contigs are needed: {files:?}");
+        for path in files {
+            let mut bytes = fs::read(&path).unwrap();
+            let half = bytes.len() / 2;
+            bytes[half..].iter_mut().for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    job.release_all();
+    job.start_all();
+    let run = job.succeeds();
+    assert!(run.rounds.len() > 1 && run.phases.iter().any(|phase| phase.k == run.rounds[0].k));
 }

@@ -37,7 +37,9 @@ impl Coordinator {
         self.note_movement(node, &heartbeat.report);
         let follower = self.followers.get_mut(&node).expect("it is known");
         (follower.heartbeat_number, follower.report) = (heartbeat.number, heartbeat.report);
-        self.reached = self.report_of(node).map_or(self.reached, |report| self.reached.max((report.k, report.phase)));
+        if let Some(report) = self.report_of(node).filter(|report| report.position >= self.reached.0) {
+            self.reached = (report.position, report.phase);
+        }
 
         let mut effects = self.take_complaint(now, node);
         let are_all_checked = || self.followers.values().all(|follower| follower.inputs.is_none());

@@ -19,11 +19,11 @@ impl Coordinator {
     pub(super) fn note_movement(&mut self, node: usize, latest: &Report) {
         let known = &self.followers[&node].report;
         let has_advanced = (known.done, known.total) != (latest.done, latest.total);
-        let place = |report: &Report| (report.epoch, report.k, report.phase, report.waiting);
+        let place = |report: &Report| (report.epoch, report.position, report.waiting);
         if has_advanced || place(known) != place(latest) {
             self.stillness = Duration::ZERO;
         }
-        if has_advanced && latest.phase == Phase::Ingest {
+        if has_advanced && latest.phase == Phase::INGEST {
             // One node may rightly spend minutes on a compressed file, which any other would have to begin again.
             self.strikes.forget_lag(node);
         }
@@ -36,7 +36,7 @@ impl Coordinator {
         self.stillness = if is_at_work { before + passed } else { Duration::ZERO };
 
         self.strikes.note_lag(&self.holding_up(), passed);
-        for node in self.strikes.take_laggards(now - self.epoch_began, self.reached) {
+        for node in self.strikes.take_laggards(now - self.epoch_began, self.reached.0) {
             self.bench(now, node, "it held up all the others");
         }
         let seconds = self.stillness.as_secs();

@@ -89,7 +89,7 @@ pub(crate) struct Coordinator {
     /// Members of the present view that are to be left out, and why.
     lost: BTreeMap<usize, String>,
     /// The furthest that a member has come in the present view. Phases end in barriers, so only reports lag behind it.
-    reached: (usize, Phase),
+    reached: (u32, Phase),
     /// Why each node that is not in the team left it.
     departures: BTreeMap<usize, String>,
     /// When the first complaint about the present view came, and whom all of them accuse.
@@ -106,7 +106,7 @@ pub(crate) struct Coordinator {
     client_seen: Duration,
     /// Since when the job has paused or regrouped without getting further than `furthest`.
     troubled_since: Option<Duration>,
-    furthest: (usize, Phase),
+    furthest: u32,
     pause: Option<String>,
 }
 
@@ -131,7 +131,7 @@ impl Coordinator {
             liveness,
             strikes: Strikes::default(),
             lost: BTreeMap::new(),
-            reached: (0, Phase::Start),
+            reached: (0, Phase::START),
             departures: BTreeMap::new(),
             complaints: None,
             probing: BTreeSet::new(),
@@ -143,7 +143,7 @@ impl Coordinator {
             last_arrival: now,
             client_seen: now,
             troubled_since: None,
-            furthest: (0, Phase::Start),
+            furthest: 0,
             pause: None,
         };
         (coordinator, former.map(Effect::Probe).into_iter().collect())
@@ -171,7 +171,7 @@ impl Coordinator {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
         let warning = self.watch_for_hold_ups(now, passed);
-        let reached = self.reports().map(|(_, report)| (report.k, report.phase)).min().unwrap_or_default();
+        let reached = self.reports().map(|(_, report)| report.position).min().unwrap_or_default();
         let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
         let has_lasted = now - self.epoch_began > 3 * self.job_state.view.link_timeout && !self.stands_still();
         if is_calm && (reached > self.furthest || has_lasted) {

@@ -55,8 +55,10 @@ impl Coordinator {
 
     pub fn status(&self, now: Duration, voters: Vec<usize>) -> Status {
         let view = &self.job_state.view;
-        let place_of = |&node| self.report_of(node).map_or((0, Phase::Start), |report| (report.k, report.phase));
-        let (k, phase) = view.members.keys().map(place_of).min().unwrap_or_default();
+        let place_of = |&node| {
+            self.report_of(node).map_or((0, 0, Phase::START), |report| (report.position, report.k, report.phase))
+        };
+        let (_, k, phase) = view.members.keys().map(place_of).min_by_key(|place| place.0).unwrap_or_default();
         let in_phase =
             || self.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
         let node_status = |node| {

@@ -3,8 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::protocol::messages::Phase;
-
 /// A link or node that breaks again within this time is taken to be at fault, and not just unlucky.
 const REMEMBERED: Duration = Duration::from_secs(120);
 /// A node's first time on the bench. Each further one is twice as long, so that in the end any job has the time to finish.
@@ -35,7 +33,7 @@ pub(super) struct Strikes {
     benched: BTreeMap<usize, (u32, Duration)>,
     lag: BTreeMap<usize, Duration>,
     /// How far the team had come when laggards were last named, and the first of them each time that it was there.
-    sticking_point: ((usize, Phase), BTreeSet<usize>),
+    sticking_point: (u32, BTreeSet<usize>),
 }
 
 impl Strikes {
@@ -74,7 +72,7 @@ impl Strikes {
     ///
     /// If one node after another lags at the same `point`, it is the work that is slow, and whoever takes it over would
     /// be left out too. So each gets twice as long as the last.
-    pub fn take_laggards(&mut self, epoch_age: Duration, point: (usize, Phase)) -> Vec<usize> {
+    pub fn take_laggards(&mut self, epoch_age: Duration, point: u32) -> Vec<usize> {
         let earlier = if self.sticking_point.0 == point { self.sticking_point.1.len() as u32 } else { 0 };
         let laggards = self.lagging_by(LEAST_LAG.saturating_mul(2u32.saturating_pow(earlier)).max(epoch_age / 2));
         if let Some(&first) = laggards.first() {

@@ -195,13 +195,13 @@ fn epoch_that_finishes(phase: Phase, step: u64, length: u64) -> Option<u64> {
 
 #[test]
 fn the_reader_of_a_slow_source_is_not_left_out() {
-    assert_eq!(epoch_that_finishes(Phase::Ingest, 7, 200), Some(1));
+    assert_eq!(epoch_that_finishes(Phase::INGEST, 7, 200), Some(1));
 }
 
 #[test]
 fn work_that_is_slow_wherever_it_is_done_gets_its_time_in_the_end() {
     // Members are left out after 10 s and after 20, and the third has 40.
-    for phase in [Phase::Ingest, Phase::Count, Phase::Publish] {
+    for phase in [Phase::INGEST, Phase::COUNT, Phase::PUBLISH] {
         assert_eq!(epoch_that_finishes(phase, 35, 35), Some(3), "in {phase}");
     }
 }

@@ -4,7 +4,6 @@ mod backlog;
 mod query_index;
 mod run_stats;
 
-use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -19,7 +18,7 @@ pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::RunStats;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
-use crate::platform::{Network, Observer};
+use crate::platform::{Disk, Network, Observer};
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, Phase, State, View};
 use crate::rpc::RpcClient;
@@ -33,6 +32,8 @@ use crate::store::witnesses::Seating;
 pub(crate) struct NodeContext {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
+    /// The node's folder, which holds the checkpoints.
+    pub disk: Arc<dyn Disk>,
     pub network: Arc<dyn Network>,
     pub job_update: watch::Receiver<JobUpdate>,
     pub gauges: Arc<Gauges>,
@@ -117,14 +118,41 @@ impl EpochContext {
         self.reporter.set_state(State::Reached(outcome));
         Interrupted::Dissolved
     }
+}
 
-    /// Ends the job unless a quantity has been conserved.
-    pub fn verify<T: PartialEq + Debug>(&self, what: &str, found: T, expected: T) -> Result<()> {
-        if found == expected {
-            return Ok(());
-        }
-        let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
-        Err(self
-            .fail(Outcome::Failed(format!("{complaint}; this is a bug or faulty memory: run again, and report it"))))
+impl thresh_assembly::Progress for EpochContext {
+    fn begin_stage(&self, number: u16) {
+        self.reporter.begin_stage(number);
+    }
+
+    fn enter(&self, k: usize, phase: Phase) {
+        EpochContext::enter(self, k, phase);
+    }
+
+    fn expect(&self, units: usize) {
+        self.reporter.expect(units);
+    }
+
+    fn advance(&self) {
+        self.reporter.advance();
+    }
+
+    fn fail(&self, message: String) {
+        EpochContext::fail(self, Outcome::Failed(message));
+    }
+
+    fn note_memory_is_short(&self) {
+        self.node.observer.run_short();
+    }
+
+    fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64) {
+        let load = &mut self.node.run_stats.lock().load;
+        load.received_bytes += received_bytes;
+        load.insert_messages += sent_frames;
+        load.insert_message_bytes += sent_bytes;
+    }
+
+    fn note_inserts(&self, inserts: u64) {
+        self.node.run_stats.lock().load.inserts = inserts;
     }
 }

@@ -38,15 +38,4 @@ impl RunStats {
         }
         now
     }
-
-    /// Takes the bytes received in one attempt, and the frames and bytes sent before and after.
-    pub fn note_scatter(&mut self, received_bytes: u64, before: (u64, u64), after: (u64, u64)) {
-        self.load.received_bytes += received_bytes;
-        self.load.insert_messages += after.0 - before.0;
-        self.load.insert_message_bytes += after.1 - before.1;
-    }
-
-    pub fn note_inserts(&mut self, inserts: u64) {
-        self.load.inserts = inserts;
-    }
 }

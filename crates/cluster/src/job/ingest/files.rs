@@ -11,7 +11,6 @@ use thresh_reads::{Batch, Input, InputError, Scratch};
 use super::inventory::{BatchInventory, ReadTask};
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
-use crate::memory::Workload;
 use crate::protocol::job_state::Outcome;
 use crate::source::{BatchId, Declared, FileFacts, Source, SourceChecksum, SourceKind};
 
@@ -45,7 +44,7 @@ pub(super) fn read(
         copies.save(BatchId { source: sources[source].id, ordinal }, batch)
     };
 
-    let inflating = Workload::of(context.config(), 0).inflating_threads(context.config().memory);
+    let inflating = context.config().workload(0).inflating_threads(context.config().memory);
     let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
     context.team.map(wholes, |source| {
         let save_if_missing = |ordinal, batch| {

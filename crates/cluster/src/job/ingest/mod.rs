@@ -18,7 +18,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_reads::Summary;
-use thresh_table::Origin;
 
 use self::inventory::BatchInventory;
 use crate::job::batch_writer::BatchWriter;
@@ -34,11 +33,11 @@ use crate::store::submit::SubmitHandler;
 const RETRY: Duration = Duration::from_millis(500);
 const MOST_SHORTFALLS_NAMED: usize = 8;
 
-/// The complete input of a round, as one member sees it.
+/// The complete reads of the job, as one member sees it.
 pub(super) struct Reads {
     /// A digest of all of it. Whatever is computed from it is tagged with this.
     pub manifest: u64,
-    /// Of the reads alone.
+    /// The totals of all batches.
     pub summary: Summary,
     /// How many batches there are in all.
     pub batches: usize,
@@ -46,14 +45,6 @@ pub(super) struct Reads {
     pub to_scan: Vec<(usize, BatchId)>,
     /// Batches of other members' shares that it holds too: the scanner's rank, the number, and the batch.
     pub to_assist: Vec<(usize, usize, BatchId)>,
-    /// The source whose batches are not reads, but the contigs of the round before.
-    pub carried: Option<SourceId>,
-}
-
-impl Reads {
-    pub fn origin(&self, id: BatchId) -> Origin {
-        if self.carried == Some(id.source) { Origin::Carried } else { Origin::Reads }
-    }
 }
 
 /// Files whose time of modification is new, each with the digest of the saved batches that it has turned out to match.
@@ -61,7 +52,7 @@ pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
 /// The whole team must call this. It returns once every source is complete, however long that takes.
 pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Result<Reads> {
-    context.enter(0, Phase::Ingest);
+    context.enter(0, Phase::INGEST);
     let (mut files, mut handler, mut is_checked) = (context.config().inputs.clone(), None, false);
     loop {
         let sources = context.node.sources();
@@ -248,5 +239,5 @@ fn seal(context: &EpochContext, replicas: &[Replica], reconciled: Reconciled) ->
     let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
     let to_scan = reconciled.to_scan.into_iter().map(|id| (number(id), id)).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
-    Ok(Reads { manifest: hash_of(&reconciled.totals.checksums), summary, batches, to_scan, to_assist, carried: None })
+    Ok(Reads { manifest: hash_of(&reconciled.totals.checksums), summary, batches, to_scan, to_assist })
 }

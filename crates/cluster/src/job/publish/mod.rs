@@ -11,6 +11,7 @@ mod manifest;
 mod record;
 mod writing;
 
+use thresh_assembly::Statistics;
 use thresh_dna::Spectrum;
 use thresh_exchange::Result;
 use thresh_graph::{Contigs, Printer};
@@ -20,7 +21,6 @@ use self::folder::{PART_PREFIX, cannot_write};
 use self::manifest::Manifest;
 use self::writing::{Text, rendered};
 use crate::job::context::EpochContext;
-use crate::job::findings::Findings;
 use crate::job::ingest::Reads;
 use crate::out::{CONTIGS, GRAPH};
 use crate::protocol::messages::Phase;
@@ -29,13 +29,13 @@ pub(super) fn publish<const W: usize>(
     context: &EpochContext,
     reads: &Reads,
     contigs: &Contigs,
-    findings: &Findings,
+    statistics: &Statistics,
 ) -> Result<()> {
-    context.enter(contigs.k(), Phase::Publish);
+    context.enter(contigs.k(), Phase::PUBLISH);
     let manifest = write_drafts::<W>(context, contigs)?;
     context.team.wait_for_self(context.node.store.sync())??;
-    let run = record::describe(context, reads, findings, contigs, manifest[CONTIGS].crc32)?;
-    put_in_place(context, &manifest, &run, &findings.tally.spectrum)
+    let run = record::describe(context, reads, statistics, contigs, manifest[CONTIGS].crc32)?;
+    put_in_place(context, &manifest, &run, &statistics.tally.spectrum)
 }
 
 fn write_drafts<const W: usize>(context: &EpochContext, contigs: &Contigs) -> Result<Manifest> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use thresh_assembly::{Statistics, mebibytes};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
 use thresh_report::{NodeLoad, Run};
@@ -11,9 +12,7 @@ use tokio::time::Instant;
 
 use crate::config::Config;
 use crate::job::context::EpochContext;
-use crate::job::findings::Findings;
 use crate::job::ingest::Reads;
-use crate::memory::mebibytes;
 use crate::rpc::VERSION;
 
 /// Lengths below this are tallied in an array.
@@ -23,7 +22,7 @@ const COMMON_LENGTHS: usize = 1024;
 pub(super) fn describe(
     context: &EpochContext,
     reads: &Reads,
-    findings: &Findings,
+    statistics: &Statistics,
     contigs: &Contigs,
     contigs_crc32: u32,
 ) -> Result<Run> {
@@ -37,7 +36,7 @@ pub(super) fn describe(
         loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
     per_node.sort_by_key(|load| load.node);
 
-    let (run_stats, spectrum) = (node_context.run_stats.lock(), &findings.tally.spectrum);
+    let (run_stats, spectrum) = (node_context.run_stats.lock(), &statistics.tally.spectrum);
     Ok(Run {
         version: VERSION.to_owned(),
         options: spec.options.clone(),
@@ -49,13 +48,13 @@ pub(super) fn describe(
         bases: reads.summary.bases,
         kmers_total: spectrum.occurrences(),
         kmers_distinct: spectrum.at_least(1),
-        kmers_solid: findings.rounds[0].kmers_solid,
-        rounds: findings.rounds.clone(),
+        kmers_solid: statistics.rounds[0].kmers_solid,
+        rounds: statistics.rounds.clone(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
         contigs_crc32,
         nx: nx(&lengths),
-        hottest: findings.tally.hottest.clone(),
+        hottest: statistics.tally.hottest.clone(),
         wall_seconds: run_stats.started.elapsed().as_secs_f64(),
         phases: run_stats.phases.clone(),
         faults: node_context.job_update.borrow().faults.clone(),

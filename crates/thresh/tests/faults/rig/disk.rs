@@ -31,6 +31,10 @@ impl Disk for Unreliable {
         Ok(Arc::new(UnreliableFile { sound: self.0.open(name)?, name: name.to_owned() }))
     }
 
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename(from, to)
     }

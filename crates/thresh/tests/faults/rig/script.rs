@@ -24,23 +24,23 @@ pub struct Spot {
 
 impl Spot {
     /// The team has formed, and has done nothing yet.
-    pub const START: Self = Self::new(Phase::Ingest, 0);
-    pub const INGEST: Self = Self::new(Phase::Ingest, 2);
-    pub const SCATTER: Self = Self::new(Phase::Scatter, 4);
-    pub const COUNT: Self = Self::new(Phase::Count, 1);
-    pub const LINK: Self = Self::new(Phase::Link, 1);
-    pub const JOIN: Self = Self::new(Phase::Join, 3);
-    pub const CLEAN: Self = Self::new(Phase::Clean, 3);
+    pub const START: Self = Self::new(Phase::INGEST, 0);
+    pub const INGEST: Self = Self::new(Phase::INGEST, 2);
+    pub const SCATTER: Self = Self::new(Phase::SCATTER, 4);
+    pub const COUNT: Self = Self::new(Phase::COUNT, 1);
+    pub const LINK: Self = Self::new(Phase::LINK, 1);
+    pub const JOIN: Self = Self::new(Phase::JOIN, 3);
+    pub const CLEAN: Self = Self::new(Phase::CLEAN, 3);
     pub const LATER_SCATTER: Self = Self { round: 1, ..Self::SCATTER };
     pub const LATER_CLEAN: Self = Self { round: 1, ..Self::CLEAN };
     /// Part of the node's text has been rendered.
-    pub const PUBLISH: Self = Self::new(Phase::Publish, 1);
+    pub const PUBLISH: Self = Self::new(Phase::PUBLISH, 1);
     /// Unlike [`Spot::JOIN`], it is not within a wait, so a node that is held there does not seem to be waiting.
-    pub const BEFORE_JOIN: Self = Self::new(Phase::Join, 0);
+    pub const BEFORE_JOIN: Self = Self::new(Phase::JOIN, 0);
     /// Between two of join's exchanges.
     pub const AMID_JOIN: Self = Self { is_after_wait: true, ..Self::JOIN };
     /// With three nodes, most of the first file has been saved, and none of the second.
-    pub const LATE_INGEST: Self = Self::new(Phase::Ingest, 20);
+    pub const LATE_INGEST: Self = Self::new(Phase::INGEST, 20);
 
     pub const fn new(phase: Phase, steps: u64) -> Self {
         Self { phase, steps, round: 0, epoch: 0, is_after_wait: false }

@@ -14,7 +14,7 @@ use super::{Event, POLL, RIG, Spot};
 
 const SLOW_STEP: Duration = Duration::from_secs(1);
 
-static AT: Mutex<Spot> = Mutex::new(Spot::new(Phase::Start, 0));
+static AT: Mutex<Spot> = Mutex::new(Spot::new(Phase::START, 0));
 
 /// The phase that this node is in.
 pub fn phase() -> Phase {
@@ -80,7 +80,7 @@ impl Scheduler for Stepper {
 
 /// The graph's phases are series of exchanges, with no units of work.
 fn is_all_waits(phase: Phase) -> bool {
-    matches!(phase, Phase::Link | Phase::Join | Phase::Clean)
+    matches!(phase, Phase::LINK | Phase::JOIN | Phase::CLEAN)
 }
 
 fn step() {

@@ -5,14 +5,11 @@
 //! share grows by more than it would if one member in nine were lost.
 
 use thresh_exchange::Result;
-use thresh_table::{Cutter, Plan, Routes};
+use thresh_table::{Cutter, Origin, Plan, Routes};
 use tokio::time::Instant;
 
 use super::placement::{FULL_SHARE, Inventory};
-use crate::config::Location;
-use crate::job::context::EpochContext;
-use crate::job::ingest::Reads;
-use crate::memory::Workload;
+use crate::context::Context;
 
 /// The trial cuts one batch in this many, which is about a hundredth of the round's work.
 const TRIAL_ONE_IN: usize = 8;
@@ -23,41 +20,36 @@ const SLOW_BELOW: f64 = 0.75;
 const SHED_MAX: f64 = 1.0 / 9.0;
 
 /// Each member's share, out of [`FULL_SHARE`]. The whole team must call this.
-pub(super) fn shares(
-    context: &EpochContext,
-    reads: &Reads,
-    plan: &Plan,
-    inventories: &[Inventory],
-) -> Result<Vec<u64>> {
+pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) -> Result<Vec<u64>> {
     let even = vec![FULL_SHARE; context.team.size()];
     let is_placed = inventories.iter().map(Inventory::shards).sum::<usize>() >= plan.shards();
-    let may_help = !is_placed && Location::span_hosts(&context.locations);
-    let Some(least) = context.config().spec.work_stealing_from.filter(|_| may_help) else { return Ok(even) };
-    let (config, own_batches) = (context.config(), reads.batches / context.team.size());
-    let has_room = config.memory >= Workload::of(config, reads.summary.bases).liked();
-    let is_willing = has_room && own_batches >= least * config.threads && !reads.to_scan.is_empty();
+    let may_help = !is_placed && context.node.spans_hosts;
+    let Some(least) = context.tuning.balance_from_batches.filter(|_| may_help) else { return Ok(even) };
+    let (threads, own_batches) = (context.team.threads(), context.reads.batches / context.team.size());
+    let has_room = context.node.memory >= context.node.workload.liked();
+    let is_willing = has_room && own_batches >= least * threads && !context.reads.share.is_empty();
     if !context.team.all_reduce(is_willing, |a, b| a && b)? {
         return Ok(even);
     }
-    let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * config.threads);
-    let shares = shares_at(&context.team.all_gather(trial(context, reads, plan, batches)?)?);
+    let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * threads);
+    let shares = shares_at(&context.team.all_gather(trial(context, plan, batches)?)?);
     let own = shares[context.team.rank()];
     if own < FULL_SHARE {
         let percent = 100 * own / FULL_SHARE;
-        tracing::info!("node {} is slower than most, and gets {percent}% of the usual share", config.node);
+        tracing::info!("node {} is slower than most, and gets {percent}% of the usual share", context.node_id());
     }
     Ok(shares)
 }
 
 /// Cuts so many batches to no purpose, and gives the bases a microsecond.
-fn trial(context: &EpochContext, reads: &Reads, plan: &Plan, batches: usize) -> Result<f64> {
+fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
     let (routes, began) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Instant::now());
     let tools = || (0, Cutter::new(plan), Vec::new());
     let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
-        let id = reads.to_scan[index % reads.to_scan.len()].1;
-        let batch = context.node.store.get(id)?;
+        let number = context.reads.share[index % context.reads.share.len()];
+        let batch = context.reads.store.get(number)?;
         *bases += batch.summary().bases;
-        cutter.cut(batch.stretches(spans), reads.origin(id), &routes, |_, _| Ok(()))
+        cutter.cut(batch.stretches(spans), Origin::Reads, &routes, |_, _| Ok(()))
     })?;
     let bases: u64 = workers.iter().map(|worker| worker.0).sum();
     Ok((1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64)

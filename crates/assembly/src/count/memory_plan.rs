@@ -11,16 +11,15 @@ use thresh_exchange::Result;
 use thresh_graph::Fragments;
 use thresh_table::{Plan, Reservation, Shortage};
 
-use crate::job::context::EpochContext;
+use crate::context::Context;
 use crate::memory::{Workload, mebibytes};
-use crate::protocol::job_state::Outcome;
 
 /// A node that is short of memory asks for this much more than it has worked out, since that is an estimate.
 const MARGIN_PERCENT: u64 = 10;
 
 /// The memory of one member in one round.
-pub(in crate::job) struct MemoryPlan<'a> {
-    context: &'a EpochContext,
+pub(crate) struct MemoryPlan<'a> {
+    context: &'a Context<'a>,
     workload: Workload,
     own_shards: u64,
     /// The number of shards that have their fragments, and the size of those.
@@ -39,26 +38,26 @@ pub(super) struct Shortfall {
 }
 
 impl Shortfall {
-    pub fn outcome(self) -> Outcome {
+    pub fn message(self) -> String {
         let purpose = if self.is_for_counting { "its largest partitions of k-mers" } else { "its share of the graph" };
-        Outcome::Failed(format!(
+        format!(
             "node {} needs at least {} of memory for {purpose}, and has {}; run the same command again with a greater \
              --memory, or start afresh with more nodes or a greater --min-count",
             self.node,
             mebibytes(self.needed),
             mebibytes(self.memory),
-        ))
+        )
     }
 }
 
 impl<'a> MemoryPlan<'a> {
     /// Comes before the scatter, which would otherwise leave nothing for counting.
-    pub fn new(context: &'a EpochContext, bases: u64, plan: &Plan, own_shards: usize) -> Self {
-        let workload = Workload::of(context.config(), bases);
-        if context.config().memory < 2 * workload.liked() {
-            context.node.observer.run_short();
+    pub fn new(context: &'a Context<'a>, plan: &Plan, own_shards: usize) -> Self {
+        let workload = context.node.workload.clone();
+        if context.node.memory < 2 * workload.liked() {
+            context.progress.note_memory_is_short();
         }
-        let budget = &context.node.budget;
+        let budget = &context.budget;
         budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4));
         budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()));
         budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
@@ -113,9 +112,9 @@ impl<'a> MemoryPlan<'a> {
         let bytes = self.workload.with_rescued(own_bytes, rescued_bytes);
         let shortfall = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes)), false));
         if let Some(shortfall) = self.context.team.all_reduce(shortfall, Option::max)? {
-            return Err(self.context.fail(shortfall.outcome()));
+            return Err(self.context.fail(shortfall.message()));
         }
-        let budget = &self.context.node.budget;
+        let budget = &self.context.budget;
         budget.keep_for_later(self.workload.graph_bytes(bytes).saturating_sub(own_bytes));
         Ok(budget.clear_for_later()?)
     }
@@ -130,22 +129,22 @@ impl<'a> MemoryPlan<'a> {
     }
 
     fn lacking(&self, needed: u64, is_for_counting: bool) -> Shortfall {
-        Shortfall { needed, node: self.context.config().node, memory: self.context.config().memory, is_for_counting }
+        Shortfall { needed, node: self.context.node_id(), memory: self.context.node.memory, is_for_counting }
     }
 
     fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
         let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        self.context.node.budget.keep_for_later(to_come);
+        self.context.budget.keep_for_later(to_come);
     }
 
     fn charge(&self, fragments: Fragments) -> (Fragments, Reservation) {
-        let reservation = self.context.node.budget.charge(fragments.heap_bytes());
+        let reservation = self.context.budget.charge(fragments.heap_bytes());
         (fragments, reservation)
     }
 
     fn fits(&self, fragment_bytes: u64) -> bool {
-        self.workload.minimum_for(fragment_bytes) <= self.context.config().memory.max(self.workload.floor())
+        self.workload.minimum_for(fragment_bytes) <= self.context.node.memory.max(self.workload.floor())
     }
 
     fn foreseen(&self, (shards, bytes): (u64, u64)) -> u64 {

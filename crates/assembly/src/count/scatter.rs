@@ -12,14 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Sink, Team};
+use thresh_exchange::{Result, Sink};
 use thresh_table::{Bins, Budget, Counter, Cutter, Plan, Routes};
 
+use super::input::Input;
 use super::placement::{Inventory, Means};
-use super::work_stealing::Offers;
-use crate::job::context::{Backlog, EpochContext};
-use crate::job::ingest::Reads;
-use crate::source::BatchId;
 
 /// A message's tag is its inbox's index above its batch's number.
 const BATCH_BITS: u32 = 48;
@@ -98,20 +95,20 @@ struct Itinerary {
 impl Itinerary {
     /// The whole team must call this. Gives `None` if every inbox is complete.
     fn agree(
-        team: &Team,
-        reads: &Reads,
+        input: &Input,
         plan: &Plan,
         inventories: &[Inventory],
         placement: &[(usize, Means)],
         inboxes: &[Arc<Inbox>],
     ) -> Result<Option<Self>> {
+        let team = input.context.team;
         let to_all = Destinations::new(plan, placement, |_, _| true);
         if to_all.ends.is_empty() {
             return Ok(None);
         }
         let is_old = |owner: usize, inbox| inbox < inventories[owner].inboxes.len();
         let to_new = Destinations::new(plan, placement, |owner, inbox| !is_old(owner, inbox));
-        let mut lacking = FixedBitSet::with_capacity(reads.batches);
+        let mut lacking = FixedBitSet::with_capacity(input.batches());
         if to_all.ends.len() > to_new.ends.len() {
             for &(owner, inbox) in &to_all.ends {
                 if owner == team.rank() && is_old(owner, inbox) {
@@ -130,50 +127,23 @@ impl Itinerary {
 
 /// Completes every inbox that `placement` uses. `inventories` are those that it was made from.
 pub(super) fn scatter<const W: usize>(
-    context: &EpochContext,
-    reads: &Reads,
+    input: &Input,
     plan: &Plan,
     inventories: &[Inventory],
     placement: &[(usize, Means)],
     inboxes: Vec<Arc<Inbox>>,
 ) -> Result<()> {
-    let team = &*context.team;
-    let Some(itinerary) = Itinerary::agree(team, reads, plan, inventories, placement, &inboxes)? else { return Ok(()) };
+    let Some(itinerary) = Itinerary::agree(input, plan, inventories, placement, &inboxes)? else { return Ok(()) };
     let is_needed = |number| !itinerary.destinations_for(number).ends.is_empty();
-    let batches: Vec<_> = reads.to_scan.iter().copied().filter(|&(number, _)| is_needed(number)).collect();
-
-    let id = (context.view.epoch, reads.manifest, plan.k());
-    let backlog = Backlog::new(id, batches.iter().map(|&(number, _)| number));
-    *context.node.backlog.lock() = Some(backlog.clone());
-    let held = reads.to_assist.iter().copied().filter(|&(_, number, _)| is_needed(number));
-    let mut offers = Offers::new(context, id, reads.batches, held);
-
-    context.reporter.expect(batches.len());
-    team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
-        let cut = |(cutter, counter, spans): &mut (Cutter, Counter<W>, Vec<_>),
-                   (number, id): (usize, BatchId)|
-         -> Result<()> {
-            let (batch, destinations) = (context.node.store.get(id)?, itinerary.destinations_for(number));
-            cutter.cut(batch.stretches(spans), reads.origin(id), &destinations.routes, |destination, message| {
+    let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new());
+    input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
+        input.scan(is_needed, tools, |(cutter, counter, spans), number, batch, origin| {
+            let destinations = itinerary.destinations_for(number);
+            cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {
                 let (owner, inbox) = destinations.ends[destination as usize];
                 post.send(owner, (inbox as u64) << BATCH_BITS | number as u64, message)
             })?;
             Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
-        };
-        let tools = || (Cutter::new(plan), Counter::new(plan), Vec::new());
-        team.for_each(batches.len(), tools, |tools, index| {
-            if backlog.grant(id, batches[index].0, team.rank()) {
-                cut(tools, batches[index])?;
-            }
-            context.reporter.advance();
-            Ok(())
-        })?;
-        loop {
-            let granted = offers.take()?;
-            if granted.is_empty() {
-                return Ok(());
-            }
-            team.for_each(granted.len(), tools, |tools, index| cut(tools, granted[index]))?;
-        }
+        })
     })
 }

@@ -3,37 +3,39 @@
 //! A shard goes from an inbox, through counting, to a [`Sealed`] result. All of these outlast their epoch, tagged with
 //! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
 
+mod input;
 mod memory_plan;
 mod pace;
 mod placement;
 mod sample;
 mod scatter;
 mod seal;
-mod work_stealing;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_dna::with_width;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::Rules;
 use thresh_table::{Budget, Counter, Plan, Shard, SpillBuffer, Tally};
 
+pub(crate) use self::input::Input;
 use self::memory_plan::MemoryPlan;
 use self::placement::{InboxInventory, Inventory, Means};
 use self::scatter::Inbox;
 use self::seal::{Sealed, Sealer};
-use crate::job::context::{EpochContext, QueryIndex};
-use crate::job::ingest::Reads;
-use crate::protocol::directory::Directory;
-use crate::protocol::messages::Phase;
-use crate::source::hash_of;
+pub use self::tables::{ServedShards, Tables};
+use crate::context::Context;
+use crate::progress::Phase;
+use crate::stage::digest;
 
 #[derive(Default)]
-pub(super) struct Table {
-    /// The manifest of the input, and k.
+pub(crate) struct Table {
+    /// The digest of the input, and k.
     subject: (u64, usize),
     plan: Option<Arc<Plan>>,
     /// Each with the shards that it has yet to give up.
@@ -44,7 +46,7 @@ pub(super) struct Table {
 }
 
 /// What the whole table holds.
-pub(super) struct Counted<'a> {
+pub(crate) struct Counted<'a> {
     pub rules: Rules,
     pub tally: Tally,
     /// The rank that owns each shard.
@@ -54,36 +56,30 @@ pub(super) struct Counted<'a> {
 
 impl Table {
     /// Counts whatever the team does not hold yet. It ends with the barrier after which lookups are answered.
-    pub fn count<'a, const W: usize>(
-        &mut self,
-        context: &'a EpochContext,
-        reads: &Reads,
-        k: usize,
-    ) -> Result<Counted<'a>> {
-        let (spec, options) = (&context.config().spec, &context.config().spec.options);
-        context.enter(k, Phase::Scatter);
-        let (plan, owners, memory_plan) = self.fill::<W>(context, reads, k)?;
+    pub fn count<'a>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
+        with_width!(k, W => self.count_with::<W>(input, k))
+    }
 
-        context.enter(k, Phase::Count);
-        let is_served = spec.serve && reads.carried.is_none();
-        let sealer = Sealer::new(options, k, &memory_plan, is_served, reads.carried.is_some());
+    fn count_with<'a, const W: usize>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
+        let (context, options) = (input.context, input.context.options);
+        context.enter(k, Phase::SCATTER);
+        let (plan, owners, memory_plan) = self.fill::<W>(input, k)?;
+
+        context.enter(k, Phase::COUNT);
+        let sealer = Sealer::new(options, k, &memory_plan, input.is_served(), input.carried.is_some());
         self.seal::<W>(context, &memory_plan, &plan, &sealer)?;
-        if spec.replicate_shards && sealer.keeps_nothing() {
+        if context.tuning.replicate_shards && sealer.keeps_nothing() {
             self.send_replicas(context)?;
         }
         let mut tally = self.add_up(context, &memory_plan)?;
-        context.verify("the counts", tally.spectrum.occurrences(), reads.summary.kmers(k))?;
+        context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &memory_plan, &sealer, &rules)?;
             tally = self.add_up(context, &memory_plan)?;
         }
-        context.node.budget.clear_for_later()?;
-        let counted = Counted { rules, tally, owners, memory_plan };
-        if is_served {
-            self.serve_lookups(context, plan, &counted);
-        }
-        Ok(counted)
+        context.budget.clear_for_later()?;
+        Ok(Counted { rules, tally, owners, memory_plan })
     }
 
     pub fn fragments(&self) -> Vec<&Fragments> {
@@ -102,34 +98,30 @@ impl Table {
     /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
     fn fill<'a, const W: usize>(
         &mut self,
-        context: &'a EpochContext,
-        reads: &Reads,
+        input: &Input<'a>,
         k: usize,
     ) -> Result<(Arc<Plan>, Vec<usize>, MemoryPlan<'a>)> {
-        let (plan, inventories) = self.take_inventory(context, reads, k)?;
+        let context = input.context;
+        let (plan, inventories) = self.take_inventory(input, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
-        let placement = placement::place(&inventories, &weights, &pace::shares(context, reads, &plan, &inventories)?);
+        let placement = placement::place(&inventories, &weights, &pace::shares(context, &plan, &inventories)?);
         let own_shards = placement.iter().filter(|&&(owner, _)| owner == context.team.rank()).count();
-        let memory_plan = MemoryPlan::new(context, reads.summary.bases, &plan, own_shards);
-        self.take_on(context, &memory_plan, reads, &plan, &placement)?;
+        let memory_plan = MemoryPlan::new(context, &plan, own_shards);
+        self.take_on(input, &memory_plan, &plan, &placement)?;
 
         let binned = || self.inboxes.iter().map(|(_, inbox)| inbox.bins.bytes()).sum::<u64>();
         let (binned_before, sent_before) = (binned(), context.team.gauges().sent());
         let inboxes = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
-        let scattered = scatter::scatter::<W>(context, reads, &plan, &inventories, &placement, inboxes);
-        context.node.run_stats.lock().note_scatter(binned() - binned_before, sent_before, context.team.gauges().sent());
+        let scattered = scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes);
+        let sent = context.team.gauges().sent();
+        context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
         Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), memory_plan))
     }
 
     /// Agrees on a plan, drops what was made under any other, and gives what each member holds under it.
-    fn take_inventory(
-        &mut self,
-        context: &EpochContext,
-        reads: &Reads,
-        k: usize,
-    ) -> Result<(Arc<Plan>, Vec<Inventory>)> {
-        let (team, subject) = (&*context.team, (reads.manifest, k));
+    fn take_inventory(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<Inventory>)> {
+        let (context, team, subject) = (input.context, input.context.team, (input.digest(), k));
         if self.subject != subject {
             *self = Self { subject, ..Self::default() };
         }
@@ -143,7 +135,7 @@ impl Table {
             *self = Self { subject, ..Self::default() };
         }
         if chosen.is_none() {
-            self.plan = Some(Arc::new(sample::draw(context, reads, k)?.into_plan(context.config().spec.remedies)));
+            self.plan = Some(Arc::new(sample::draw(context, k)?.into_plan(context.tuning.remedies)));
         } else if inventories.iter().any(|inventory| inventory.plan != chosen) {
             self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
         }
@@ -160,7 +152,7 @@ impl Table {
             is_complete: inbox.is_complete(),
         };
         Inventory {
-            plan: self.plan.as_ref().map(hash_of),
+            plan: self.plan.as_ref().map(digest),
             counted: self.sealed.keys().copied().collect(),
             replicas: self.replicas.keys().copied().collect(),
             inboxes: self.inboxes.iter().map(inbox).collect(),
@@ -170,12 +162,12 @@ impl Table {
     /// Keeps the shards that are placed here, and opens an inbox for those among them that are new.
     fn take_on(
         &mut self,
-        context: &EpochContext,
+        input: &Input,
         memory_plan: &MemoryPlan,
-        reads: &Reads,
         plan: &Plan,
         placement: &[(usize, Means)],
     ) -> Result<()> {
+        let context = input.context;
         let own = |shard: u32| {
             Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, means)| means)
         };
@@ -198,7 +190,7 @@ impl Table {
         let is_new = |&shard: &u32| own(shard) == Some(Means::Incomplete(self.inboxes.len()));
         let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
         if !new.is_empty() {
-            let inbox = Inbox::new(plan, &new, reads.batches, &context.node.budget);
+            let inbox = Inbox::new(plan, &new, input.batches(), context.budget);
             self.inboxes.push((new, Arc::new(inbox)));
         }
         Ok(())
@@ -207,7 +199,7 @@ impl Table {
     /// Counts the shards of all inboxes, the heaviest first, or as many as there is memory for.
     fn seal<const W: usize>(
         &mut self,
-        context: &EpochContext,
+        context: &Context,
         memory_plan: &MemoryPlan,
         plan: &Plan,
         sealer: &Sealer,
@@ -218,7 +210,7 @@ impl Table {
             work.extend(shards.iter().map(|&shard| (shard, inbox.clone())));
         }
         work.sort_by_key(|&(shard, _)| std::cmp::Reverse(plan.weight(shard)));
-        context.reporter.expect(work.len());
+        context.progress.expect(work.len());
 
         let table = Mutex::new(&mut *self);
         let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
@@ -231,18 +223,18 @@ impl Table {
             table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
             let sealed = memory_plan.unless_short(sealer.seal(tools, &inbox.bins, *shard))?;
             table.lock().sealed.extend(sealed.map(|sealed| (*shard, sealed)));
-            context.reporter.advance();
+            context.progress.advance();
             Ok(())
         })?;
         self.inboxes.clear();
-        context.node.run_stats.lock().note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
+        context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
         Ok(())
     }
 
     /// Finishes the shards that were sealed before the threshold was known.
     fn settle<const W: usize>(
         &mut self,
-        context: &EpochContext,
+        context: &Context,
         memory_plan: &MemoryPlan,
         sealer: &Sealer,
         rules: &Rules,
@@ -260,7 +252,7 @@ impl Table {
     }
 
     /// Ends the job if some member has stopped for lack of memory.
-    fn add_up(&self, context: &EpochContext, memory_plan: &MemoryPlan) -> Result<Tally> {
+    fn add_up(&self, context: &Context, memory_plan: &MemoryPlan) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
         let (tally, shortfall) =
@@ -268,18 +260,18 @@ impl Table {
                 all.merge(&more);
                 (all, shortfall.max(other))
             })?;
-        shortfall.map_or(Ok(tally), |shortfall| Err(context.fail(shortfall.outcome())))
+        shortfall.map_or(Ok(tally), |shortfall| Err(context.fail(shortfall.message())))
     }
 
     /// Gives a partner a copy of each sealed shard that has none, so that losing this node costs no rescan.
-    fn send_replicas(&mut self, context: &EpochContext) -> Result<()> {
-        let lacks_replica = |sealed: &Sealed| sealed.replica_on.is_none_or(|node| !context.members.contains(&node));
+    fn send_replicas(&mut self, context: &Context) -> Result<()> {
+        let lacks_replica = |sealed: &Sealed| sealed.replica_on.is_none_or(|node| !context.node.ids.contains(&node));
         let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_replica(sealed));
-        let work: Vec<_> = lacking.zip(context.replicator.partners.iter().copied().cycle()).collect();
-        let replicas = Arc::new(Replicas { budget: context.node.budget.clone(), arrived: Mutex::default() });
+        let work: Vec<_> = lacking.zip(context.node.partners.iter().copied().cycle()).collect();
+        let replicas = Arc::new(Replicas { budget: context.budget.clone(), arrived: Mutex::default() });
         context.team.exchange_into(replicas.clone(), |post| {
             let send = |((&shard, sealed), partner): ((&u32, &mut Sealed), usize)| {
-                let node = context.members[partner];
+                let node = context.node.ids[partner];
                 sealed.replica_on = Some(node);
                 let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
                 let fragments = sealed.fragments.as_ref().expect("the threshold was given").0.to_bytes();
@@ -289,14 +281,6 @@ impl Table {
         })?;
         self.replicas.append(&mut replicas.arrived.lock());
         Ok(())
-    }
-
-    fn serve_lookups(&self, context: &EpochContext, plan: Arc<Plan>, counted: &Counted) {
-        let owners = counted.owners.iter().map(|&rank| context.members[rank] as u32).collect();
-        let directory = Directory { epoch: context.view.epoch, digest: hash_of(&(self.subject, &plan)), plan, owners };
-        let shards =
-            self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect();
-        *context.node.query_index.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
     }
 }
 

@@ -12,11 +12,8 @@
 //! allocator, is the table's [`Budget`], in which the other rows take turns. The size of the graph is guessed until
 //! counting has measured it.
 
-use thresh_exchange::Grid;
 use thresh_rules::Options;
 use thresh_table::{Budget, Shortage, buffered_bytes, shard_bytes, table_bytes, wire_bytes};
-
-use crate::config::Config;
 
 const MIB: u64 = 1 << 20;
 
@@ -86,22 +83,6 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// That of a node whose job has so many bases.
-    pub fn of(config: &Config, bases: u64) -> Self {
-        let nodes = config.spec.peers.len();
-        let links = Grid::new(nodes, config.spec.routing).peers(0).len();
-        let options = config.spec.options.clone();
-        Self {
-            bases,
-            share_spared: 0.0,
-            options,
-            nodes,
-            links,
-            threads: config.threads,
-            send_budget: config.send_budget,
-        }
-    }
-
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
     pub fn usual_send_budget(&self) -> usize {
         (self.threads * SEND_BYTES_PER_THREAD).max(self.links * SEND_BYTES_PER_LINK).min(MOST_SEND_BYTES)
@@ -142,14 +123,14 @@ impl Workload {
     }
 
     /// What is left of `memory` for the table and the graph.
-    pub(crate) fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
+    pub fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
         let bytes = self.without_slack(memory.saturating_sub(self.overhead()));
         let charged_max = memory.saturating_sub(self.overhead()).max(LEAST_BUDGET);
         Budget::new(bytes, spill_dir).with_tables_of(TABLE_BYTES as usize).with_charges_up_to(charged_max)
     }
 
     /// The threads that may inflate compressed files in parallel, which they do before the table needs any memory.
-    pub(crate) fn inflating_threads(&self, memory: u64) -> usize {
+    pub fn inflating_threads(&self, memory: u64) -> usize {
         self.threads.min((memory.saturating_sub(self.overhead()) / BYTES_PER_INFLATER) as usize)
     }
 

@@ -1,34 +1,61 @@
-//! From a counted table to a round's contigs. Each step shows that it lost no k-mer and invented none.
+//! One round of assembly: count the k-mers, join the solid ones into unitigs, and clean the graph.
+//!
+//! The round ends by checking that it has lost no k-mer and invented none.
 
 use std::io;
 
-use thresh_dna::Kmer;
+use serde::Serialize;
+use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
 use thresh_graph::{Changes, Contigs, KmerChecksum, KmerTable};
 use thresh_report::Round;
-use thresh_rules::JunctionCounts;
+use thresh_rules::{JunctionCounts, Options};
 use thresh_table::{Place, Plan};
 
-use super::context::EpochContext;
-use super::count::{Counted, Table};
-use crate::protocol::messages::Phase;
+use crate::carry::Carried;
+use crate::context::Context;
+use crate::contigs::Assembly;
+use crate::count::{Counted, Input, Table, Tables};
+use crate::progress::Phase;
 
-/// Only the contigs of the last round are filtered: the next round can use the others.
-pub(super) fn walk<const W: usize>(
-    context: &EpochContext,
+/// The options that the contigs of a round depend on, apart from k.
+pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
+    let Options { min_count, unitigs, min_contig_len, ks: _, gfa: _ } = *options;
+    (min_count, unitigs, min_contig_len)
+}
+
+/// Assembles the reads and the carried contigs at one k. The whole team must call this.
+///
+/// Short and doubtful contigs are dropped only in the last round, since a later round can make use of them.
+pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, k: usize, is_last: bool) -> Result<Assembly> {
+    let input = Input { context, carried: carried.contigs.as_ref() };
+    let mut table = tables.for_input(&input);
+    let counted = table.count(&input, k)?;
+    let (contigs, round) = with_width!(k, W => build_graph::<W>(context, &table, &counted, is_last))?;
+
+    let mut statistics = carried.statistics;
+    if statistics.rounds.is_empty() {
+        statistics.tally = counted.tally;
+    }
+    statistics.rounds.push(round);
+    Ok(Assembly { contigs, statistics })
+}
+
+fn build_graph<const W: usize>(
+    context: &Context,
     table: &Table,
     counted: &Counted,
     is_last: bool,
 ) -> Result<(Contigs, Round)> {
-    let (team, Counted { rules, tally, .. }) = (&*context.team, counted);
-    context.enter(rules.k, Phase::Link);
+    let (team, Counted { rules, tally, .. }) = (context.team, counted);
+    context.enter(rules.k, Phase::LINK);
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
-    context.enter(rules.k, Phase::Join);
+    context.enter(rules.k, Phase::JOIN);
     let mut contigs = thresh_graph::join::<W>(team, linked)?;
 
     let mut changes = Changes::default();
-    if !context.config().spec.options.unitigs {
-        context.enter(rules.k, Phase::Clean);
+    if !context.options.unitigs {
+        context.enter(rules.k, Phase::CLEAN);
         let resident = Resident { table, plan: table.plan(), counted };
         (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
     }

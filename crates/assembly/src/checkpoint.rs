@@ -1,0 +1,86 @@
+//! What a saved output of a stage looks like.
+//!
+//! A checkpoint has a small *summary*, which every node gets, and any number of *parts*, which are strings of bytes
+//! spread over the team. The team that reads a checkpoint may be of another size than the team that wrote it, so a
+//! node must not expect to get back the parts that it saved. Each part is given to exactly one node.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use thresh_exchange::Result;
+
+use crate::context::Context;
+
+/// Where a team keeps its checkpoints. The whole team must call each method, with the same key.
+pub trait Checkpoints: Sync {
+    /// Gives the checkpoint under a key, if the team holds all of it.
+    fn find(&self, key: u64) -> Result<Option<Checkpoint>>;
+
+    /// Saves a checkpoint so that it survives the loss of any one node, and then deletes the earlier checkpoints that
+    /// have parts. This node contributes `parts` parts, whose bytes `part` gives. All nodes give the same summary.
+    fn save(
+        &self,
+        key: u64,
+        summary: Vec<u8>,
+        parts: usize,
+        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<Checkpoint>;
+
+    /// Saves a checkpoint that has only a summary. It is small, so later checkpoints of this job do not replace it.
+    fn save_summary(&self, key: u64, summary: Vec<u8>) -> Result<()>;
+}
+
+/// One node's view of a checkpoint that the team holds in full.
+pub struct Checkpoint {
+    /// Tells apart the checkpoints that different teams have saved under one key. They hold the same data, but cut
+    /// into different parts.
+    pub version: u64,
+    /// The encoded summary.
+    pub summary: Vec<u8>,
+    /// The number of parts in the whole team. They are numbered from 0.
+    pub parts: usize,
+    /// The numbers of the parts that this node is to read.
+    pub share: Vec<usize>,
+    /// Reads a part of this node's share, given its number.
+    pub read: Box<dyn Fn(usize) -> io::Result<Vec<u8>> + Send + Sync>,
+}
+
+impl Checkpoint {
+    pub(crate) fn summary<T: DeserializeOwned>(&self) -> T {
+        postcard::from_bytes(&self.summary).expect("the stage with this key encoded it")
+    }
+}
+
+/// The place in which a stage saves its output.
+pub(crate) struct Slot<'a> {
+    pub context: &'a Context<'a>,
+    pub key: u64,
+}
+
+impl Slot<'_> {
+    /// Saves a summary, and this node's `parts` parts. The whole team must call this.
+    pub fn save(
+        self,
+        summary: &impl Serialize,
+        parts: usize,
+        part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
+    ) -> Result<Checkpoint> {
+        self.context.checkpoints.save(self.key, encode(summary), parts, &part)
+    }
+}
+
+/// Saves an output that is small and the same on every node.
+pub(crate) fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
+    slot.context.checkpoints.save_summary(slot.key, encode(&value))?;
+    Ok(value)
+}
+
+/// Reads back what [`save_value`] saved.
+pub(crate) fn load_value<T: DeserializeOwned>(_: &Context, checkpoint: Checkpoint) -> Result<T> {
+    Ok(checkpoint.summary())
+}
+
+fn encode(summary: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(summary).expect("plain data can be encoded")
+}

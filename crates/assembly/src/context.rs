@@ -1,0 +1,87 @@
+//! Everything that a stage is given besides its input.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use thresh_exchange::{Interrupted, Result, Team};
+use thresh_rules::Options;
+use thresh_table::{Budget, Remedies};
+
+use crate::checkpoint::Checkpoints;
+use crate::memory::Workload;
+use crate::progress::{Phase, Progress};
+use crate::reads::Reads;
+
+/// What one node has to work with, for as long as its team lasts.
+pub struct Context<'a> {
+    /// The nodes that work together, and this node's threads.
+    pub team: &'a Team,
+    /// What is to be assembled. The result depends on these options and on the reads, and on nothing else.
+    pub options: &'a Options,
+    /// The saved reads.
+    pub reads: Reads<'a>,
+    /// The memory that the k-mer table and the graph may use on this node.
+    pub budget: &'a Arc<Budget>,
+    /// Where the outputs of stages are saved.
+    pub checkpoints: &'a dyn Checkpoints,
+    /// Where progress is reported.
+    pub progress: &'a dyn Progress,
+    /// This node's resources, and its place among the others.
+    pub node: Node<'a>,
+    /// How the work is done.
+    pub tuning: Tuning,
+}
+
+/// One node's resources, and its place among the others.
+pub struct Node<'a> {
+    /// The node number of each rank. A node keeps its number for the whole job, but its rank changes with the team.
+    pub ids: &'a [usize],
+    /// The ranks that keep second copies for this node. They are on other hosts if there are any.
+    pub partners: &'a [usize],
+    /// Whether the team is spread over more than one host.
+    pub spans_hosts: bool,
+    /// The memory that this node may use, in bytes.
+    pub memory: u64,
+    /// What the memory that it needs depends on.
+    pub workload: Workload,
+}
+
+/// Settings that change how the work is done, but never the contigs. They are the same on every node.
+#[derive(Clone, Copy)]
+pub struct Tuning {
+    /// What is done about k-mers that are so frequent that they would overload their owner.
+    pub remedies: Remedies,
+    /// If each thread has at least this many batches, hosts that prove to be slow are given fewer shards.
+    pub balance_from_batches: Option<usize>,
+    /// Whether another node keeps a copy of each counted shard.
+    pub replicate_shards: bool,
+    /// Whether the table of the first round is kept, so that clients can look up counts.
+    pub serve: bool,
+}
+
+impl Context<'_> {
+    /// Reports that a phase begins, which works with k-mers of length `k`.
+    pub fn enter(&self, k: usize, phase: Phase) {
+        self.progress.enter(k, phase);
+    }
+
+    /// This node's number, by which messages to the user name it.
+    pub fn node_id(&self) -> usize {
+        self.node.ids[self.team.rank()]
+    }
+
+    /// Ends the whole job with a message, and gives the error that the stage should return.
+    pub fn fail(&self, message: String) -> Interrupted {
+        self.progress.fail(message);
+        Interrupted::Dissolved
+    }
+
+    /// Ends the whole job unless a quantity that must be conserved has the expected value.
+    pub fn verify<T: PartialEq + Debug>(&self, what: &str, found: T, expected: T) -> Result<()> {
+        if found == expected {
+            return Ok(());
+        }
+        let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
+        Err(self.fail(format!("{complaint}; this is a bug or faulty memory: run again, and report it")))
+    }
+}

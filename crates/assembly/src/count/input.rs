@@ -1,0 +1,59 @@
+//! What a round counts: the reads, and the contigs that are carried from the round before.
+//!
+//! Both come in batches. The batches of contigs are numbered after those of the reads.
+
+use std::io;
+
+use thresh_exchange::Result;
+use thresh_reads::Batch;
+use thresh_table::Origin;
+
+use crate::checkpoint::Checkpoint;
+use crate::context::Context;
+use crate::stage::digest;
+
+/// The batches that one round counts.
+pub(crate) struct Input<'a> {
+    pub context: &'a Context<'a>,
+    /// `None` in the first round.
+    pub carried: Option<&'a Checkpoint>,
+}
+
+impl Input<'_> {
+    /// Differs whenever the content or the number of any batch does.
+    pub fn digest(&self) -> u64 {
+        digest(&(self.context.reads.digest, self.carried.map(|carried| carried.version)))
+    }
+
+    /// Whether clients will look up the counts of this input.
+    pub fn is_served(&self) -> bool {
+        self.context.tuning.serve && self.carried.is_none()
+    }
+
+    /// The number of batches in the whole team.
+    pub fn batches(&self) -> usize {
+        self.context.reads.batches + self.carried.map_or(0, |carried| carried.parts)
+    }
+
+    /// Like [`Context::scan_reads`], but visits the carried contigs too, and tells `visit` which kind a batch is.
+    pub fn scan<S: Send>(
+        &self,
+        is_wanted: impl Fn(usize) -> bool,
+        new_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, usize, &Batch, Origin) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (context, first) = (self.context, self.context.reads.batches);
+        if let Some(carried) = self.carried {
+            let parts: Vec<usize> = carried.share.iter().copied().filter(|part| is_wanted(first + part)).collect();
+            context.progress.expect(parts.len());
+            context.team.for_each(parts.len(), &new_state, |state, index| {
+                let batch = Batch::decode((carried.read)(parts[index])?.into()).map_err(io::Error::other)?;
+                visit(state, first + parts[index], &batch, Origin::Carried)?;
+                context.progress.advance();
+                Ok(())
+            })?;
+        }
+        context.scan_reads(is_wanted, new_state, |state, number, batch| visit(state, number, batch, Origin::Reads))?;
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! The k-mer tables that a node keeps in memory when its team changes, so that a fault costs only the lost shards.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use thresh_exchange::Result;
+use thresh_table::{Plan, Shard};
+
+use super::{Input, Table};
+use crate::context::Context;
+use crate::stage::digest;
+
+/// One node's part of the k-mer tables. The node passes the same value to each attempt at the assembly.
+#[derive(Default)]
+pub struct Tables {
+    /// The table of the first round, in a job that serves lookups. It is kept until the job ends.
+    served: RefCell<Table>,
+    /// The table of the round that is under way. The next round replaces it.
+    current: RefCell<Table>,
+}
+
+/// The shards from which one node answers lookups.
+pub struct ServedShards {
+    /// Says which shard holds a k-mer.
+    pub plan: Arc<Plan>,
+    /// A digest of the plan, the reads and k.
+    pub digest: u64,
+    /// The node number of each shard's owner.
+    pub owners: Vec<u32>,
+    /// This node's own shards.
+    pub shards: BTreeMap<u32, Arc<Shard>>,
+}
+
+impl Tables {
+    /// Drops this node's served shards, because some can no longer be read. They are then counted again.
+    pub fn discard_served(&self) {
+        self.served.take();
+    }
+
+    /// The table in which an input is counted.
+    pub(crate) fn for_input(&self, input: &Input) -> RefMut<'_, Table> {
+        if input.is_served() { self.served.borrow_mut() } else { self.current.borrow_mut() }
+    }
+
+    /// Frees the table of the last round, once a checkpoint has made it unnecessary.
+    pub(crate) fn free(&self) -> Result<()> {
+        self.current.take();
+        Ok(())
+    }
+
+    /// Counts whatever the team lacks of the served table. The whole team must call this.
+    pub(crate) fn serve(&self, context: &Context, k: usize) -> Result<ServedShards> {
+        let mut table = self.served.borrow_mut();
+        let counted = table.count(&Input { context, carried: None }, k)?;
+        let plan = table.plan.clone().expect("counting is over");
+        Ok(ServedShards {
+            digest: digest(&(table.subject, &plan)),
+            plan,
+            owners: counted.owners.iter().map(|&rank| context.node.ids[rank] as u32).collect(),
+            shards: table
+                .sealed
+                .iter()
+                .filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?)))
+                .collect(),
+        })
+    }
+}

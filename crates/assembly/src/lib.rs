@@ -1,0 +1,76 @@
+//! The assembly itself: the stages that take saved reads to contigs. [`assemble`] lists them in order.
+//!
+//! Every node of a team calls [`assemble`] at the same time, and works on its own share of the data. A stage is given
+//! a [`Context`], which is all that it knows of the cluster: the team, the memory budget, this node's share of the
+//! reads, a place for checkpoints, and a way to report progress.
+//!
+//! # Faults
+//!
+//! A stage does not handle faults. When a node is lost, every call that involves the team returns an error, which the
+//! stage passes up with `?`. The remaining nodes then call [`assemble`] again. Stages whose output is in a checkpoint
+//! are skipped, and the k-mer table counts only the shards that were lost. A job that was killed and is started again
+//! resumes from its last checkpoint in the same way.
+//!
+//! # Adding a stage
+//!
+//! 1. Write a module with a function from the output of the stage before to your own. It must be a pure function of
+//!    that input, the reads and its options: the result may not depend on the number of nodes, on threads or on timing.
+//!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`].
+//! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
+//! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
+
+mod carry;
+mod checkpoint;
+mod context;
+mod contigs;
+mod count;
+mod memory;
+mod progress;
+mod reads;
+mod round;
+mod series;
+mod stage;
+
+use thresh_exchange::Result;
+
+use crate::carry::Carried;
+pub use crate::checkpoint::{Checkpoint, Checkpoints};
+pub use crate::context::{Context, Node, Tuning};
+pub use crate::contigs::{Assembly, Statistics};
+pub use crate::count::{ServedShards, Tables};
+pub use crate::memory::{Workload, mebibytes};
+pub use crate::progress::{Phase, Progress};
+pub use crate::reads::{BatchStore, Reads, WorkStealing};
+use crate::stage::Stage;
+
+/// Assembles the reads, and gives this node's share of the contigs. The whole team must call this.
+///
+/// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its contigs
+/// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
+pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
+    let ks = series::choose_ks(context, tables)?;
+    let options = round::options(context.options);
+
+    let mut carried = Stage::first(context, Carried::default());
+    for (&k, &next_k) in ks.iter().zip(&ks[1..]) {
+        carried = carried
+            .then("round", (k, next_k, options), move |carried| round::run(context, tables, carried, k, false))
+            .checkpoint(move |assembly, slot| carry::save(assembly, next_k, slot), carry::load);
+    }
+    let last_k = *ks.last().expect("there is at least one round");
+    let graph =
+        carried.then("last round", (last_k, options), |carried| round::run(context, tables, carried, last_k, true));
+    if context.options.unitigs {
+        return graph.run();
+    }
+    graph
+        .checkpoint(contigs::save, contigs::load)
+        .then("free the table", (), |assembly| tables.free().map(|()| assembly))
+        .run()
+}
+
+/// Counts the reads at the first k, and gives the shards from which this node answers lookups. The whole team must
+/// call this, each time that the team has changed. Only the shards that no member holds are counted again.
+pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
+    tables.serve(context, series::first_k(context))
+}

@@ -1,0 +1,68 @@
+//! Chains the stages together, and skips those whose output has been saved.
+//!
+//! A [`Stage`] is a computation that has not run yet, with a *key* that identifies its output. The key is a digest of
+//! the stage's name, its options and the key of its input, and the chain begins with the digest of the reads. Stages
+//! are pure functions, so equal keys mean equal outputs, whichever team or process computed them.
+//!
+//! Nothing runs until [`Stage::run`] is called on the last stage. That asks for its input, and so on backwards, until
+//! a stage finds a checkpoint under its key. So the stages before the latest checkpoint never run, and their own
+//! checkpoints are not needed any more.
+
+use serde::Serialize;
+use thresh_exchange::Result;
+
+use crate::checkpoint::{Checkpoint, Slot};
+use crate::context::Context;
+
+/// A computation that gives a `T` on every node of the team.
+pub(crate) struct Stage<'a, T> {
+    context: &'a Context<'a>,
+    key: u64,
+    /// The number of stages before it.
+    number: u16,
+    compute: Box<dyn FnOnce() -> Result<T> + 'a>,
+}
+
+impl<'a, T: 'a> Stage<'a, T> {
+    /// Begins a chain with a constant.
+    pub fn first(context: &'a Context<'a>, value: T) -> Self {
+        Self { context, key: context.reads.digest, number: 0, compute: Box::new(|| Ok(value)) }
+    }
+
+    /// Adds a stage that takes the output of this one. `options` must hold everything else that its output depends on,
+    /// apart from the reads.
+    pub fn then<U>(self, name: &str, options: impl Serialize, run: impl FnOnce(T) -> Result<U> + 'a) -> Stage<'a, U> {
+        let (context, key, number) = (self.context, digest(&(self.key, name, options)), self.number + 1);
+        let compute = move || {
+            let input = self.run()?;
+            context.progress.begin_stage(number);
+            run(input)
+        };
+        Stage { context, key, number, compute: Box::new(compute) }
+    }
+
+    /// Saves the output of this stage with `save`. If the team holds it already, it is read back with `load` instead,
+    /// and neither this stage nor any before it runs.
+    pub fn checkpoint<U>(
+        self,
+        save: impl FnOnce(T, Slot) -> Result<U> + 'a,
+        load: impl FnOnce(&Context, Checkpoint) -> Result<U> + 'a,
+    ) -> Stage<'a, U> {
+        let (context, key, number) = (self.context, self.key, self.number);
+        let compute = move || match context.checkpoints.find(key)? {
+            Some(checkpoint) => load(context, checkpoint),
+            None => save(self.run()?, Slot { context, key }),
+        };
+        Stage { context, key, number, compute: Box::new(compute) }
+    }
+
+    /// Gives the output, after running whichever stages it still needs. The whole team must call this.
+    pub fn run(self) -> Result<T> {
+        (self.compute)()
+    }
+}
+
+/// A hash of plain data that is the same on every node.
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
+}
