@@ -5,6 +5,9 @@
 //! waits for the node to be held, it cannot pass unless the fault landed where it says. No test waits for a fixed time
 //! in the hope that something has happened by then.
 //!
+//! The tests in [`recorded`] instead inject faults at random times into unmodified executables, and check all five
+//! promises against what clients saw. Those in [`slurm`] run under a real Slurm.
+//!
 //! | Promise | Tests |
 //! |---|---|
 //! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
@@ -28,7 +31,9 @@ mod messages;
 mod old_disks;
 mod partitions;
 mod publishing;
+mod recorded;
 mod rejoining;
 mod resuming;
 mod saving;
+mod slurm;
 mod stalls;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 
 use rustix::process::Signal;
@@ -30,6 +31,8 @@ pub struct Setup {
     pub assembly: Assembly,
     pub threads: usize,
     pub pause_limit: u64,
+    /// Whether all nodes keep their folders in one `--state-dir`.
+    pub shares_state_dir: bool,
     /// The inputs, and any further options.
     pub args: Vec<&'static str>,
 }
@@ -44,6 +47,7 @@ impl Setup {
             assembly: Assembly::Contigs,
             threads: 1,
             pause_limit: PATIENCE.as_secs(),
+            shares_state_dir: true,
             args,
         }
     }
@@ -134,7 +138,7 @@ impl Job {
         0..self.peers.len()
     }
 
-    pub(super) fn peers(&self) -> &[String] {
+    pub fn peers(&self) -> &[String] {
         &self.peers
     }
 
@@ -143,24 +147,41 @@ impl Job {
         self.path(&if self.setup.args.contains(&"--parts") { format!("out-{host}") } else { "out".to_owned() })
     }
 
+    /// A node's `--state-dir`, relative to the job's folder.
+    pub fn state_dir(&self, node: usize) -> String {
+        if self.setup.shares_state_dir { "state".to_owned() } else { format!("state-{node}") }
+    }
+
+    /// Keeps the job's folder after the test, and gives its path.
+    pub fn keep_folder(&mut self) -> PathBuf {
+        self.folder.disable_cleanup(true);
+        self.path("")
+    }
+
     // Processes
 
     pub fn start_node(&mut self, node: usize) {
-        let Setup { hosts, racks, assembly, threads, pause_limit, args } = &self.setup;
+        let Setup { hosts, racks, assembly, threads, pause_limit, args, .. } = &self.setup;
         // The send buffer is small so that messages are under way in the middle of a phase.
         let common = format!(
             "thresh node --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
-             --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir state --log debug -o",
+             --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir {} --log debug -o",
             self.peers.join(","),
             hosts[node],
+            self.state_dir(node),
         );
         let out = self.out(hosts[node]);
         let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());
         let rack = racks.get(hosts[node]).map(|rack| format!("--rack=rack-{rack}"));
         let args = common.split_whitespace().chain(rest).map(str::to_owned).chain(rack).collect();
         let rig = Rig { board: self.path(""), node, peers: self.peers.clone(), args };
+        self.start_node_as(node, &mut rig.command());
+    }
+
+    /// Starts a node with a command of the caller's own, and so without the rig.
+    pub fn start_node_as(&mut self, node: usize, command: &mut Command) {
         let log = self.path(&format!("node-{node}.{}.log", self.killed.len()));
-        let earlier = self.nodes.insert(node, Process::start(rig.command().current_dir(&self.folder), &log));
+        let earlier = self.nodes.insert(node, Process::start(command.current_dir(&self.folder), &log));
         assert!(earlier.is_none(), "node {node} was not killed");
     }
 
@@ -170,6 +191,24 @@ impl Job {
 
     pub fn node(&mut self, node: usize) -> &mut Process {
         self.nodes.get_mut(&node).unwrap()
+    }
+
+    /// The nodes that have been started, and have been neither killed nor reported by [`Job::take_exits`].
+    pub fn running(&self) -> Vec<usize> {
+        self.nodes.keys().copied().collect()
+    }
+
+    /// Gives each node that has ended by itself since the last call, with its exit code and its log.
+    pub fn take_exits(&mut self) -> Vec<(usize, Option<i32>, String)> {
+        let exits = self.nodes.iter_mut().filter_map(|(&node, it)| Some((node, it.exit()?.code(), it.output())));
+        let exits: Vec<_> = exits.collect();
+        self.killed.extend(exits.iter().filter_map(|(node, ..)| self.nodes.remove(node)));
+        exits
+    }
+
+    /// Gives the name and the text of each log.
+    pub fn logs_of_ended_nodes(&self) -> Vec<(String, String)> {
+        self.killed.iter().map(|process| (process.log.display().to_string(), process.output())).collect()
     }
 
     /// SIGKILL for them all at once.

@@ -2,16 +2,20 @@
 
 mod client;
 mod job;
+mod namespaces;
 mod process;
 mod sample;
+mod slurm;
 mod storage;
 
 use std::time::{Duration, Instant};
 
 pub use client::{Stream, assert_refused};
 pub use job::{Job, Setup};
+pub use namespaces::{Namespaces, Partition};
 pub use process::{Process, thresh};
 pub use sample::{Assembly, FILE, SAMPLE, STREAM};
+pub use slurm::Slurm;
 pub use storage::Snapshot;
 
 /// Only a hang takes this long, however busy the machine is.

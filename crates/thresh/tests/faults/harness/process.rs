@@ -19,7 +19,7 @@ pub fn thresh(command: &str) -> Command {
 /// It is killed when dropped, and what it said is shown if the test is failing.
 pub struct Process {
     child: Child,
-    log: PathBuf,
+    pub(super) log: PathBuf,
 }
 
 impl Process {
@@ -30,6 +30,10 @@ impl Process {
         // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         Self { child: command.spawn().unwrap(), log: log.to_owned() }
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
     }
 
     pub fn input(&mut self) -> ChildStdin {

@@ -20,8 +20,8 @@ impl Snapshot {
 }
 
 impl Job {
-    fn disk(&self, node: usize) -> PathBuf {
-        self.path(&format!("state/node-{node}"))
+    pub fn disk(&self, node: usize) -> PathBuf {
+        self.path(&format!("{}/node-{node}", self.state_dir(node)))
     }
 
     pub fn wipe(&self, node: usize) {
@@ -86,6 +86,20 @@ impl Job {
         for (_, file) in self.segments(node) {
             file.set_len(file.metadata().unwrap().len() / 2 + 1).unwrap();
         }
+    }
+
+    /// Cuts the node's largest file off at a random place, or flips up to four of its bits.
+    pub fn damage_largest_file(&self, node: usize, rng: &mut fastrand::Rng) {
+        let files = fs::read_dir(self.disk(node)).into_iter().flatten().flatten().map(|entry| entry.path());
+        let sizes = files.filter(|path| path.is_file()).map(|path| (path.metadata().unwrap().len() as usize, path));
+        let Some((size @ 1.., path)) = sizes.max() else { return };
+        let mut bytes = fs::read(&path).unwrap();
+        if rng.f64() < 0.3 {
+            bytes.truncate(rng.usize(..size));
+        } else {
+            (0..rng.usize(1..=4)).for_each(|_| bytes[rng.usize(..size)] ^= 1 << rng.u8(..8));
+        }
+        fs::write(path, bytes).unwrap();
     }
 
     fn segments(&self, node: usize) -> Vec<(PathBuf, File)> {

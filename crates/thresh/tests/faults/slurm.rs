@@ -1,0 +1,123 @@
+//! Jobs under a real Slurm, which loses tasks and nodes and requeues jobs. An open stream keeps each job running until
+//! its fault has happened.
+
+use crate::harness::Slurm;
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/thresh.sbatch");
+const ASSEMBLY: &str = "-k 31 --min-count 2 --unitigs";
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn jobs_under_slurm() {
+    let slurm = Slurm::start();
+    slurm.run("thresh simulate -o reads --genome-size 200k; cat reads/*.fq | split --lines=100000 -d - part");
+    slurm.run(&format!("thresh reference -o reference {ASSEMBLY} part00 part01"));
+    a_job_outlives_a_task_and_then_a_node(&slurm);
+    a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(&slurm);
+    a_requeued_job_resumes_from_a_shared_state(&slurm);
+    a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
+    without_srun_the_job_is_local(&slurm);
+}
+
+fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
+    let job = Job::start_example(slurm, "killed", "THRESH_LOG=debug", "part00 --stream late");
+    job.submit("late --no-close part01");
+    slurm.run("kill -KILL $(cat scratch/thresh-*/node-0/pid)");
+    job.await_members(5);
+    let node = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | tail -n 1", job.id));
+    slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=test"));
+    job.await_members(3);
+    job.submit("late part01");
+    job.succeeds();
+    assert_eq!(slurm.run("find scratch"), "scratch");
+    let (log, threads) = (slurm.log("killed"), if slurm.run("nproc") == "1" { 1 } else { 2 });
+    assert!(log.contains(&format!("task 3 has {threads} threads and 450 MiB")));
+    assert!(!log.contains("--no-kill"), "the example draws a warning");
+}
+
+fn a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(slurm: &Slurm) {
+    for (out, wipe) in [("all-wiped", "rm -r scratch/thresh-*"), ("most-wiped", "rm -r scratch/thresh-*/node-[0-3]")] {
+        let job = Job::start_example(slurm, out, "", "part00 --stream late");
+        job.submit("late --no-close part01");
+        job.requeue(wipe);
+        job.submit("late part01");
+        job.succeeds();
+        assert_eq!(slurm.run("find scratch"), "scratch");
+    }
+}
+
+fn a_requeued_job_resumes_from_a_shared_state(slurm: &Slurm) {
+    let job = Job::start_example(slurm, "resumed", "", "--state-dir shared --stream early --stream late");
+    job.submit("early part00");
+    job.requeue("true");
+    job.submit("late part01");
+    job.succeeds();
+    assert!(!slurm.path("shared").exists());
+}
+
+fn a_job_starts_without_a_task_that_never_does_and_names_missing_flags(slurm: &Slurm) {
+    std::fs::write(slurm.path("all-but-one"), r#"[ "$SLURM_PROCID" = 0 ] || exec thresh "$@""#).unwrap();
+    let launch = "srun --wait=0 sh all-but-one assemble --pause-limit 10";
+    Job::start_wrapped(slurm, "late", "--nodes=2 --ntasks-per-node=2", launch).succeeds();
+    let log = slurm.log("late");
+    for words in ["tasks [0] have not started", "give srun --no-kill --kill-on-bad-exit=0\n", "#SBATCH --no-kill"] {
+        assert!(log.contains(words), "the log lacks {words:?}");
+    }
+}
+
+fn without_srun_the_job_is_local(slurm: &Slurm) {
+    Job::start_wrapped(slurm, "local", "--nodes=2", "thresh assemble").succeeds();
+}
+
+struct Job<'a> {
+    slurm: &'a Slurm,
+    id: String,
+    out: &'a str,
+}
+
+impl<'a> Job<'a> {
+    /// Submits the script that is shipped, as six tasks on three nodes, and waits for them all to join.
+    fn start_example(slurm: &'a Slurm, out: &'a str, environment: &str, args: &str) -> Self {
+        let sbatch = "sbatch --parsable --nodes=3 --ntasks-per-node=2 --cpus-per-task=2 --mem=1000M";
+        let script = format!("'{EXAMPLE}' {out} {args} {ASSEMBLY} --batch-size 64K");
+        let job = Self { slurm, out, id: slurm.run(&format!("{environment} {sbatch} --output={out}.log {script}")) };
+        job.await_members(6);
+        job
+    }
+
+    fn start_wrapped(slurm: &'a Slurm, out: &'a str, resources: &str, launch: &str) -> Self {
+        let command = format!("{launch} -o {out} {ASSEMBLY} --batch-size 64K part00 part01");
+        let id = slurm.run(&format!("sbatch --parsable {resources} --mem=1000M --output={out}.log --wrap '{command}'"));
+        Self { slurm, out, id }
+    }
+
+    fn submit(&self, args: &str) {
+        self.slurm.run(&format!("thresh submit -o {} --stream {args}", self.out));
+    }
+
+    #[track_caller]
+    fn await_members(&self, members: usize) {
+        let status = format!("thresh status -o {} --timeout 1", self.out);
+        self.slurm.await_output(&status, |text| text.contains(&format!("{members} of 6 at work")));
+    }
+
+    /// Runs a shell command between the job's two attempts.
+    fn requeue(&self, meanwhile: &str) {
+        self.slurm.run(&format!("scontrol requeue {}", self.id));
+        self.slurm.await_output(&format!("squeue -h -j {} -o %T", self.id), |state| state == "PENDING");
+        self.slurm.run(meanwhile);
+        // Slurm would wait two minutes, and refuses a start in the very second of the requeueing.
+        self.slurm.run(&format!("scontrol update JobId={} StartTime=now+2", self.id));
+        self.await_members(6);
+    }
+
+    /// The job completes with the reference's results, and leaves no state in its output folder.
+    #[track_caller]
+    fn succeeds(&self) {
+        let Self { slurm, id, out } = self;
+        slurm.await_output(&format!("squeue -h -j {id}"), str::is_empty);
+        assert!(slurm.run(&format!("scontrol show job {id}")).contains("JobState=COMPLETED"), "{out} did not complete");
+        slurm.run(&format!("cmp {out}/contigs.fa reference/contigs.fa; cmp {out}/spectrum.tsv reference/spectrum.tsv"));
+        assert!(!slurm.path(out).join("state").exists());
+    }
+}
