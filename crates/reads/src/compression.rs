@@ -7,7 +7,7 @@ use flate2::bufread::MultiGzDecoder;
 use crate::error::Cause;
 use crate::window::Text;
 
-/// Enough of a stream to recognise it.
+/// The number of leading bytes that identify the compression format.
 pub const MAGIC_BYTES: u64 = 6;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -34,7 +34,8 @@ impl Codec {
     }
 }
 
-/// The text of a stream. It reports its end only after every member or frame has passed its checks.
+/// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
+/// checksum.
 pub struct Decompressed<'a> {
     codec: Codec,
     reader: Box<dyn Read + Send + 'a>,
@@ -68,7 +69,8 @@ impl Text for Decompressed<'_> {
     }
 }
 
-/// Marks a stream's own errors, to tell them from a decoder's when they come out of it.
+/// Wraps the errors of the underlying stream, so that a failure to read can be told from corrupt data once it has
+/// passed through a decoder.
 struct Raw<R>(R);
 
 #[derive(Debug, thiserror::Error)]

@@ -1,11 +1,12 @@
-//! Reads a plain file past the page cache, where that is faster.
+//! Reads an uncompressed file with direct I/O, bypassing the page cache, where that is faster.
 //!
-//! Each byte of the input is read once, and the input is larger than all else that a job keeps in memory. Through the
-//! cache, every page of it must be found, filled and copied, which on a fast disk takes several times as long as the
-//! reading. So a file is read directly, into one small buffer, unless the cache has it already. A disk that proves
-//! slow is left to the cache after all: it reads ahead, and spares the next run the wait.
+//! Each byte of the input is read only once, so caching it gains nothing. Reading through the cache means allocating,
+//! filling and copying every page, which on a fast disk takes several times as long as the reading itself. So a file
+//! that is not already cached is read directly into one small buffer. If the disk proves slow, reading goes back to the
+//! cache, which reads ahead and makes the next run faster.
 //!
-//! The choice never affects what is read. Whatever goes wrong here is left for an ordinary read to report.
+//! The choice never changes the bytes that are read. After any failure here the caller makes an ordinary read, which
+//! reports the error.
 
 use std::fs::File;
 use std::ops::Range;
@@ -18,25 +19,25 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Direct reads must be aligned to the disk's blocks, in the file and in memory. Few disks have larger ones.
 const BLOCK: usize = 4 << 10;
-/// The size of one read. Smaller batches are not worth the trouble.
+/// The size of one direct read. Ranges shorter than this are read through the cache.
 const READ_BYTES: usize = 1 << 20;
-/// The number of places at which the cache is asked for a file.
+/// The number of places in a file that are probed to find out whether it is cached.
 const PROBES: u64 = 8;
-/// The disk is judged once it has had this long.
+/// The speed of the disk is judged only after direct reads have taken this long in total.
 const TRIAL_NANOS: u64 = 1_000_000_000;
-/// One thread must get a byte in this time, or the disk and not the cache is what it waits for.
+/// If a thread waits longer than this for each byte, the disk is the bottleneck and bypassing the cache gains nothing.
 const NANOS_PER_BYTE_MAX: u64 = 8;
 
-/// The direct way into one file, and how fast it has been.
+/// A file's descriptor for direct I/O, and how fast reading through it has been.
 #[derive(Debug, Default)]
 pub struct Direct {
-    /// `None` if the file is in the cache, or the system has no such way.
+    /// This holds `None` if the file is already cached, or if the system does not support direct I/O.
     file: OnceLock<Option<File>>,
     bytes: AtomicU64,
     nanos: AtomicU64,
 }
 
-/// What one thread has read last.
+/// One thread's buffer for direct reads, and which bytes of the file it holds.
 #[derive(Default)]
 pub struct AlignedBuffer {
     buffer: Vec<u8>,
@@ -44,7 +45,7 @@ pub struct AlignedBuffer {
     held: Range<u64>,
 }
 
-/// Reads one batch.
+/// Reads one range of a file with direct I/O.
 pub struct Reader<'a> {
     direct: &'a Direct,
     file: &'a File,
@@ -53,7 +54,7 @@ pub struct Reader<'a> {
 }
 
 impl Direct {
-    /// `None` if this part of the file is better read through the cache.
+    /// Returns a reader for a range of the file, or `None` if that range is better read through the cache.
     pub fn reader<'a>(
         &'a self,
         cached: &File,
@@ -71,10 +72,11 @@ impl Direct {
     }
 }
 
-/// It is asked once, and not for each batch: after one ordinary read, reading ahead would make all the rest look cached.
+/// Returns whether most of the file is missing from the page cache. This is checked once for each file, because after
+/// one ordinary read the kernel's read-ahead would make the following pages look cached.
 fn is_cold(file: &File) -> bool {
     let stride = file.metadata().map_or(0, |facts| facts.len()) / PROBES;
-    // Asking for a page fetches it, so each process asks for others.
+    // Probing a page brings it into the cache, so each process probes different pages.
     let first = xxh3_64(&std::process::id().to_le_bytes()) % stride.max(1);
     (0..PROBES).filter(|probe| system::lacks(file, first + probe * stride)).count() as u64 > PROBES / 2
 }
@@ -109,12 +111,14 @@ mod system {
     use rustix::fs::{Mode, OFlags};
     use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-    /// Whether the cache is known to lack this byte. File systems in memory or on a network seldom say.
+    /// Returns whether this byte is known to be missing from the cache. File systems in memory or on a network usually
+    /// cannot tell.
     pub fn lacks(file: &File, offset: u64) -> bool {
         preadv2(file, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN)
     }
 
-    /// Not by its name, which may be another file's by now.
+    /// Opens the same file again for direct I/O. It goes through the descriptor, because the path may name another file
+    /// by now.
     pub fn reopen(file: &File) -> Option<File> {
         let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
         rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty()).ok().map(File::from)

@@ -54,11 +54,11 @@ impl Cause {
 /// Where a damaged record is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Place {
-    /// Of the record's first byte, in the decompressed text.
+    /// The offset of the record's first byte in the decompressed text.
     pub offset: u64,
-    /// Counted from 1. Unknown to a reader that started in the middle of the file.
+    /// The record's number, counted from 1. A reader that started in the middle of the file does not know it.
     pub number: Option<u64>,
-    /// Empty if the record has none.
+    /// The record's name, which is empty if it has none.
     pub name: String,
 }
 

@@ -1,6 +1,6 @@
-//! Letters to two bits each, 32 at a time.
+//! Converts letters to two bits each, 32 letters at a time.
 
-/// Letters in a word.
+/// The number of letters that fit in a 64-bit word.
 pub const LANES: usize = 32;
 
 /// 32 letters, packed.
@@ -42,7 +42,7 @@ pub fn pack(letters: &[u8; LANES]) -> Packed {
 
 #[cfg(target_arch = "x86_64")]
 pub mod avx2 {
-    //! The same with AVX2.
+    //! The same conversion with AVX2 instructions.
 
     use std::arch::x86_64::*;
 
@@ -52,8 +52,8 @@ pub mod avx2 {
         is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")
     }
 
-    /// A, C, G and T differ in their low four bits, in either case, so those index two tables: the letter that has
-    /// these bits, and its base.
+    /// A, C, G and T differ in their low four bits, in upper and lower case alike. Those bits index two tables: one
+    /// gives the letter that has these bits, to detect other letters, and one gives its two-bit code.
     #[inline]
     #[target_feature(enable = "avx2")]
     pub fn pack(letters: &[u8; LANES]) -> Packed {

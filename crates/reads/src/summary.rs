@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// Stretches up to this length are counted by length. Longer ones hold a k-mer for every k, so their sum is enough.
+/// Runs of ACGT up to this length are counted for each length. A longer run holds a k-mer for every allowed k, so the
+/// number and the total length of such runs are enough.
 const EXACT: usize = 512;
 
 /// How many reads and letters some batches hold, and how long their stretches of ACGT are.
@@ -40,7 +41,7 @@ impl Summary {
     }
 }
 
-/// A summary in the making, dense so that a stretch costs one increment.
+/// Builds a summary. It counts in an array, so that adding a run of ACGT costs one increment.
 pub(crate) struct SummaryBuilder {
     short: [u32; EXACT + 1],
     summary: Summary,

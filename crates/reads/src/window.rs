@@ -1,13 +1,15 @@
-//! A cache-sized view that slides over a text, so that neither a batch nor a line has to fit in memory.
+//! A buffer that slides over a text, so that neither a batch nor a line has to fit in memory.
 
 use crate::error::Cause;
 
-/// Large enough to hide the system calls, small enough that the parser finds the text in the level-2 cache.
+/// The size of the buffer. It is large enough to make the cost of system calls small, and small enough that the text is
+/// still in the level-2 cache when it is parsed.
 pub const WINDOW_BYTES: usize = 128 << 10;
 
 /// A decompressed text, from some offset on.
 pub trait Text {
-    /// Reads the bytes at `offset`, where the last call ended. Returns how many: zero only at the end.
+    /// Reads the bytes at `offset`, which is where the previous call ended. Returns how many were read, which is zero
+    /// only at the end of the text.
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause>;
 }
 
@@ -31,7 +33,7 @@ pub struct Window<'a, T> {
     exhausted: bool,
 }
 
-/// Makes room for a window on about `expected_bytes` of text. Tiny batches get tiny buffers.
+/// Resizes `buffer` for a window on about `expected_bytes` of text, so that small inputs get small buffers.
 pub fn sized_buffer(buffer: &mut Vec<u8>, expected_bytes: u64) -> &mut [u8] {
     buffer.resize(expected_bytes.clamp(16, WINDOW_BYTES as u64) as usize, 0);
     buffer
@@ -42,12 +44,12 @@ impl<'a, T: Text> Window<'a, T> {
         Self { text, buffer, start: 0, end: 0, buffer_offset: offset, exhausted: false }
     }
 
-    /// Of the next unread byte.
+    /// Returns the offset in the text of the next unread byte.
     pub fn offset(&self) -> u64 {
         self.buffer_offset + self.start as u64
     }
 
-    /// The unread bytes that are at hand, at least `wanted` of them unless the text ends first.
+    /// Returns the unread bytes in the buffer. There are at least `wanted` of them, unless the text ends first.
     #[inline]
     pub fn peek(&mut self, wanted: usize) -> Result<&[u8], Cause> {
         while self.end - self.start < wanted && !self.exhausted {
@@ -70,7 +72,8 @@ impl<'a, T: Text> Window<'a, T> {
         Ok(())
     }
 
-    /// Takes as much of the current line as is at hand, without its ending: LF, CRLF, or a CR that ends the text.
+    /// Consumes as much of the current line as is in the buffer, and returns it without its line ending. A line ends
+    /// with LF, with CRLF, or with a CR at the end of the text.
     #[inline]
     pub fn piece_of_line(&mut self) -> Result<(&[u8], Then), Cause> {
         self.peek(2)?;

@@ -1,4 +1,4 @@
-//! Axes and marks in SVG. Marks are given in the units of the data, and take their looks from classes in `style.css`.
+//! Draws charts as SVG. Boxes and lines are given in the units of the data, and are styled by classes in `style.css`.
 
 use crate::text::escape;
 
@@ -16,7 +16,7 @@ pub struct Axis {
 }
 
 impl Axis {
-    /// From 0 to `end`, with up to six round ticks.
+    /// Makes a linear axis from 0 to `end`, with up to six ticks at round numbers.
     pub fn linear(end: f64, label: fn(f64) -> String) -> Self {
         let end = if end > 0.0 && end.is_finite() { end } else { 1.0 };
         let decade = 10f64.powf((end / 5.5).log10().floor());
@@ -25,14 +25,14 @@ impl Axis {
         Self { end, is_logarithmic: false, ticks: values.filter(|&at| at <= end).map(|at| (at, label(at))).collect() }
     }
 
-    /// From 1 to the first power of ten that reaches `end`.
+    /// Makes a logarithmic axis from 1 to the first power of ten that reaches `end`.
     pub fn logarithmic(end: f64, label: fn(f64) -> String) -> Self {
         let decades = end.max(10.0).log10().ceil() as i32;
         let values = (0..=decades).step_by(decades as usize / 8 + 1).map(|power| 10f64.powi(power));
         Self { end: 10f64.powi(decades), is_logarithmic: true, ticks: values.map(|at| (at, label(at))).collect() }
     }
 
-    /// From 0 to `slots`, with these labels in the middle of their slots.
+    /// Makes an axis of `slots` equal categories, with each label in the middle of its category.
     pub fn slots(slots: usize, labels: impl Iterator<Item = (usize, String)>) -> Self {
         let ticks = labels.map(|(slot, label)| (slot as f64 + 0.5, label)).collect();
         Self { end: slots.max(1) as f64, is_logarithmic: false, ticks }
@@ -74,7 +74,7 @@ impl Chart {
         Self { x, y, bottom, svg }
     }
 
-    /// Boxes, each given by two opposite corners. None is too thin to see.
+    /// Draws boxes, each given by two opposite corners. A box that would be too thin to see is widened.
     pub fn boxes(&mut self, class: &str, boxes: impl IntoIterator<Item = [(f64, f64); 2]>) {
         let outline = |corners: [(f64, f64); 2]| {
             let [(left, low), (right, high)] = corners.map(|corner| self.place(corner));
@@ -98,7 +98,7 @@ impl Chart {
         self.svg += &text(&format!("middle {class}"), at, TOP - 6.0, label);
     }
 
-    /// The finished element.
+    /// Returns the finished SVG element.
     pub fn finish(self) -> String {
         self.svg + "</svg>"
     }

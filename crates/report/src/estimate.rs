@@ -32,8 +32,8 @@ impl Estimate {
         let (distinct_in_peak, in_peak) = sum(peak - reach, peak + reach);
         let (all, erroneous) = (sum(1, u64::MAX).1, sum(1, valley - 1).1);
         let rises = height > spectrum.at(valley) + spectrum.at(valley) / 10;
-        // A chance bump in a falling tail holds next to none of the occurrences. If most lie left of the valley, the
-        // genome is among them, and the peak is a satellite's.
+        // Two false peaks are rejected. A random bump in a falling tail holds almost none of the k-mer occurrences. And
+        // if most occurrences lie left of the valley, the genome itself lies there and the peak belongs to a satellite.
         let stands_clear = rises && in_peak >= 0.03 * all && erroneous < all / 2.0;
         let coverage = in_peak / distinct_in_peak;
         stands_clear.then(|| Self {

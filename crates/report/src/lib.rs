@@ -1,6 +1,7 @@
-//! The record of a run, for programs and for people.
+//! Writes the record of a finished run: `run.json` for programs, `report.html` for people, and a table for MultiQC.
 //!
-//! The report is written while the user waits, so it is plain text formatting: inline SVG, no scripts and no fonts.
+//! The report is written while the user waits and must open offline. It is therefore made by plain text formatting,
+//! with inline SVG and without scripts or fonts.
 
 mod chart;
 mod estimate;
@@ -38,14 +39,14 @@ pub fn write(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> io::Result<()> {
     })
 }
 
-/// Writes a file whose content outlasts a loss of power. Its name does so once the folder is synced.
+/// Writes a file and syncs its content to disk. The file's name is durable only once its folder has been synced too.
 pub fn write_synced(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(content.as_ref())?;
     file.sync_data()
 }
 
-/// People tell their runs apart by the name of the output folder.
+/// Returns the name under which the run appears in reports, which is that of its output folder.
 fn sample_name(out_dir: &Path) -> String {
     let path = out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned());
     path.file_name().map_or("assembly".into(), |name| name.to_string_lossy().into_owned())

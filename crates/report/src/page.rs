@@ -1,4 +1,4 @@
-//! `report.html`.
+//! Builds `report.html`.
 //!
 //! Text from the run reaches the page only through `element`, `card`, `table` and the charts, which all escape it.
 
@@ -7,10 +7,10 @@ use thresh_dna::Spectrum;
 use crate::text::{self, escape, exact, plural, rounded};
 use crate::{Estimate, NodeLoad, Run, plots};
 
-/// Longer lists are cut short. `run.json` has them whole.
+/// The most rows that a table shows. `run.json` has the complete lists.
 const MOST_ROWS: usize = 20;
 
-/// The whole file.
+/// Returns the whole HTML document.
 pub fn page(sample: &str, run: &Run, spectrum: &Spectrum, estimate: Option<Estimate>) -> String {
     let sections = [
         ("K-mers", spectra(run, spectrum, estimate)),

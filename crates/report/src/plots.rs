@@ -1,4 +1,5 @@
-//! The report's charts. Their size is bounded whatever the spectrum's tail, and grows by one box for each node.
+//! The charts of the report. Their size in bytes does not grow with the spectrum's tail, and grows by one box for each
+//! node.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ const TALL: f64 = 250.0;
 const SHORT: f64 = 160.0;
 const MOST_BARS: u64 = 240;
 
-/// The spectrum around its peak, which the errors are allowed to overshoot.
+/// Plots the k-mer spectrum, scaled to its coverage peak. The much higher counts of error k-mers run off the top.
 pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>) -> String {
     let end = estimate.map_or(40, |it| (3.5 * it.coverage) as u64).max(min_count.saturating_mul(2)).min(1 << 48);
     let width = end.div_ceil(MOST_BARS);
@@ -34,7 +35,7 @@ pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>)
     chart.finish()
 }
 
-/// The number of k-mers seen at least so many times, out to the hottest.
+/// Plots the number of k-mers that were seen at least so many times, up to the most frequent k-mer.
 pub fn tail(spectrum: &Spectrum) -> String {
     let distinct = spectrum.at_least(1);
     let (mut left, mut hottest, mut points) = (distinct, 1.0, Vec::<(f64, f64)>::new());
@@ -51,7 +52,7 @@ pub fn tail(spectrum: &Spectrum) -> String {
     chart.finish()
 }
 
-/// N0 to N100.
+/// Plots the Nx curve, from N0 to N100.
 pub fn nx(nx: &[u64]) -> String {
     let points: Vec<_> = nx.iter().enumerate().map(|(percent, &len)| (percent as f64, len as f64)).collect();
     let x = Axis::linear(100.0, |percent| format!("{percent}%"));
@@ -64,7 +65,7 @@ pub fn nx(nx: &[u64]) -> String {
     chart.finish()
 }
 
-/// A row for each phase, with a box for each time that it ran, and a line at each fault.
+/// Plots the timeline: a row for each phase, a box for each time that it ran, and a line at each fault.
 pub fn timeline(run: &Run) -> String {
     let names = run.phase_names();
     let end = largest(run.phases.iter().map(|phase| phase.start_seconds + phase.seconds).chain([run.wall_seconds]));
@@ -86,7 +87,7 @@ pub fn timeline(run: &Run) -> String {
     chart.finish()
 }
 
-/// A box for each node, and a line at their mean.
+/// Plots one value for each node as a bar, with a line at the mean.
 pub fn load(title: &str, nodes: &[NodeLoad], values: &[f64], label: fn(f64) -> String) -> String {
     let step = [1, 2, 5, 10, 20, 50, 100, 200].into_iter().find(|step| nodes.len() <= 12 * step);
     let numbers = nodes.iter().map(|load| load.node.to_string()).enumerate().step_by(step.unwrap_or(nodes.len() / 10));
@@ -99,12 +100,12 @@ pub fn load(title: &str, nodes: &[NodeLoad], values: &[f64], label: fn(f64) -> S
     chart.finish()
 }
 
-/// Zero if there are none.
+/// Returns zero if there are no values.
 pub fn largest(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(0.0, f64::max)
 }
 
-/// Zero if there are none.
+/// Returns zero if there are no values.
 pub fn mean(values: &[f64]) -> f64 {
     values.iter().sum::<f64>() / values.len().max(1) as f64
 }

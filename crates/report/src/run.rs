@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 
-/// What a finished job says of itself. The k-mer totals are those of the first round.
+/// The options, totals, timings and faults of a finished job. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     /// The version of `thresh`.
@@ -28,7 +28,7 @@ pub struct Run {
     pub kmers_distinct: u64,
     /// Distinct k-mers that reach the threshold.
     pub kmers_solid: u64,
-    /// One for each k.
+    /// The figures of each round. A round is the whole assembly at one k.
     pub rounds: Vec<Round>,
     /// Contigs written.
     pub contigs: u64,
@@ -40,11 +40,11 @@ pub struct Run {
     pub nx: Vec<u64>,
     /// The most frequent k-mers with their counts, most frequent first.
     pub hottest: Vec<(String, u64)>,
-    /// From the start of the job to its publication.
+    /// The time from the start of the job until its contigs were published.
     pub wall_seconds: f64,
-    /// In order. A phase appears again in each round, and when a fault makes it start again.
+    /// The time of each phase, in order. A phase appears again in each round, and when a fault makes it start again.
     pub phases: Vec<PhaseTime>,
-    /// In order.
+    /// The faults that the job survived, in order.
     pub faults: Vec<Fault>,
     /// The nodes that finished the job.
     pub per_node: Vec<NodeLoad>,
@@ -71,29 +71,29 @@ pub struct Round {
     pub kmers_rescued: u64,
     /// K-mers that were removed as errors or, in the last round, left out with contigs too short or doubtful to write.
     pub kmers_removed: u64,
-    /// Batched rounds that the longest joining took.
+    /// The number of exchanges between nodes that the longest joining of fragments needed.
     pub join_rounds: u32,
-    /// Contigs that came of it.
+    /// The number of contigs that the round produced.
     pub contigs: u64,
 }
 
-/// One stretch of the job's time.
+/// One uninterrupted run of a phase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseTime {
     /// `ingest`, `scatter`, `count`, `link`, `join`, `clean` or `publish`.
     pub phase: String,
     /// The round's k, or 0 before the first round.
     pub k: usize,
-    /// Since the start of the job.
+    /// When the phase began, in seconds since the start of the job.
     pub start_seconds: f64,
-    /// Its length.
+    /// How long the phase took.
     pub seconds: f64,
 }
 
 /// Something that went wrong and was survived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// Since the start of the job.
+    /// When the fault happened, in seconds since the start of the job.
     pub at_seconds: f64,
     /// The phase that it interrupted.
     pub phase: String,
@@ -110,7 +110,8 @@ pub struct NodeLoad {
     pub node: usize,
     /// The host that it ran on.
     pub host: String,
-    /// Insert bytes received as owner: no replicas, no relayed traffic.
+    /// The bytes of super-k-mers that it received for its own part of the table. Copies of batches and messages that it
+    /// only relayed are not included.
     pub received_bytes: u64,
     /// Its counting work: insertions into the tables of super-k-mers and of k-mers.
     pub inserts: u64,
@@ -124,7 +125,7 @@ pub struct NodeLoad {
     pub connections: usize,
     /// Messages that it handled as the leader.
     pub leader_messages: u64,
-    /// The time of a barrier at which no node is late.
+    /// The time that a barrier takes when no node is late for it.
     pub barrier_seconds: f64,
     /// The most memory that it had resident.
     pub peak_rss_bytes: u64,

@@ -1,43 +1,43 @@
-//! Numbers and names as people read them.
+//! Formats numbers and names for people to read.
 
 /// Makes text safe as the content of an element or of a quoted attribute.
 pub fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;").replace('\'', "&#39;")
 }
 
-/// Every digit, in groups of three.
+/// Formats a number with all its digits, in groups of three.
 pub fn exact(number: u64) -> String {
     if number < 1000 { number.to_string() } else { format!("{},{:03}", exact(number / 1000), number % 1000) }
 }
 
-/// Three significant digits, without trailing zeros.
+/// Formats a number with three significant digits and no trailing zeros.
 pub fn rounded(value: f64) -> String {
     let decimals = (2.0 - value.abs().log10().floor()).clamp(0.0, 4.0) as usize;
     let text = format!("{value:.decimals$}");
     if decimals == 0 { text } else { text.trim_end_matches('0').trim_end_matches('.').to_string() }
 }
 
-/// `1.5M`.
+/// Formats a count with a metric prefix, as in `1.5M`.
 pub fn count(value: f64) -> String {
     scaled(value, &["", "k", "M", "G", "T", "P"])
 }
 
-/// `1.5 Mb`.
+/// Formats a length in bases, as in `1.5 Mb`.
 pub fn bases(value: f64) -> String {
     scaled(value, &[" bp", " kb", " Mb", " Gb", " Tb"])
 }
 
-/// `1.5 MB`, in powers of ten.
+/// Formats a size in bytes with decimal prefixes, as in `1.5 MB`.
 pub fn bytes(value: f64) -> String {
     scaled(value, &[" B", " kB", " MB", " GB", " TB"])
 }
 
-/// `1.5 s`.
+/// Formats a duration, as in `1.5 s`.
 pub fn seconds(value: f64) -> String {
     format!("{} s", rounded(value))
 }
 
-/// `1 node`, `2 nodes`.
+/// Formats a count with its noun, as in `1 node` or `2 nodes`.
 pub fn plural(number: usize, noun: &str) -> String {
     format!("{} {noun}{}", exact(number as u64), if number == 1 { "" } else { "s" })
 }

@@ -1,8 +1,10 @@
-//! Dialling and accepting.
+//! Opens and accepts authenticated connections.
 //!
-//! Anyone can reach the port, so whatever a connection costs before it has proved itself is bounded: in bytes by its
-//! socket, and in number here. There is no time-out, which an overloaded machine would make honest peers miss.
-//! Instead the oldest handshake gives way when there are too many, and an honest peer that it happens to dials again.
+//! Anyone can reach the port, so the resources that a connection takes before it is authenticated must be bounded. The
+//! `socket` module bounds the bytes of one handshake, and this module bounds the number of handshakes.
+//!
+//! Handshakes have no time-out, because honest peers on an overloaded machine would miss it. Instead the oldest
+//! handshake is dropped when there are too many. If that was an honest peer's, the peer dials again.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -22,14 +24,17 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::socket::Socket;
 use crate::{Secret, tls};
 
-/// Twice the nodes of the largest job, which may all dial at once.
+/// The most handshakes under way at once. All nodes of a job may dial at the same time, and this is twice the number of
+/// nodes in the largest job.
 const HANDSHAKES_MAX: u64 = 2048;
 const DIAL_ATTEMPTS: usize = 3;
-/// A TLS 1.3 client is done before the server has judged it. It waits for this byte, so that it knows that it is in.
+/// In TLS 1.3 the client finishes its handshake before the server has checked the client's key. The server sends this
+/// byte once it has accepted the key, and the client waits for it, so that a refusal is reported by `dial`.
 const WELCOME: u8 = 1;
-/// How much ciphertext a stream gathers for one system call, and so holds while its peer is slow.
+/// The most encrypted bytes that a stream buffers for one system call. This is also the most that it holds while its
+/// peer is slow to read.
 const WRITE_BYTES_MAX: usize = 128 << 10;
-/// The kernel lowers this to its own limit.
+/// The length of the queue of connections that wait to be accepted. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(2);
 
@@ -41,7 +46,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 /// A connection to another holder of the secret. What is written may wait until it is flushed.
 pub type Stream = Box<dyn Duplex>;
 
-/// Makes connections between holders of one secret. Cheap to clone.
+/// Opens and accepts connections between processes that hold the same secret. It is cheap to clone.
 #[derive(Clone)]
 pub struct Endpoint {
     connector: TlsConnector,
@@ -83,8 +88,8 @@ impl Endpoint {
         Ok(Box::new(stream))
     }
 
-    /// Hands every caller that holds the secret to `on_stream`, which must not block, until the future is dropped.
-    /// Fails only at the start, if the runtime cannot take the listener.
+    /// Accepts connections until the future is dropped, and passes each authenticated one to `on_stream`, which must
+    /// not block. It can fail only at the start, if the listener cannot be registered with the runtime.
     pub async fn serve(&self, listener: std::net::TcpListener, on_stream: impl Fn(Stream)) -> io::Result<Infallible> {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
@@ -96,7 +101,7 @@ impl Endpoint {
                 accepted = listener.accept() => match accepted {
                     Ok((tcp, _)) => pending.enter(admit(self.acceptor.clone(), tcp)),
                     Err(error) => {
-                        // Most likely we are out of descriptors, and a stranger may be holding them.
+                        // The likely cause is a lack of file descriptors, which unauthenticated peers may be holding.
                         tracing::debug!(%error, "cannot accept a connection");
                         pending.drop_oldest();
                         tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
@@ -112,7 +117,7 @@ fn was_dropped(error: &io::Error) -> bool {
 }
 
 async fn admit(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Stream> {
-    // A silent caller gets no TLS state at all.
+    // TLS state is allocated only once the peer has sent something, so idle connections cost little.
     tcp.readable().await?;
     let mut stream = Box::pin(acceptor.accept(Socket::new(tcp)?)).await?;
     let (socket, session) = stream.get_mut();
@@ -123,7 +128,7 @@ async fn admit(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Stream> {
     Ok(Box::new(stream))
 }
 
-/// The handshakes under way.
+/// The TLS handshakes that have begun and not yet ended, in their order of arrival.
 struct PendingHandshakes {
     handshakes: JoinSet<(u64, io::Result<Stream>)>,
     by_arrival: BTreeMap<u64, AbortHandle>,
@@ -133,7 +138,7 @@ struct PendingHandshakes {
 
 impl PendingHandshakes {
     fn new() -> Self {
-        // Strangers must leave the job descriptors for its own work.
+        // Unauthenticated peers may take at most half of the file descriptors, so that the job can go on working.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let capacity = HANDSHAKES_MAX.min(descriptors / 2) as usize;
         Self { handshakes: JoinSet::new(), by_arrival: BTreeMap::new(), arrivals: 0, capacity }
@@ -154,7 +159,7 @@ impl PendingHandshakes {
         }
     }
 
-    /// `None` if the pending is empty. Safe to cancel.
+    /// Waits for the next handshake to succeed, and returns `None` if none is under way. It is safe to cancel.
     async fn next_admitted(&mut self) -> Option<Stream> {
         loop {
             let Ok((arrival, outcome)) = self.handshakes.join_next().await? else { continue };
@@ -186,18 +191,19 @@ fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
     Ok(socket)
 }
 
-/// A loopback port that the kernel hands out to nobody else, even between one [`listen`] on it and the next.
+/// Reserves a loopback port, so that the kernel gives it to no other program while a node that listens on it is being
+/// restarted.
 ///
-/// It is bound but does not listen, so a dial is still refused while there is no listener.
+/// The socket is bound but does not listen, so connections are still refused while the node is down.
 pub struct PortReservation(socket2::Socket);
 
 impl PortReservation {
-    /// Takes any free port.
+    /// Reserves any free port.
     pub fn new() -> io::Result<Self> {
         bind((Ipv4Addr::LOCALHOST, 0).into()).map(Self)
     }
 
-    /// As `host:port`.
+    /// Returns the reserved address as `host:port`.
     pub fn address(&self) -> io::Result<String> {
         Ok(self.0.local_addr()?.as_socket().expect("it is an IP socket").to_string())
     }

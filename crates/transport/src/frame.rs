@@ -1,10 +1,12 @@
-//! Messages on a stream: a 32-bit little-endian length, then that many bytes.
+//! Splits a stream of bytes into messages, called frames. A frame is a 32-bit little-endian length followed by that
+//! many bytes.
 
 use std::io::{self, ErrorKind, IoSlice};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// A claimed length is believed only up to this, or to as much again as has arrived.
+/// The buffer for a frame grows by about this much at first, and after that by as much as has already arrived. A peer
+/// that announces a huge frame therefore cannot make this node allocate memory without sending the bytes.
 const CREDIT_BYTES: usize = 256 << 10;
 
 /// Sends `parts`, joined, as one frame, and flushes. Cancelling it leaves the stream unusable.

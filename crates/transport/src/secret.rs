@@ -78,7 +78,8 @@ fn read_material(path: &Path) -> io::Result<Vec<u8>> {
     Ok(material.to_vec())
 }
 
-/// The file gets its name only when complete, and only if the name is free, so the first writer wins.
+/// Creates a secret file with random content. The file is written under a temporary name and gets its real name only if
+/// that is still free. So no process reads half a secret, and of several that race, the first wins.
 fn create(path: &Path) -> io::Result<()> {
     let random: [u8; 32] = rand::generate(&SystemRandom::new())
         .map_err(|_| io::Error::other("the operating system gave no random bytes"))?

@@ -1,7 +1,7 @@
-//! The socket beneath TLS.
+//! A buffered TCP socket for TLS to run on.
 //!
-//! rustls asks for 4 KiB at a time, which would mean one system call per 4 KiB. This socket reads far ahead instead,
-//! into a buffer that it gives up whenever the peer has nothing more to say: an idle connection holds none.
+//! rustls reads 4 KiB at a time, which would cost one system call for every 4 KiB. This socket reads further ahead into
+//! a buffer. It frees the buffer whenever no more data is waiting, so an idle connection holds no memory.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::{Pin, pin};
@@ -11,14 +11,15 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
-/// Our handshake takes under 1 KiB each way. A stranger cannot make us hold more than this.
+/// The most bytes that are accepted from a peer before it is authenticated. A real handshake takes under 1 KiB in each
+/// direction.
 const HANDSHAKE_BYTES_MAX: usize = 4 << 10;
 
 pub(crate) struct Socket {
     tcp: TcpStream,
     ahead: Vec<u8>,
     consumed: usize,
-    /// How much more the peer may send before it has proved itself; `None` once it has.
+    /// How many more bytes the peer may send before it is authenticated. It is `None` after authentication.
     allowance: Option<usize>,
 }
 
@@ -58,7 +59,8 @@ impl AsyncRead for Socket {
         let length = buffer.remaining().min(this.ahead.len() - this.consumed);
         buffer.put_slice(&this.ahead[this.consumed..][..length]);
         this.consumed += length;
-        // A short read emptied the socket, and a caller who has its answer may not poll again for a long time.
+        // A short read means that the socket is empty. The buffer is freed now, because a caller that has received its
+        // whole answer may not read again for a long time.
         if this.consumed == this.ahead.len() && this.consumed < READ_AHEAD_BYTES {
             (this.ahead, this.consumed) = (Vec::new(), 0);
         }

@@ -1,4 +1,4 @@
-//! TLS 1.3 in which both ends present, and demand, the one Ed25519 key that the secret yields.
+//! Configures TLS 1.3 so that both ends must prove that they hold the Ed25519 key derived from the job's secret.
 //!
 //! The key travels as a raw public key (RFC 7250), so there is no certificate to expire and no name to match.
 
@@ -20,7 +20,7 @@ use crate::Secret;
 /// What precedes the seed in the PKCS #8 encoding of an Ed25519 key (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
-/// The configurations for dialling and for accepting.
+/// Returns the client's and the server's configuration.
 pub(crate) fn configure(secret: &Secret) -> Result<(ClientConfig, ServerConfig), Error> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
     let provider = Arc::new(CryptoProvider {
@@ -145,7 +145,8 @@ mod tests {
         (dialled.is_ok(), accepted.is_ok())
     }
 
-    /// A stranger's own key, and the job's public key (which any caller is shown) without its private half.
+    /// Returns two credentials that must be refused: an unrelated key, and the job's public key (which every client is
+    /// shown) combined with a wrong private key.
     fn forgeries(job: &ClientConfig) -> [Arc<CertifiedKey>; 2] {
         let key_of =
             |config: &ClientConfig| config.client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap();

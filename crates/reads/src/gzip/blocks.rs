@@ -1,28 +1,31 @@
-//! The bits of deflate (RFC 1951): how to find a block, and the blocks that let a decoder start and stop at one.
+//! Finds the start of a block in a deflate stream (RFC 1951), and builds the artificial blocks that let an ordinary
+//! decoder start and stop there.
 
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 
 use super::history::HISTORY_BYTES;
 
-/// More than any block's header takes.
+/// No block's header is longer than this.
 const HEADER_BYTES: usize = 320;
-/// How much of a stream must decode before its start is believed.
+/// A candidate for the start of a block is accepted only if this many bytes after it decode without error.
 pub const PROOF_BYTES: usize = 16 << 10;
-/// The most text that is made of those.
+/// The most text that is produced while a candidate is being checked.
 const PROOF_TEXT_BYTES: usize = 256 << 10;
 
-/// A stored block that is not final, and gives a decoder a history.
+/// Returns a stored (uncompressed) block holding `history`. A decoder that is given it first can then copy from it.
 pub fn history_block(history: impl Iterator<Item = u8>) -> Vec<u8> {
     let size = HISTORY_BYTES as u16;
     [0].into_iter().chain(size.to_le_bytes()).chain((!size).to_le_bytes()).chain(history).collect()
 }
 
-/// Empty blocks that lead from a byte boundary to the block at bit `shift` of `first_byte`, which they end with.
+/// Returns empty blocks followed by the bits of `first_byte` from bit `shift` on. They bring a decoder, which must
+/// start at a byte boundary, to a block that starts at that bit.
 ///
-/// We cannot shift the stream instead, because its stored blocks and trailers are aligned to bytes.
+/// Shifting the stream's bits instead would not work, because stored blocks and gzip trailers are aligned to bytes.
 pub fn lead_in(first_byte: u8, shift: u64) -> Vec<u8> {
-    // Entries of a value and its width. The block is 93 bits long, so some number of them ends at any bit of a byte.
+    // Each entry is a value and its width in bits. The block is 93 bits long, which is odd, so a suitable number of
+    // copies ends at any bit of a byte.
     const EMPTY_BLOCK: [(u64, u32); 7] = [
         (0b100, 3),             // not final, with its own codes
         (15 << 10, 14),         // 257 literals, 1 distance, 19 lengths for the code of their code lengths
@@ -41,7 +44,7 @@ pub fn lead_in(first_byte: u8, shift: u64) -> Vec<u8> {
 
 /// Overwrites `bytes`, from bit `shift` of the last one on, with a final empty stored block.
 ///
-/// A decoder ends exactly there only if a block did begin at that bit, short of a fluke in 35 bits.
+/// A decoder ends exactly there only if a block really began at that bit, unless 35 bits match by chance.
 pub fn lead_out(bytes: &mut Vec<u8>, shift: u64) {
     let last = bytes.last_mut().expect("the bit lies in a byte");
     *last = *last & ((1 << shift) - 1) | 1 << shift;
@@ -49,7 +52,7 @@ pub fn lead_out(bytes: &mut Vec<u8>, shift: u64) {
     bytes.extend([0, 0, 0xff, 0xff]);
 }
 
-/// Finds blocks that have codes of their own, as nearly all do.
+/// Finds blocks with dynamic Huffman codes. Nearly all blocks of real files are of that type.
 pub struct Finder {
     decoder: Box<Decoder>,
     history_block: Vec<u8>,
@@ -62,10 +65,12 @@ impl Finder {
         Self { decoder, history_block: history_block(std::iter::repeat_n(0, HISTORY_BYTES)), text }
     }
 
-    /// The first bit of the first `searched` bytes at which a block starts. [`PROOF_BYTES`] should follow those.
+    /// Returns the first bit within the first `searched` bytes at which a block starts. At least [`PROOF_BYTES`] more
+    /// bytes should follow, unless the file ends.
     ///
-    /// Four sieves, each slower and finer: the header's fixed fields, for 32 bits at once; whether its first code is
-    /// complete; whether the decoder takes the header; and whether it takes what follows.
+    /// Candidates pass four tests, each slower and stricter than the one before: the header's fixed fields are in range
+    /// (tested for 32 positions at once), its first Huffman code is complete, the decoder accepts the header, and the
+    /// decoder accepts what follows.
     pub fn first_block(&mut self, bytes: &[u8], searched: usize) -> Option<u64> {
         for at in (0..searched.min(bytes.len().saturating_sub(HEADER_BYTES))).step_by(4) {
             let word = u128::from_le_bytes(*bytes[at..].first_chunk()?);
@@ -91,7 +96,8 @@ impl Finder {
             .all(|input| self.decoder.decompress(input, &mut self.text, false).is_ok())
     }
 
-    /// A large file has valid headers by chance. Their blocks soon end, in what is neither a block nor a member's end.
+    /// Returns whether the bytes after a header decode. A large file contains valid headers by chance, but their blocks
+    /// soon end in bits that are neither another block nor the end of a gzip member.
     fn goes_on(&mut self, bytes: &[u8], shift: u32) -> bool {
         self.decoder.reset();
         let lead = [&self.history_block[..], &lead_in(bytes[0], shift.into())].concat();
@@ -105,7 +111,8 @@ impl Finder {
     }
 }
 
-/// The bits followed by block type 2 and by counts of literals and distances that are in range.
+/// Returns a mask of the positions at which a header would have block type 2, and numbers of literal and distance codes
+/// that are in range.
 fn plausible_starts(word: u64) -> u32 {
     let four_ones = word & word >> 1 & word >> 2 & word >> 3;
     (!(word >> 1) & word >> 2 & !(four_ones >> 4) & !(four_ones >> 9)) as u32

@@ -1,11 +1,12 @@
-//! Made-up histories, from which the origin of each copied byte can be told.
+//! Lets a slice of a deflate stream be inflated before its history, the 32 KiB of text in front of it, is known.
 //!
-//! Place `i` of the first history holds `i % 256`, and the second holds that plus `1 + i / 256`. A byte of text that
-//! is the same after both came from the slice itself. Otherwise the pair of bytes names a place in the history.
+//! The slice is inflated twice, after two artificial histories. Position `i` of the first holds `i % 256`, and position
+//! `i` of the second holds that plus `1 + i / 256`. A byte of text that is the same in both passes came from the slice
+//! itself. Any other byte was copied from the history, and its two values together tell from which position.
 
 /// How far back deflate copies from.
 pub const HISTORY_BYTES: usize = 32 << 10;
-/// An entry for every pair of bytes, and room to load four at once.
+/// The table has an entry for every pair of bytes, and three bytes to spare so that four can be loaded at once.
 const TABLE_BYTES: usize = (1 << 16) + 3;
 
 /// The made-up history for pass 0 or 1.
@@ -17,7 +18,7 @@ pub fn made_up(pass: usize) -> impl Iterator<Item = u8> {
 pub struct History(Box<[u8; TABLE_BYTES]>);
 
 impl Default for History {
-    /// What a stream begins with, and never copies from.
+    /// Returns the history for the start of a file. A valid stream never copies from it.
     fn default() -> Self {
         Self::new(&[0; HISTORY_BYTES])
     }
@@ -37,7 +38,8 @@ impl History {
         self.0[256..][..HISTORY_BYTES].iter().copied()
     }
 
-    /// Turns the first pass's text into the true one. Leaves alone what lies beyond the second's end.
+    /// Replaces the bytes of the first pass that were copied from the history by their true values. Bytes beyond the
+    /// end of `second` are left as they are.
     pub fn fill_in(&self, first: &mut [u8], second: &[u8]) {
         let (firsts, first_tail) = first[..second.len()].as_chunks_mut::<32>();
         let (seconds, second_tail) = second.as_chunks::<32>();
@@ -58,7 +60,8 @@ impl History {
         }
     }
 
-    /// Half of a FASTQ file's bytes stay copies of the history however long the slice, so this is worth a kernel.
+    /// The vector version. In FASTQ, names and qualities are copied from one record to the next, so about half of all
+    /// bytes go back to the history however long the slice is.
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "avx2")]
     fn fill_in_avx2(&self, firsts: &mut [[u8; 32]], seconds: &[[u8; 32]]) {
