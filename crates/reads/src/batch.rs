@@ -1,14 +1,18 @@
 //! A batch of packed reads: the unit that is saved, sent and counted.
 
-use std::{fmt, iter, ops::Range};
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-use thresh_dna::{LETTERS, Stretches};
+use thresh_dna::Stretches;
 
 use crate::layout::{self, Entries, Parts};
+use crate::read::{Gaps, PackedRead, PackedReads};
 use crate::summary::{Summary, SummaryBuilder};
 
-/// Reads in their order, without names or qualities. Clones share the bytes, which are always well-formed.
+/// Reads in their input order, without names or qualities. Clones share the bytes, which are always well-formed.
+///
+/// A batch holds either only single reads or only pairs. In a batch of pairs, reads `2i` and `2i + 1` are mates. Both
+/// are as they were sequenced: the second is not reverse-complemented.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Batch(Bytes);
 
@@ -40,7 +44,7 @@ impl Batch {
         Self(parts.join().into())
     }
 
-    /// What is saved and sent.
+    /// Returns the encoded batch, as it is saved and sent.
     pub fn bytes(&self) -> &Bytes {
         &self.0
     }
@@ -50,20 +54,22 @@ impl Batch {
         layout::checksum(&self.0).expect("a batch has a header")
     }
 
-    /// Whether its source ends with it.
+    /// Whether this is the last batch of its source.
     pub fn is_last(&self) -> bool {
         self.parts().last
     }
 
-    /// Its totals. Takes a few nanoseconds per read.
+    /// Counts the batch's reads, pairs and letters. This takes a few nanoseconds for each read.
     pub fn summary(&self) -> Summary {
         let parts = self.parts();
-        let mut summary = SummaryBuilder::new(parts.reads, parts.bases.into());
+        let mut summary =
+            SummaryBuilder::new(parts.reads, if parts.paired { parts.reads / 2 } else { 0 }, parts.bases.into());
         for_each_stretch(&parts, |span| summary.add_stretch(span.end - span.start));
         summary.finish()
     }
 
-    /// The reads, split at letters other than ACGT. No span is empty. What `spans` held is dropped.
+    /// Returns the runs of ACGT that remain when the reads are split at other letters. None is empty. `spans` is used
+    /// as storage, and its previous content is dropped.
     pub fn stretches<'a>(&'a self, spans: &'a mut Vec<Range<u32>>) -> Stretches<'a> {
         let parts = self.parts();
         spans.clear();
@@ -71,22 +77,30 @@ impl Batch {
         Stretches { packed: parts.packed, spans }
     }
 
-    /// Each read in upper case, with N for every letter other than ACGT. Plain rather than fast.
+    /// Whether the batch holds pairs.
+    pub fn is_paired(&self) -> bool {
+        self.parts().paired
+    }
+
+    /// The number of reads. A pair counts as two.
+    pub fn read_count(&self) -> u64 {
+        self.parts().reads
+    }
+
+    /// Returns every read in place, in order. Empty reads and reads of only N are included.
+    pub fn packed_reads(&self) -> PackedReads<'_> {
+        PackedReads::new(&self.parts())
+    }
+
+    /// Returns every pair in place, in order. A batch of single reads has none.
+    pub fn pairs(&self) -> impl Iterator<Item = [PackedRead<'_>; 2]> {
+        let (mut reads, is_paired) = (self.packed_reads(), self.is_paired());
+        std::iter::from_fn(move || if is_paired { Some([reads.next()?, reads.next()?]) } else { None })
+    }
+
+    /// Spells every read in upper case, with N for every letter other than ACGT. This is simple rather than fast.
     pub fn reads(&self) -> impl Iterator<Item = Vec<u8>> + '_ {
-        let parts = self.parts();
-        let bases = Stretches { packed: parts.packed, spans: &[] };
-        let mut gaps = gaps(parts.gaps).peekable();
-        let mut letters = (0..parts.bases).map(move |at| {
-            gaps.next_if(|gap| gap.end <= at);
-            if gaps.peek().is_some_and(|gap| gap.start <= at) {
-                b'N'
-            } else {
-                LETTERS[bases.base(at as usize) as usize]
-            }
-        });
-        Entries(parts.runs)
-            .flat_map(|[length, repeats]| iter::repeat_n(length as usize, repeats as usize))
-            .map(move |length| letters.by_ref().take(length).collect())
+        self.packed_reads().map(|read| read.letters())
     }
 
     fn parts(&self) -> Parts<'_> {
@@ -101,7 +115,7 @@ impl fmt::Debug for Batch {
     }
 }
 
-/// Whether the runs cover the bases exactly, and the gaps lie within them.
+/// Returns whether the reads' lengths add up to the number of bases, and all runs of unknown letters lie within them.
 fn tables_fit(parts: &Parts) -> bool {
     let (mut runs, mut gaps) = (Entries(parts.runs), Entries(parts.gaps));
     let totals = runs.try_fold((0u64, 0u64), |(reads, bases), [length, repeats]| {
@@ -111,21 +125,15 @@ fn tables_fit(parts: &Parts) -> bool {
         gaps.try_fold(0u64, |end, [distance, length]| end.checked_add(distance + length).filter(|_| length > 0));
     (runs.0.is_empty() && gaps.0.is_empty())
         && totals == Some((parts.reads, parts.bases.into()))
+        && (!parts.paired || parts.reads.is_multiple_of(2))
         && parts.reads >> layout::NUMBER_BITS == 0
         && gaps_end.is_some_and(|end| end <= parts.bases.into())
 }
 
-fn gaps(table: &[u8]) -> impl Iterator<Item = Range<u32>> + '_ {
-    Entries(table).scan(0, |end, [distance, length]| {
-        let start = *end + distance as u32;
-        *end = start + length as u32;
-        Some(start..*end)
-    })
-}
-
-/// Merges the read boundaries with the gaps. A gap may span several reads.
+/// Visits each run of ACGT, by merging the boundaries between reads with the runs of other letters (gaps). A gap may
+/// span several reads.
 fn for_each_stretch(parts: &Parts, mut visit: impl FnMut(Range<u32>)) {
-    let mut gaps = gaps(parts.gaps);
+    let mut gaps = Gaps::new(parts.gaps);
     let mut next_gap = || gaps.next().unwrap_or(u32::MAX..u32::MAX);
     let mut gap = next_gap();
     let (mut start, mut read_end) = (0, 0);

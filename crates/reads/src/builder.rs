@@ -5,22 +5,23 @@ use std::ops::Range;
 use crate::batch::Batch;
 use crate::layout::{Parts, push_entry};
 use crate::pack::{self, LANES, Packed};
+use crate::read::PackedRead;
 
-/// A batch in the making. The same reads give the same bytes, however they were added.
+/// Collects reads into a batch. The same reads give the same bytes, whichever method added them.
 #[derive(Default)]
 pub struct BatchBuilder {
     /// The full words of bases, little-endian.
     words: Vec<u64>,
-    /// The bases after those; its unused bits are zero.
+    /// The bases that do not yet fill a word. The unused bits are zero.
     partial_word: u64,
     bases: usize,
     reads: u64,
     read_start: usize,
     runs: Vec<u8>,
-    /// The length and the repeats of the run that is not yet in `runs`.
+    /// The length and the number of the latest equally long reads, which are not yet entered in `runs`.
     open_run: [u64; 2],
     gaps: Vec<u8>,
-    /// The gap that is not yet in `gaps`, and the end of the last one that is.
+    /// The latest run of letters other than ACGT, which is not yet entered in `gaps`, and the end of the one before it.
     open_gap: Range<usize>,
     closed_gap_end: usize,
 }
@@ -32,13 +33,20 @@ impl Batch {
         reads.into_iter().for_each(|read| builder.push(read.as_ref()));
         builder.finish(last)
     }
+
+    /// Packs pairs given as letters.
+    pub fn from_pairs(pairs: impl IntoIterator<Item = [impl AsRef<[u8]>; 2]>, last: bool) -> Self {
+        let mut builder = BatchBuilder::default();
+        pairs.into_iter().flatten().for_each(|read| builder.push(read.as_ref()));
+        builder.finish_pairs(last)
+    }
 }
 
 impl BatchBuilder {
     /// The most letters in a batch. Positions are 32 bits wide, and kernels may look a little past the end.
     pub const MAX_BASES: usize = (u32::MAX - 0xffff) as usize;
 
-    /// Adds a read. Any byte other than ACGT, in either case, splits it.
+    /// Adds a read given as letters. Any byte other than ACGT, in either case, is recorded as unknown.
     pub fn push(&mut self, letters: &[u8]) {
         self.extend(letters);
         self.end_read();
@@ -57,25 +65,49 @@ impl BatchBuilder {
         self.end_read();
     }
 
-    /// The letters so far.
+    /// Adds a read of another batch.
+    #[inline]
+    pub fn push_read(&mut self, read: PackedRead) {
+        let start = self.bases;
+        for at in (0..read.len()).step_by(LANES) {
+            self.append(read.word(at), LANES.min(read.len() - at));
+        }
+        if read.has_unknown() {
+            read.unknown().for_each(|run| self.add_gap(start + run.start..start + run.end));
+        }
+        self.end_read();
+    }
+
+    /// Returns the number of letters added so far.
     pub fn bases(&self) -> usize {
         self.bases
     }
 
-    /// The reads so far.
+    /// Returns the number of reads added so far.
     pub fn reads(&self) -> u64 {
         self.reads
     }
 
     /// Makes the batch, and leaves the builder empty for the next. Panics above [`Self::MAX_BASES`].
     pub fn finish(&mut self, last: bool) -> Batch {
+        self.build(last, false)
+    }
+
+    /// Does the same as [`Self::finish`] for pairs. Each first mate must have been followed by its second.
+    pub fn finish_pairs(&mut self, last: bool) -> Batch {
+        assert!(self.reads.is_multiple_of(2), "the last read has no mate");
+        self.build(last, true)
+    }
+
+    fn build(&mut self, last: bool, paired: bool) -> Batch {
         assert!(self.bases <= Self::MAX_BASES, "a batch cannot hold {} letters", self.bases);
         self.close_run();
         self.close_gap();
         self.words.push(self.partial_word.to_le());
         let packed = &bytemuck::cast_slice(&self.words)[..self.bases.div_ceil(4)];
         let (bases, reads) = (self.bases as u32, self.reads);
-        let batch = Batch::from_parts(&Parts { last, bases, reads, packed, runs: &self.runs, gaps: &self.gaps });
+        let batch =
+            Batch::from_parts(&Parts { last, paired, bases, reads, packed, runs: &self.runs, gaps: &self.gaps });
         self.clear();
         batch
     }
@@ -102,7 +134,7 @@ impl BatchBuilder {
         self.extend_with(letters, |letters| pack::avx2::pack(letters))
     }
 
-    /// As [`Self::extend`], for a caller that has chosen the kernel.
+    /// Does the same as [`Self::extend`] with a given packing kernel.
     #[inline(always)]
     pub(crate) fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
         let (chunks, tail) = letters.as_chunks();
@@ -117,7 +149,8 @@ impl BatchBuilder {
         self.partial_word = partial_word;
         self.bases += chunks.len() * LANES;
         if !tail.is_empty() {
-            // Packing some letters twice is faster than copying the tail.
+            // The last 32 letters are packed and those already done are shifted out, which is faster than copying the
+            // tail into a padded buffer.
             let (packed, done) = match letters.last_chunk() {
                 Some(last) => (pack(last), LANES - tail.len()),
                 None => (pack(&padded(tail, b'A')), 0),
@@ -152,14 +185,18 @@ impl BatchBuilder {
             let mut others = pack(&chunk.try_into().unwrap_or_else(|_| padded(chunk, b'A'))).others;
             while others != 0 {
                 let at = chunk_start + others.trailing_zeros() as usize;
-                if self.open_gap.end != at {
-                    self.close_gap();
-                    self.open_gap.start = at;
-                }
-                self.open_gap.end = at + 1;
+                self.add_gap(at..at + 1);
                 others &= others - 1;
             }
         }
+    }
+
+    fn add_gap(&mut self, gap: Range<usize>) {
+        if self.open_gap.end != gap.start {
+            self.close_gap();
+            self.open_gap.start = gap.start;
+        }
+        self.open_gap.end = gap.end;
     }
 
     fn close_gap(&mut self) {

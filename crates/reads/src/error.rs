@@ -43,12 +43,49 @@ pub enum Cause {
     #[error("{place}: {damage}. {}", damage.remedy())]
     #[allow(missing_docs)]
     Text { place: Place, damage: Damage },
+    /// The reads do not form pairs.
+    #[error(transparent)]
+    Mates(MateError),
 }
 
 impl Cause {
     pub(crate) fn in_file(self, file: &str) -> InputError {
         InputError { file: file.to_owned(), cause: self }
     }
+}
+
+/// Why the reads of a lane do not form pairs. Records are counted from 1, and `names` are given where they are known.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum MateError {
+    #[error("the mates are out of step: record {record} has different names in the two files{}. {REPAIR}", both(names))]
+    OutOfStep { record: u64, names: Option<[String; 2]> },
+    #[error(
+        "the {} file ends after {records} records, so record {} of the other has no mate. \
+         If a file was cut short, copy it again. {REPAIR}",
+        if *is_first_shorter { "first" } else { "second" },
+        records + 1
+    )]
+    Unequal { records: u64, is_first_shorter: bool },
+    #[error(
+        "the mates are out of step: record {record} and the next should be a pair, but have different names{}. {REPAIR}",
+        both(names)
+    )]
+    NotInterleaved { record: u64, names: Option<[String; 2]> },
+    #[error("record {records} is the last, and has no mate. If the file was cut short, copy it again. {REPAIR}")]
+    Odd { records: u64 },
+    #[error(
+        "a batch of pairs would hold over {} letters. Give these files with --single",
+        crate::BatchBuilder::MAX_BASES
+    )]
+    TooLong,
+}
+
+const REPAIR: &str =
+    "Pair the reads again with `seqkit pair` or BBMap's `repair.sh`, or assemble them as single reads with --single";
+
+fn both(names: &Option<[String; 2]>) -> String {
+    names.as_ref().map_or(String::new(), |[first, second]| format!(", {first} and {second}"))
 }
 
 /// Where a damaged record is.

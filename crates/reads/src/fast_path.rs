@@ -7,26 +7,37 @@ use std::arch::x86_64::*;
 use crate::builder::BatchBuilder;
 use crate::pack::{LANES, avx2, is_letter};
 
-/// Packs the leading records of `text` that start before `limit`, and returns their size in bytes. Leaves the builder
-/// in the middle of a read if it stops at one that holds something other than letters.
+/// Packs the leading records of `text` that start before byte `limit`, until the builder holds `most_reads`. Passes
+/// each one's header line, without the `@`, to `on_header`. Returns the number of bytes that the records take.
+///
+/// If it stops at a record whose sequence holds something other than letters, it leaves the builder in the middle of
+/// that read. The general parser then fails at the same record, so the builder is never used again.
 #[target_feature(enable = "avx2,bmi2")]
-pub fn pack_records(text: &[u8], limit: usize, builder: &mut BatchBuilder) -> usize {
+pub fn pack_records(
+    text: &[u8],
+    limit: usize,
+    most_reads: u64,
+    builder: &mut BatchBuilder,
+    on_header: &mut impl FnMut(&[u8]),
+) -> usize {
     let mut rest = text;
     while text.len() - rest.len() < limit
-        && let Some((letters, after)) = record(rest)
+        && builder.reads() < most_reads
+        && let Some([header, letters, after]) = record(rest)
         && (builder.extend_with(letters, |letters| avx2::pack(letters)) || letters.iter().all(is_letter))
     {
         builder.end_read();
+        on_header(header);
         rest = after;
     }
     text.len() - rest.len()
 }
 
-/// The letters of the first record, and the text from the next record's `@` on.
+/// Returns the header and the letters of the first record, and the text from the next record's `@` on.
 #[inline]
 #[target_feature(enable = "avx2,bmi2")]
-fn record(text: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (_, rest) = line(text.strip_prefix(b"@")?)?;
+fn record(text: &[u8]) -> Option<[&[u8]; 3]> {
+    let (header, rest) = line(text.strip_prefix(b"@")?)?;
     let (letters, rest) = line(rest)?;
     let rest = match rest.strip_prefix(b"+\n") {
         Some(rest) => rest,
@@ -35,7 +46,7 @@ fn record(text: &[u8]) -> Option<(&[u8], &[u8])> {
     // The qualities' length is known, so the search for the next record need not wait for a pass over them.
     let (qualities, rest) = rest.split_at_checked(letters.len())?;
     let rest = rest.strip_prefix(b"\n").or_else(|| rest.strip_prefix(b"\r\n"))?;
-    (rest.starts_with(b"@") && has_no_controls(qualities)).then_some((letters, rest))
+    (rest.starts_with(b"@") && has_no_controls(qualities)).then_some([header, letters, rest])
 }
 
 /// Whether no byte is a control character, as zero, CR and LF are.

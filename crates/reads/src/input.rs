@@ -1,9 +1,9 @@
-//! A regular file, and the making of any one batch of a plain one.
+//! An open regular file of reads. If it is uncompressed, any one of its batches can be made without the others.
 //!
-//! A batch other than the first has to find its first record by the look of the lines, which damage could mislead.
-//! So the batch that holds a record also checks the *next* record, wherever that starts. A record that passes is the
-//! one that its own batch will find. By induction from the first: if every batch can be made, then together they
-//! have parsed each byte of the file once, exactly as one reader from the start would.
+//! A batch other than the first has to find its first record from the look of the lines, and damage could mislead that
+//! search. So the reader of each batch also checks the record that follows its last one. A well-formed record is
+//! certain to be found by the search of the batch that it belongs to. It follows by induction that if every batch can
+//! be made, the batches together have parsed each byte of the file once, exactly as one reader from the start would.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -18,14 +18,14 @@ use crate::builder::BatchBuilder;
 use crate::compression::{Codec, Decompressed};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
-use crate::parse::{Format, Parser};
+use crate::parse::{Format, Limit, Parser};
 use crate::window::{Text, Window, sized_buffer};
 
 /// The bytes at either end of a file that make its fingerprint.
 const FINGERPRINT_BYTES: u64 = 64 << 10;
 /// The text from which a compression ratio is estimated.
 const SAMPLE_BYTES: u64 = 8 << 20;
-/// The size of a read where only a record or two are wanted.
+/// The number of bytes that are read where only a record or two are needed.
 const SHORT_READ_BYTES: u64 = 4 << 10;
 
 /// An open regular file that starts like FASTQ or FASTA.
@@ -126,8 +126,9 @@ impl Input {
             let Some(first) = self.format.find_record(&mut window, range.end)? else { return Ok(()) };
             Parser::from_record(Window::new(self.section(range.end, direct.as_mut()), first, buffer), self.format)
         };
-        parser.pack_until(range.end, &mut scratch.builder)?;
-        // In FASTA the parser has stopped at a line with a `>`, which its batch cannot miss.
+        parser.pack(Limit::offset(range.end), &mut scratch.builder, &mut |_| ())?;
+        // FASTA needs no such check: the parser has stopped at a line that starts with `>`, which the next batch's
+        // search cannot miss.
         if self.format == Format::Fastq && !parser.is_at_end()? {
             parser.record(&mut ())?;
         }
@@ -136,6 +137,10 @@ impl Input {
 
     fn section<'a, 'b>(&'a self, wanted_end: u64, direct: Option<&'a mut Reader<'b>>) -> Section<'a, 'b> {
         Section { input: self, wanted_end, direct }
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.name
     }
 
     pub(crate) fn file(&self) -> &File {
@@ -156,7 +161,7 @@ struct Section<'a, 'b> {
 
 impl Text for Section<'_, '_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
-        // Reads shrink towards the wanted end, and grow again in case a long record runs past it.
+        // Each read gets smaller as it nears the wanted end, and larger again if a long record runs past that.
         let useful = self.wanted_end.abs_diff(offset) + SHORT_READ_BYTES;
         let count = useful.min(self.input.size - offset).min(buffer.len() as u64) as usize;
         if let Some(bytes) = self.direct.as_mut().filter(|_| count > 0).and_then(|direct| direct.read(offset)) {

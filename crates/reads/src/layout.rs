@@ -1,23 +1,23 @@
-//! The bytes of a batch, as saved and sent.
+//! The encoding of a batch, as it is saved and sent.
 //!
 //! | Bytes | Content (numbers are little-endian) |
 //! |---|---|
 //! | 8 | XXH3 of all that follows |
-//! | 1, 1 | version; 1 for the last batch of a source, else 0 |
+//! | 1, 1 | version; flags: 1 for the last batch of a source, plus 2 if the batch holds pairs |
 //! | 4, 8 | letters; reads |
 //! | 8, 8 | sizes in bytes of the two tables |
 //! | ceil(letters / 4) | all reads back to back, two bits a letter, those other than ACGT as A |
 //! | 128 | zeros, which kernels may load |
-//! | | *runs*: a pair (length, repeats) for each run of equally long reads |
-//! | | *gaps*: a pair (distance from the last gap's end, length) for each run of letters other than ACGT |
+//! | | *runs*: an entry (length, repeats) for each run of equally long reads |
+//! | | *gaps*: an entry (distance from the last gap's end, length) for each run of letters other than ACGT |
 //!
-//! The pairs are LEB128 numbers. Untrimmed reads thus cost two bits a letter and nothing more.
+//! An entry is two LEB128 numbers. Untrimmed reads thus cost two bits a letter and nothing more.
 
 use thresh_dna::Stretches;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const VERSION: u8 = 1;
-/// No number in a batch is wider, so that no total over a job's batches overflows.
+/// No number in a batch has more bits than this, so that totals over all batches of a job cannot overflow.
 pub const NUMBER_BITS: u32 = 42;
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = 38;
@@ -25,9 +25,10 @@ const HEADER_BYTES: usize = 38;
 /// The fields of a batch.
 pub struct Parts<'a> {
     pub last: bool,
+    pub paired: bool,
     pub bases: u32,
     pub reads: u64,
-    /// With its padding when split from a batch; without when it is to be joined into one.
+    /// The bases. [`Self::split`] returns them with their padding, and [`Self::join`] expects them without it.
     pub packed: &'a [u8],
     pub runs: &'a [u8],
     pub gaps: &'a [u8],
@@ -38,7 +39,7 @@ impl<'a> Parts<'a> {
         let body_bytes = self.packed.len() + Stretches::PADDING + self.runs.len() + self.gaps.len();
         let mut bytes = Vec::with_capacity(HEADER_BYTES + body_bytes);
         bytes.extend([0; CHECKSUM_BYTES]);
-        bytes.extend([VERSION, u8::from(self.last)]);
+        bytes.extend([VERSION, u8::from(self.last) | u8::from(self.paired) << 1]);
         bytes.extend(self.bases.to_le_bytes());
         for number in [self.reads, self.runs.len() as u64, self.gaps.len() as u64] {
             bytes.extend(number.to_le_bytes());
@@ -51,17 +52,19 @@ impl<'a> Parts<'a> {
         bytes
     }
 
-    /// Finds the fields, if the sizes add up. Looks at neither the checksum, the version nor the tables.
+    /// Finds the fields of an encoded batch, if their sizes add up. It does not check the checksum, the version or the
+    /// content of the tables.
     pub fn split(bytes: &'a [u8]) -> Option<Self> {
         let mut rest = bytes.get(CHECKSUM_BYTES..)?;
-        let [_, flag @ (0 | 1)] = take(&mut rest)? else { return None };
+        let [_, flags @ 0..4] = take(&mut rest)? else { return None };
         let bases = u32::from_le_bytes(take(&mut rest)?);
         let reads = u64::from_le_bytes(take(&mut rest)?);
         let runs_bytes = usize::try_from(u64::from_le_bytes(take(&mut rest)?)).ok()?;
         let gaps_bytes = u64::from_le_bytes(take(&mut rest)?);
         let (packed, tables) = rest.split_at_checked(bases.div_ceil(4) as usize + Stretches::PADDING)?;
         let (runs, gaps) = tables.split_at_checked(runs_bytes)?;
-        (gaps.len() as u64 == gaps_bytes).then_some(Self { last: flag == 1, bases, reads, packed, runs, gaps })
+        let (last, paired) = (flags & 1 != 0, flags & 2 != 0);
+        (gaps.len() as u64 == gaps_bytes).then_some(Self { last, paired, bases, reads, packed, runs, gaps })
     }
 }
 
@@ -71,20 +74,20 @@ fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     Some(*head)
 }
 
-/// The checksum that the bytes claim to have.
+/// Returns the checksum that is stored in an encoded batch, without checking it.
 pub fn checksum(mut bytes: &[u8]) -> Option<u64> {
     take(&mut bytes).map(u64::from_le_bytes)
 }
 
-/// The version of the bytes, if they have the checksum that they claim.
+/// Returns the format version of an encoded batch, or `None` if its checksum is wrong.
 pub fn verified_version(bytes: &[u8]) -> Option<u8> {
     let covered = bytes.get(CHECKSUM_BYTES..)?;
     covered.first().copied().filter(|_| checksum(bytes) == Some(xxh3_64(covered)))
 }
 
-/// Appends a pair to a table.
-pub fn push_entry(table: &mut Vec<u8>, pair: [u64; 2]) {
-    for mut number in pair {
+/// Appends an entry to a table.
+pub fn push_entry(table: &mut Vec<u8>, entry: [u64; 2]) {
+    for mut number in entry {
         while number >= 0x80 {
             table.push(number as u8 | 0x80);
             number >>= 7;
@@ -93,7 +96,7 @@ pub fn push_entry(table: &mut Vec<u8>, pair: [u64; 2]) {
     }
 }
 
-/// The pairs of a table. Stops before a malformed one, which is then left in the field.
+/// Iterates over the entries of a table. It stops before a malformed entry, whose bytes then remain in the field.
 pub struct Entries<'a>(pub &'a [u8]);
 
 impl Iterator for Entries<'_> {
@@ -101,9 +104,9 @@ impl Iterator for Entries<'_> {
 
     fn next(&mut self) -> Option<[u64; 2]> {
         let mut rest = self.0;
-        let pair = [take_number(&mut rest)?, take_number(&mut rest)?];
+        let entry = [take_number(&mut rest)?, take_number(&mut rest)?];
         self.0 = rest;
-        Some(pair)
+        Some(entry)
     }
 }
 

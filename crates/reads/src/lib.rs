@@ -1,36 +1,48 @@
-//! From FASTQ and FASTA files to packed batches of reads.
+//! Reads FASTQ and FASTA files into packed batches of reads.
 //!
 //! ```text
 //! file or pipe -> compression -> window -> parse -> builder -> Batch
 //! ```
 //!
-//! Batch `i` of a source holds the records that *start* in bytes `i * B .. (i + 1) * B` of its decompressed text, for
-//! a batch size `B` that the job records. A text of `n` bytes has `max(1, ceil(n / B))` batches, some perhaps empty,
-//! and the last says that it is. So batches depend on the text and on `B` alone: not on compression, threads, or who
-//! reads them. [`Input::read_batch`] makes any one batch of a plain file; [`for_each_batch`] makes all of any source.
+//! A [`Lane`] is one file of single reads, one file of interleaved pairs, or two files of mates. For a batch size `B`
+//! that the job records, batch `i` of a lane holds the records that *start* in bytes `i * B .. (i + 1) * B` of its
+//! first file's decompressed text. With pairs, it holds those whose first mate starts there. A text of `n` bytes has
+//! `max(1, ceil(n / B))` batches. Some may be empty, and the last one is marked.
 //!
-//! The rest is for speed, and changes no batch: `direct` reads past the page cache, `gzip` inflates on several threads,
-//! and `fast_path` and `pack` parse with vector instructions.
+//! Batches therefore depend only on the text and on `B`, and not on compression, on threads, or on who reads them.
+//! [`Lane::for_each_batch`] makes all batches of any lane in one process. [`Input::read_batch`] makes any one batch of
+//! an uncompressed file of single reads.
+//!
+//! The remaining modules are there for speed and change no batch: `direct` bypasses the page cache, `gzip` inflates on
+//! several threads, and `fast_path` and `pack` parse with vector instructions.
 
 mod batch;
 mod builder;
 mod compression;
+mod cut;
 mod direct;
 mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;
 mod gzip;
 mod input;
+mod lane;
 mod layout;
+mod names;
 mod pack;
 mod parse;
+mod read;
+mod read_ahead;
 mod stream;
 mod summary;
 mod window;
 
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
-pub use error::{Cause, Damage, InputError, Place};
+pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use input::{Input, Scratch};
-pub use stream::{for_each_batch, for_each_batch_of, for_each_batch_watched, for_each_record, for_each_record_of};
+pub use lane::{Lane, ReadFiles, Stream, share_read_names};
+pub use names::mate_file_names;
+pub use read::{PackedRead, PackedReads};
+pub use stream::{PARALLEL_GZIP_THREADS, for_each_batch, for_each_batch_of, for_each_record, for_each_record_of};
 pub use summary::Summary;

@@ -6,11 +6,9 @@
 
 use crate::builder::BatchBuilder;
 use crate::error::{Cause, Damage, Place};
+use crate::names::{MAX_HEADER_BYTES, name_in};
 use crate::pack::is_letter;
 use crate::window::{Text, Then, Window};
-
-/// Longer header lines are cut, so that a file without line breaks cannot fill the memory.
-const MAX_HEADER_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -19,7 +17,8 @@ pub enum Format {
 }
 
 impl Format {
-    /// Tells by the first line that is not blank, and leaves the window there. An empty text passes for FASTQ.
+    /// Detects the format from the first line that is not blank, and leaves the window at that line. An empty text
+    /// counts as FASTQ.
     pub fn detect(window: &mut Window<impl Text>) -> Result<Self, Cause> {
         if window.peek(4)?.starts_with(b"BAM\x01") {
             return Err(Cause::Unsupported { format: "BAM", command: "samtools fastq" });
@@ -40,7 +39,7 @@ impl Format {
     /// three lines that start with `@`, with something else, and with `+`. Every well-formed record passes. Between
     /// two of them nothing else does: only qualities start with `@`, and they are followed by blank lines and an `@`.
     pub fn find_record(self, window: &mut Window<impl Text>, limit: u64) -> Result<Option<u64>, Cause> {
-        // The offsets of the two lines before this one, where they start with `@` in time.
+        // The offsets of the two lines before this one, for those that start with `@` and lie before `limit`.
         let mut headers = [None, None];
         loop {
             window.skip_line(if headers == [None, None] { limit } else { u64::MAX })?;
@@ -92,11 +91,30 @@ fn check_letters(letters: &[u8]) -> Result<(), Damage> {
     letters.iter().find(|byte| !is_letter(byte)).map_or(Ok(()), |&byte| Err(Damage::NotALetter(byte)))
 }
 
+/// Where packing stops.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    offset: u64,
+    reads: u64,
+}
+
+impl Limit {
+    /// Stops before the first record that starts at or after this offset of the text.
+    pub fn offset(offset: u64) -> Self {
+        Self { offset, reads: u64::MAX }
+    }
+
+    /// Stops when the builder holds this many reads.
+    pub fn reads(reads: u64) -> Self {
+        Self { offset: u64::MAX, reads }
+    }
+}
+
 /// Reads records. Between calls, its window is at the start of one or at the end of the text.
 pub struct Parser<'a, T> {
     window: Window<'a, T>,
     format: Format,
-    /// Of the current record.
+    /// The header line of the current record.
     header: Vec<u8>,
     record_offset: u64,
     /// The records before the current one, if the parser has seen them all.
@@ -104,13 +122,13 @@ pub struct Parser<'a, T> {
 }
 
 impl<'a, T: Text> Parser<'a, T> {
-    /// For a window at the start of its text.
+    /// Makes a parser for a window that is at the start of its text.
     pub fn from_start(mut window: Window<'a, T>) -> Result<Self, Cause> {
         let format = Format::detect(&mut window)?;
         Ok(Self { records_before: Some(0), ..Self::from_record(window, format) })
     }
 
-    /// For a window at the start of some record.
+    /// Makes a parser for a window that is at the start of a record in the middle of its text.
     pub fn from_record(window: Window<'a, T>, format: Format) -> Self {
         Self { window, format, header: Vec::new(), record_offset: 0, records_before: None }
     }
@@ -125,29 +143,41 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// The first word in the header of the record that [`Self::record`] last read.
     pub fn name(&self) -> &[u8] {
-        self.header.get(1..).and_then(|header| header.split(u8::is_ascii_whitespace).next()).unwrap_or_default()
+        name_in(self.header.get(1..).unwrap_or_default())
     }
 
-    /// Packs the records that start before `limit`.
-    pub fn pack_until(&mut self, limit: u64, builder: &mut BatchBuilder) -> Result<(), Cause> {
-        while self.offset() < limit && !self.is_at_end()? {
+    /// Packs records until `limit` is reached or the text ends. Passes each one's header line, without its `@` or `>`,
+    /// to `on_header`.
+    pub fn pack(
+        &mut self,
+        limit: Limit,
+        builder: &mut BatchBuilder,
+        on_header: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Cause> {
+        while self.offset() < limit.offset && builder.reads() < limit.reads && !self.is_at_end()? {
             self.record(builder)?;
             builder.end_read();
+            on_header(self.header.get(1..).unwrap_or_default());
             #[cfg(target_arch = "x86_64")]
-            self.pack_quickly(limit, builder)?;
+            self.pack_quickly(limit, builder, on_header)?;
         }
         Ok(())
     }
 
     /// Packs as many records as the fast path will take.
     #[cfg(target_arch = "x86_64")]
-    fn pack_quickly(&mut self, limit: u64, builder: &mut BatchBuilder) -> Result<(), Cause> {
-        let (limit, reads_before) = (limit.saturating_sub(self.offset()) as usize, builder.reads());
+    fn pack_quickly(
+        &mut self,
+        limit: Limit,
+        builder: &mut BatchBuilder,
+        on_header: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Cause> {
+        let (bytes, reads_before) = (limit.offset.saturating_sub(self.offset()) as usize, builder.reads());
         let text = self.window.peek(0)?;
         let fits = builder.bases() + text.len() <= BatchBuilder::MAX_BASES;
         if self.format == Format::Fastq && fits && crate::pack::avx2::is_available() {
             // SAFETY: the CPU has the features that the function is compiled for.
-            let taken = unsafe { crate::fast_path::pack_records(text, limit, builder) };
+            let taken = unsafe { crate::fast_path::pack_records(text, bytes, limit.reads, builder, on_header) };
             self.window.consume(taken);
             self.count_records(builder.reads() - reads_before);
         }

@@ -13,6 +13,8 @@ const EXACT: usize = 512;
 pub struct Summary {
     /// Records, empty ones included.
     pub reads: u64,
+    /// Pairs among those reads. Each counts as two reads.
+    pub pairs: u64,
     /// Letters, those other than ACGT included.
     pub bases: u64,
     short: BTreeMap<u16, u64>,
@@ -24,6 +26,7 @@ impl Summary {
     /// Adds another's totals.
     pub fn merge(&mut self, other: &Self) {
         self.reads += other.reads;
+        self.pairs += other.pairs;
         self.bases += other.bases;
         self.long_count += other.long_count;
         self.long_bases += other.long_bases;
@@ -48,8 +51,8 @@ pub(crate) struct SummaryBuilder {
 }
 
 impl SummaryBuilder {
-    pub fn new(reads: u64, bases: u64) -> Self {
-        Self { short: [0; EXACT + 1], summary: Summary { reads, bases, ..Summary::default() } }
+    pub fn new(reads: u64, pairs: u64, bases: u64) -> Self {
+        Self { short: [0; EXACT + 1], summary: Summary { reads, pairs, bases, ..Summary::default() } }
     }
 
     pub fn add_stretch(&mut self, length: u32) {

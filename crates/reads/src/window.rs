@@ -13,6 +13,12 @@ pub trait Text {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause>;
 }
 
+impl<T: Text + ?Sized> Text for Box<T> {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        (**self).read(offset, buffer)
+    }
+}
+
 /// What a piece of a line is followed by.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Then {

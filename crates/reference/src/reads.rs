@@ -1,9 +1,7 @@
 //! All the reads of a job, packed in memory.
 
-use std::path::PathBuf;
-
 use parking_lot::Mutex;
-use thresh_reads::{Batch, BatchBuilder, InputError, Summary, for_each_batch};
+use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary};
 
 /// A batch is one thread's task, and all its k-mers are held at once.
 const BATCH_BASES: usize = 1 << 20;
@@ -28,19 +26,38 @@ impl Reads {
         Self::from_batches(batches)
     }
 
+    /// Takes each item as one pair, with both mates as they were sequenced.
+    pub fn from_pairs(pairs: impl IntoIterator<Item = [impl AsRef<[u8]>; 2]>) -> Self {
+        let (mut batches, mut builder) = (Vec::new(), BatchBuilder::default());
+        for pair in pairs {
+            pair.iter().for_each(|read| builder.push(read.as_ref()));
+            if builder.bases() >= BATCH_BASES {
+                batches.push(builder.finish_pairs(false));
+            }
+        }
+        batches.push(builder.finish_pairs(true));
+        Self::from_batches(batches)
+    }
+
     /// Reads FASTQ and FASTA files, plain or compressed.
-    pub fn from_files(paths: &[PathBuf]) -> Result<Self, InputError> {
+    pub fn from_files(lanes: &[ReadFiles]) -> Result<Self, InputError> {
         let batches = Mutex::new(Vec::new());
-        for path in paths {
-            for_each_batch(path, 2 * BATCH_BASES as u64, rayon::current_num_threads(), |_, batch| {
-                batches.lock().push(batch);
-                Ok::<_, InputError>(())
-            })?;
+        for lane in lanes {
+            lane.for_each_batch(
+                2 * BATCH_BASES as u64,
+                rayon::current_num_threads(),
+                || (),
+                |_, batch| {
+                    batches.lock().push(batch);
+                    Ok::<_, InputError>(())
+                },
+            )?;
         }
         Ok(Self::from_batches(batches.into_inner()))
     }
 
-    fn from_batches(batches: Vec<Batch>) -> Self {
+    /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
+    pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
         Self { batches, summary }

@@ -119,7 +119,7 @@ fn a_reader_that_starts_again_shows_that_it_is_not_stuck() {
         let (mut file, rereads) = (tempfile::NamedTempFile::new().unwrap(), AtomicU64::new(0));
         file.write_all(content).unwrap();
         let note = || _ = rereads.fetch_add(1, Relaxed);
-        let read = crate::for_each_batch_watched(&file, 8 << 20, 4, note, |_, _| Ok::<_, crate::InputError>(()));
+        let read = crate::Lane::Single(&file).for_each_batch(8 << 20, 4, note, |_, _| Ok::<_, crate::InputError>(()));
         (read.is_ok(), rereads.into_inner())
     };
     assert_eq!(rereads_of(&content), (true, 0));

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use thresh_dna::{LETTERS, Stretches};
-use thresh_reads::{Batch, BatchBuilder, CorruptBatch, Summary};
+use thresh_reads::{Batch, BatchBuilder, CorruptBatch, PackedRead, Summary};
 
 use crate::texts::{folded, pick, read};
 
@@ -17,6 +17,8 @@ pub fn assert_holds(batch: &Batch, reads: &[Vec<u8>]) {
         stretches.spans.iter().map(|span| span.clone().map(letter).collect()).collect::<Vec<Vec<_>>>(),
         expected
     );
+    let runs_of = |read: PackedRead| read.stretches().map(|run| read.letters()[run].to_vec()).collect::<Vec<_>>();
+    assert_eq!(batch.packed_reads().flat_map(runs_of).collect::<Vec<_>>(), expected);
     let summary = batch.summary();
     assert_eq!((summary.reads, summary.bases), (reads.len() as u64, reads.concat().len() as u64));
     assert!(stretches.packed.len() >= summary.bases.div_ceil(4) as usize + Stretches::PADDING);
@@ -38,6 +40,27 @@ fn reads_stretches_and_totals_survive_encoding() {
         let mut merged = Summary::default();
         reads.chunks(7).for_each(|some| merged.merge(&Batch::from_reads(some, false).summary()));
         assert_eq!(merged, batch.summary());
+    }
+}
+
+#[test]
+fn pairs_keep_their_mates_and_can_be_cut_short_in_place() {
+    for seed in 0..300 {
+        let random = &mut Rng::with_seed(seed);
+        let pairs: Vec<_> = (0..seed % 20).map(|_| [folded(&read(random)), folded(&read(random))]).collect();
+        let batch = Batch::decode(Batch::from_pairs(pairs.clone(), false).bytes().clone()).unwrap();
+        assert_eq!(batch.pairs().map(|pair| pair.map(|read| read.letters())).collect::<Vec<_>>(), pairs);
+        assert_eq!((batch.is_paired(), batch.summary().pairs), (true, pairs.len() as u64));
+        assert_eq!(Batch::from_reads(pairs.concat(), false).pairs().count(), 0);
+
+        let (mut builder, mut kept) = (BatchBuilder::default(), pairs.concat());
+        for (read, letters) in batch.packed_reads().zip(&mut kept) {
+            let length = random.usize(..200);
+            letters.truncate(length);
+            assert_eq!(read.truncated(length).has_unknown(), letters.contains(&b'N'));
+            builder.push_read(read.truncated(length));
+        }
+        assert_eq!(builder.finish(true), Batch::from_reads(kept, true));
     }
 }
 
@@ -68,5 +91,6 @@ fn every_flipped_bit_and_every_cut_is_caught() {
 #[test]
 fn the_format_is_pinned_and_takes_two_bits_a_base() {
     assert_eq!(Batch::from_reads(["ACGTNNacgt", "", "GATTACA"], true).digest(), 0x2b804d7033b6b8b7);
+    assert_eq!(Batch::from_pairs([["ACGTNNacgt", "GATTACA"]], true).digest(), 0x51c576fa2f43c207);
     assert_eq!(Batch::from_reads(vec![[b'C'; 150]; 1000], false).bytes().len(), 150 * 1000 / 4 + 170);
 }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod mutations;
+mod pairs;
 mod refusals;
 mod sources;
 mod texts;

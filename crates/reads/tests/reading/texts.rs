@@ -28,6 +28,10 @@ pub fn read(random: &mut Rng) -> Vec<u8> {
 impl Sample {
     /// FASTQ or FASTA with all that is awkward yet allowed, `blank_lines` only on request.
     pub fn new(random: &mut Rng, records: usize, blank_lines: bool) -> Self {
+        Self::with_names(random, records, blank_lines, |number| format!("r{number}"))
+    }
+
+    pub fn with_names(random: &mut Rng, records: usize, blank_lines: bool, name: impl Fn(usize) -> String) -> Self {
         let (fastq, ending) = (random.u8(..3) > 0, if random.u8(..4) == 0 { "\r\n" } else { "\n" }.as_bytes());
         let Self { mut text, records: mut placed } = Self::default();
         for number in 0..records {
@@ -37,7 +41,7 @@ impl Sample {
             let (letters, comment_bytes) = (read(random), random.usize(..80));
             let marker = if fastq { '@' } else { '>' };
             let mut lines =
-                vec![[format!("{marker}r{number} ").into(), pick(random, b"@+> \tA", comment_bytes)].concat()];
+                vec![[format!("{marker}{} ", name(number)).into(), pick(random, b"@+> \tA", comment_bytes)].concat()];
             if fastq {
                 let separator = if random.u8(..8) == 0 { format!("+r{number}") } else { "+".into() };
                 lines.extend([letters.clone(), separator.into(), pick(random, b"@+>AF", letters.len())]);
@@ -123,7 +127,7 @@ pub type Outcome = Result<Vec<Batch>, InputError>;
 type Deliver<'a> = &'a (dyn Fn(u64, Batch) -> Result<(), InputError> + Sync);
 
 /// Also checks that each ordinal comes once, and the last batch last and only on success.
-fn gather(run: impl FnOnce(Deliver) -> Result<u64, InputError>) -> Outcome {
+pub fn gather(run: impl FnOnce(Deliver) -> Result<u64, InputError>) -> Outcome {
     let delivered = Mutex::new(Vec::new());
     let count = run(&|ordinal, batch| {
         delivered.lock().push((ordinal, batch));

@@ -1,0 +1,163 @@
+//! Cuts texts that are read from their start into batches, and checks that mates belong together.
+//!
+//! Several threads may ask one [`Cutter`] for the next batch. They take turns at each text, in the order of the
+//! batches. With two texts, one thread can parse the first mates of a batch while another is still parsing the second
+//! mates of the batch before.
+
+use parking_lot::Mutex;
+
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::error::{Cause, InputError, MateError};
+use crate::lane::Lane;
+use crate::names::{name_in, template_name};
+use crate::parse::{Limit, Parser};
+use crate::window::Text;
+
+/// The texts of a lane, and how far they have been cut.
+pub(crate) struct Cutter<'a, T> {
+    names: Lane<&'a str>,
+    batch_bytes: u64,
+    first: Mutex<Cursor<'a, T>>,
+    second: Option<Mutex<Cursor<'a, T>>>,
+}
+
+struct Cursor<'a, T> {
+    parser: Parser<'a, T>,
+    /// The ordinal of the next batch. It is `None` after the last batch and after an error.
+    next: Option<u64>,
+    records: u64,
+}
+
+/// Memory that one thread reuses from batch to batch.
+#[derive(Default)]
+pub(crate) struct CutBuffers {
+    builder: BatchBuilder,
+    /// The names of the reads in the first text, each followed by a line feed.
+    names: Vec<u8>,
+}
+
+impl<'a, T: Text> Cutter<'a, T> {
+    /// Takes each text's name and a parser at its start.
+    pub fn new(texts: Lane<(&'a str, Parser<'a, T>)>, batch_bytes: u64) -> Self {
+        let mut cursors = Vec::new();
+        let names = texts.map(|(name, parser)| {
+            cursors.insert(0, Mutex::new(Cursor { parser, next: Some(0), records: 0 }));
+            name
+        });
+        Self { names, batch_bytes, first: cursors.pop().expect("a lane has a text"), second: cursors.pop() }
+    }
+
+    /// Returns the next batch with its ordinal, or `None` if the last has been made or any has failed.
+    pub fn next(&self, buffers: &mut CutBuffers) -> Result<Option<(u64, Batch)>, InputError> {
+        let mut first = self.first.lock();
+        let Some(ordinal) = first.next.take() else { return Ok(None) };
+        let records_before = first.records;
+        let is_last =
+            self.pack_first(&mut first, ordinal, buffers).map_err(|cause| cause.in_file(self.names.first()))?;
+        first.next = (!is_last).then_some(ordinal + 1);
+        let Some(second) = &self.second else {
+            if !self.names.has_pairs() {
+                return Ok(Some((ordinal, buffers.builder.finish(is_last))));
+            }
+            check_neighbours(&buffers.names, records_before)
+                .map_err(|error| self.refuse(error))
+                .inspect_err(|_| first.next = None)?;
+            return Ok(Some((ordinal, buffers.builder.finish_pairs(is_last))));
+        };
+
+        // The second text is locked before the first is released, so that threads reach both in the same order.
+        let mut second = second.lock();
+        drop(first);
+        if second.next.take().is_none() {
+            return Ok(None);
+        }
+        let firsts = buffers.builder.finish(false);
+        self.pack_second(&mut second, &firsts, is_last, buffers)?;
+        second.next = Some(ordinal + 1);
+        drop(second);
+
+        let seconds = buffers.builder.finish(false);
+        for (first, second) in firsts.packed_reads().zip(seconds.packed_reads()) {
+            buffers.builder.push_read(first);
+            buffers.builder.push_read(second);
+        }
+        if buffers.builder.bases() > BatchBuilder::MAX_BASES {
+            return Err(self.refuse(MateError::TooLong));
+        }
+        Ok(Some((ordinal, buffers.builder.finish_pairs(is_last))))
+    }
+
+    /// Packs a batch's records from the first text, and returns whether the text ends with them.
+    fn pack_first(&self, cursor: &mut Cursor<T>, ordinal: u64, buffers: &mut CutBuffers) -> Result<bool, Cause> {
+        let (CutBuffers { builder, names }, parser) = (buffers, &mut cursor.parser);
+        let end = (ordinal + 1) * self.batch_bytes;
+        names.clear();
+        let mut note_name = |header: &[u8]| {
+            names.extend_from_slice(name_in(header));
+            names.push(b'\n');
+        };
+        if self.names.has_pairs() {
+            parser.pack(Limit::offset(end), builder, &mut note_name)?;
+        } else {
+            parser.pack(Limit::offset(end), builder, &mut |_| ())?;
+        }
+        if matches!(self.names, Lane::Interleaved(_)) {
+            parser.pack(Limit::reads(builder.reads().next_multiple_of(2)), builder, &mut note_name)?;
+        }
+        cursor.records += builder.reads();
+        Ok(parser.offset() <= end && parser.is_at_end()?)
+    }
+
+    /// Packs the mates of `firsts` from the second text.
+    fn pack_second(
+        &self,
+        cursor: &mut Cursor<T>,
+        firsts: &Batch,
+        is_last: bool,
+        buffers: &mut CutBuffers,
+    ) -> Result<(), InputError> {
+        let in_second = |cause: Cause| cause.in_file(self.names.second().expect("there is a second text"));
+        let (mut names, mut mismatch, records) = (lines(&buffers.names), None, &mut cursor.records);
+        let mut compare = |header: &[u8]| {
+            *records += 1;
+            let pair = [names.next().expect("there is a name for each first mate"), name_in(header)];
+            if template_name(pair[0]) != template_name(pair[1]) {
+                mismatch
+                    .get_or_insert_with(|| MateError::OutOfStep { record: *records, names: Some(pair.map(quoted)) });
+            }
+        };
+        let packed = cursor.parser.pack(Limit::reads(firsts.read_count()), &mut buffers.builder, &mut compare);
+        packed.map_err(in_second)?;
+        let is_short = buffers.builder.reads() < firsts.read_count();
+        if mismatch.is_none() && (is_short || is_last && !cursor.parser.is_at_end().map_err(in_second)?) {
+            mismatch = Some(MateError::Unequal { records: cursor.records, is_first_shorter: !is_short });
+        }
+        mismatch.map_or(Ok(()), |error| Err(self.refuse(error)))
+    }
+
+    fn refuse(&self, error: MateError) -> InputError {
+        Cause::Mates(error).in_file(&self.names.to_string())
+    }
+}
+
+/// Checks that the names of an interleaved text come in pairs.
+fn check_neighbours(names: &[u8], records_before: u64) -> Result<(), MateError> {
+    let (mut names, mut record) = (lines(names), records_before + 1);
+    while let Some(first) = names.next() {
+        let second = names.next().ok_or(MateError::Odd { records: record })?;
+        if template_name(first) != template_name(second) {
+            return Err(MateError::NotInterleaved { record, names: Some([first, second].map(quoted)) });
+        }
+        record += 2;
+    }
+    Ok(())
+}
+
+fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memchr::memchr_iter(b'\n', text).scan(0, |start, end| Some(&text[std::mem::replace(start, end + 1)..end]))
+}
+
+fn quoted(name: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(&name[..name.len().min(100)]))
+}

@@ -1,0 +1,144 @@
+//! A lane: one file of single reads, one file of interleaved pairs, or two files of mates.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Cause, InputError};
+use crate::names::template_name;
+use crate::read_ahead::ReadAhead;
+use crate::stream::for_each_record;
+
+/// The files, or the streams, that are read together as one source of batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane<T> {
+    /// Reads without mates.
+    Single(T),
+    /// Pairs, with each first mate followed by its second.
+    Interleaved(T),
+    /// The first mates and the second mates, in the same order.
+    Paired(T, T),
+}
+
+/// A lane given by its paths.
+pub type ReadFiles = Lane<PathBuf>;
+
+impl<T> Lane<T> {
+    /// Returns the lane's one or two files.
+    pub fn files(&self) -> impl Iterator<Item = &T> {
+        std::iter::once(self.first()).chain(self.second())
+    }
+
+    /// Returns the only file, or that of the first mates. Its text decides where batches begin.
+    pub fn first(&self) -> &T {
+        let (Self::Single(first) | Self::Interleaved(first) | Self::Paired(first, _)) = self;
+        first
+    }
+
+    /// Returns the file of the second mates, if they have one of their own.
+    pub fn second(&self) -> Option<&T> {
+        if let Self::Paired(_, second) = self { Some(second) } else { None }
+    }
+
+    /// Whether the lane holds pairs.
+    pub fn has_pairs(&self) -> bool {
+        !matches!(self, Self::Single(_))
+    }
+
+    /// Borrows the files.
+    pub fn as_ref(&self) -> Lane<&T> {
+        match self {
+            Self::Single(file) => Lane::Single(file),
+            Self::Interleaved(file) => Lane::Interleaved(file),
+            Self::Paired(first, second) => Lane::Paired(first, second),
+        }
+    }
+
+    /// Converts each file, in order.
+    pub fn map<U>(self, mut convert: impl FnMut(T) -> U) -> Lane<U> {
+        let Ok(lane) = self.try_map(|file| Ok::<_, std::convert::Infallible>(convert(file)));
+        lane
+    }
+
+    /// Converts each file, in order, and stops at the first failure.
+    pub fn try_map<U, E>(self, mut convert: impl FnMut(T) -> Result<U, E>) -> Result<Lane<U>, E> {
+        Ok(match self {
+            Self::Single(file) => Lane::Single(convert(file)?),
+            Self::Interleaved(file) => Lane::Interleaved(convert(file)?),
+            Self::Paired(first, second) => Lane::Paired(convert(first)?, convert(second)?),
+        })
+    }
+}
+
+impl<T: AsRef<Path>> fmt::Display for Lane<T> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}", self.first().as_ref().display())?;
+        self.second().map_or(Ok(()), |second| write!(out, " and {}", second.as_ref().display()))
+    }
+}
+
+/// A file or a pipe that is read once, from its start.
+pub struct Stream<'a> {
+    /// What errors call it.
+    pub name: String,
+    /// Its bytes, which may be compressed.
+    pub reader: Box<dyn BufRead + Send + 'a>,
+}
+
+impl<'a> Stream<'a> {
+    /// Names a reader.
+    pub fn new(name: impl Into<String>, reader: impl BufRead + Send + 'a) -> Self {
+        Self { name: name.into(), reader: Box::new(reader) }
+    }
+
+    /// Waits for the first byte, and returns whether the stream ends without one.
+    pub fn is_empty(&mut self) -> io::Result<bool> {
+        Ok(self.reader.fill_buf()?.is_empty())
+    }
+}
+
+impl<T: AsRef<Path>> Lane<T> {
+    /// Opens the files or pipes, to be cut into batches of `batch_bytes` of text. Two pipes may have one writer.
+    pub fn open(&self, batch_bytes: u64) -> Result<Lane<Stream<'static>>, InputError> {
+        // While a batch is taken from one pipe, its mates collect in the other, and they may be longer reads.
+        let most_ahead = batch_bytes.saturating_mul(8).saturating_add(32 << 20) as usize;
+        self.as_ref().try_map(|path| {
+            let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
+            let unreadable = |error| Cause::from(error).in_file(&name);
+            Ok(if self.second().is_some() && !path.metadata().map_err(unreadable)?.is_file() {
+                Stream::new(name, ReadAhead::open(path.to_owned(), most_ahead))
+            } else {
+                Stream::new(&name, BufReader::new(File::open(path).map_err(unreadable)?))
+            })
+        })
+    }
+}
+
+/// Returns whether two regular files hold each other's mates, judging by the read names at their starts.
+///
+/// One shared name is enough, wherever it stands. Mates that are out of step are thus still taken for mates, and are
+/// refused when they are read, instead of being assembled as single reads unnoticed.
+pub fn share_read_names(first: &Path, second: &Path) -> bool {
+    const RECORDS: usize = 2000;
+    struct Stop;
+    impl From<InputError> for Stop {
+        fn from(_: InputError) -> Self {
+            Self
+        }
+    }
+    let names = |path| {
+        let (mut names, mut records) = (HashSet::new(), 0);
+        // Damage only ends the sample early. It is reported when the file is read.
+        let _ = for_each_record(path, |name, _| {
+            names.insert(template_name(name.as_bytes()).to_vec());
+            records += 1;
+            if records < RECORDS { Ok(()) } else { Err(Stop) }
+        });
+        names
+    };
+    !names(first).is_disjoint(&names(second))
+}

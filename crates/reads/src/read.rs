@@ -1,0 +1,160 @@
+//! One read of a batch, viewed in place.
+
+use std::iter;
+use std::ops::Range;
+
+use thresh_dna::LETTERS;
+
+use crate::layout::{Entries, Parts};
+
+/// A read as it lies in its batch, at two bits a base. Making or copying one allocates nothing.
+///
+/// Letters other than ACGT are called unknown. They are packed as A, and [`Self::unknown`] says where they are.
+#[derive(Clone, Copy)]
+pub struct PackedRead<'a> {
+    packed: &'a [u8],
+    start: u32,
+    end: u32,
+    /// The batch's runs of unknown letters, from the first one that ends after `start`.
+    gaps: Gaps<'a>,
+}
+
+impl<'a> PackedRead<'a> {
+    /// The number of letters, unknown ones included.
+    #[inline]
+    pub fn len(&self) -> usize {
+        (self.end - self.start) as usize
+    }
+
+    /// Whether the read has no letters at all.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.start == self.end
+    }
+
+    /// The packed bases of the whole batch, followed by [`thresh_dna::Stretches::PADDING`] bytes.
+    #[inline]
+    pub fn packed(&self) -> &'a [u8] {
+        self.packed
+    }
+
+    /// The positions of this read's bases within [`Self::packed`].
+    #[inline]
+    pub fn span(&self) -> Range<u32> {
+        self.start..self.end
+    }
+
+    /// The base at a position of the read: 0, 1, 2 or 3 for A, C, G or T.
+    #[inline]
+    pub fn base(&self, at: usize) -> u8 {
+        debug_assert!(at < self.len());
+        let at = self.start as usize + at;
+        self.packed[at / 4] >> (at % 4 * 2) & 3
+    }
+
+    /// The 32 bases from position `at` on, the first in the lowest bits. Bits beyond the read's end are zero.
+    /// `at` must be less than the read's length.
+    #[inline]
+    pub fn word(&self, at: usize) -> u64 {
+        let (position, count) = (self.start as usize + at, (self.len() - at).min(32));
+        let bytes = self.packed[position / 4..].first_chunk().expect("the bases are followed by padding");
+        (u128::from_le_bytes(*bytes) >> (position % 4 * 2)) as u64 & u64::MAX >> (64 - 2 * count)
+    }
+
+    /// Whether any letter is not ACGT.
+    #[inline]
+    pub fn has_unknown(&self) -> bool {
+        self.gaps.start < self.end && !self.is_empty()
+    }
+
+    /// The runs of letters other than ACGT, as ascending positions in the read.
+    pub fn unknown(&self) -> impl Iterator<Item = Range<usize>> + use<'a> {
+        let Self { start, end, gaps, .. } = *self;
+        let within = gaps.take_while(move |gap| gap.start < end && start < end);
+        within.map(move |gap| (gap.start.max(start) - start) as usize..(gap.end.min(end) - start) as usize)
+    }
+
+    /// The runs of ACGT, as ascending positions in the read. None is empty.
+    pub fn stretches(&self) -> impl Iterator<Item = Range<usize>> + use<'a> {
+        let gaps = self.unknown().chain(iter::once(self.len()..self.len()));
+        gaps.scan(0, |start, gap| Some(std::mem::replace(start, gap.end)..gap.start)).filter(|run| !run.is_empty())
+    }
+
+    /// The first `length` letters of the read, or all of it if it is shorter.
+    #[inline]
+    pub fn truncated(self, length: usize) -> Self {
+        Self { end: self.start + length.min(self.len()) as u32, ..self }
+    }
+
+    /// Spells the read in upper case, with N for every unknown letter.
+    pub fn letters(&self) -> Vec<u8> {
+        let mut letters: Vec<u8> = (0..self.len()).map(|at| LETTERS[usize::from(self.base(at))]).collect();
+        self.unknown().for_each(|run| letters[run].fill(b'N'));
+        letters
+    }
+}
+
+/// A batch's runs of letters other than ACGT, as positions in the batch. A run may span several reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Gaps<'a> {
+    /// The next run. Both bounds are `u32::MAX`, which lies beyond every read, once there are no more.
+    start: u32,
+    end: u32,
+    rest: &'a [u8],
+}
+
+impl<'a> Gaps<'a> {
+    pub fn new(table: &'a [u8]) -> Self {
+        let mut gaps = Self { start: 0, end: 0, rest: table };
+        gaps.next();
+        gaps
+    }
+}
+
+impl Iterator for Gaps<'_> {
+    type Item = Range<u32>;
+
+    fn next(&mut self) -> Option<Range<u32>> {
+        let (gap, mut entries) = (self.start..self.end, Entries(self.rest));
+        (self.start, self.end) = match entries.next() {
+            Some([distance, length]) => (self.end + distance as u32, self.end + (distance + length) as u32),
+            None => (u32::MAX, u32::MAX),
+        };
+        self.rest = entries.0;
+        (gap.start != u32::MAX).then_some(gap)
+    }
+}
+
+/// The reads of a batch, in order.
+pub struct PackedReads<'a> {
+    /// The read that was returned last.
+    read: PackedRead<'a>,
+    runs: Entries<'a>,
+    /// The length of the reads in the current run of equally long ones, and how many of them are left.
+    length: u32,
+    repeats: u64,
+}
+
+impl<'a> PackedReads<'a> {
+    pub(crate) fn new(parts: &Parts<'a>) -> Self {
+        let read = PackedRead { packed: parts.packed, start: 0, end: 0, gaps: Gaps::new(parts.gaps) };
+        Self { read, runs: Entries(parts.runs), length: 0, repeats: 0 }
+    }
+}
+
+impl<'a> Iterator for PackedReads<'a> {
+    type Item = PackedRead<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<PackedRead<'a>> {
+        while self.repeats == 0 {
+            let [length, repeats] = self.runs.next()?;
+            (self.length, self.repeats) = (length as u32, repeats);
+        }
+        self.repeats -= 1;
+        let read = &mut self.read;
+        (read.start, read.end) = (read.end, read.end + self.length);
+        while read.gaps.end <= read.start && read.gaps.next().is_some() {}
+        Some(*read)
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads a pipe on a thread of its own, into a bounded queue.
+//!
+//! One program often writes both mates' pipes in turn, as `samtools fastq -1 a -2 b` does. It blocks as soon as either
+//! pipe is full, so a reader that takes megabytes from one pipe before it turns to the other would wait for ever.
+//! Opening a named pipe blocks in the same way. Each of the two pipes is therefore opened and drained by its own thread.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, BufRead, Cursor, Read};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+
+const READ_BYTES: usize = 64 << 10;
+
+/// The bytes of a pipe. If it is dropped early, its thread ends as soon as the pipe lets it.
+pub(crate) struct ReadAhead {
+    shared: Arc<(Mutex<Queue>, Condvar)>,
+    current: Cursor<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    blocks: VecDeque<Vec<u8>>,
+    bytes: usize,
+    /// How the pipe ended, once it has.
+    end: Option<io::Result<()>>,
+    is_abandoned: bool,
+}
+
+impl ReadAhead {
+    /// Starts to read `path`, at most about `most_bytes` ahead. A failure to open it is reported by the first read.
+    pub fn open(path: PathBuf, most_bytes: usize) -> Self {
+        let shared = Arc::new((Mutex::new(Queue::default()), Condvar::new()));
+        let reader = Self { shared: shared.clone(), current: Cursor::default() };
+        std::thread::spawn(move || {
+            let end = File::open(path).and_then(|file| drain(file, &shared, most_bytes));
+            shared.0.lock().end = Some(end);
+            shared.1.notify_all();
+        });
+        reader
+    }
+}
+
+fn drain(mut file: File, (queue, changed): &(Mutex<Queue>, Condvar), most_bytes: usize) -> io::Result<()> {
+    let mut buffer = vec![0; READ_BYTES];
+    loop {
+        let block = match file.read(&mut buffer) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            count => buffer[..count?].to_vec(),
+        };
+        let mut queue = queue.lock();
+        changed.wait_while(&mut queue, |queue| queue.bytes >= most_bytes && !queue.is_abandoned);
+        if block.is_empty() || queue.is_abandoned {
+            return Ok(());
+        }
+        queue.bytes += block.len();
+        queue.blocks.push_back(block);
+        changed.notify_all();
+    }
+}
+
+impl BufRead for ReadAhead {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.current.fill_buf()?.is_empty() {
+            let (mut queue, changed) = (self.shared.0.lock(), &self.shared.1);
+            changed.wait_while(&mut queue, |queue| queue.blocks.is_empty() && queue.end.is_none());
+            if let Some(block) = queue.blocks.pop_front() {
+                queue.bytes -= block.len();
+                self.current = Cursor::new(block);
+                changed.notify_all();
+            } else if let Some(Err(error)) = &queue.end {
+                return Err(io::Error::new(error.kind(), error.to_string()));
+            }
+        }
+        self.current.fill_buf()
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.current.consume(count);
+    }
+}
+
+impl Read for ReadAhead {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?;
+        self.current.read(buffer)
+    }
+}
+
+impl Drop for ReadAhead {
+    fn drop(&mut self) {
+        self.shared.0.lock().is_abandoned = true;
+        self.shared.1.notify_all();
+    }
+}

@@ -1,0 +1,105 @@
+//! Lanes of pairs give the batches of the definition, and mates that do not belong together are refused.
+
+use std::fs::File;
+use std::io::Write;
+
+use fastrand::Rng;
+use thresh_reads::{Batch, Cause, InputError, Lane, MateError, share_read_names};
+
+use crate::texts::*;
+
+/// A lane of awkward but well-formed texts, with the batches that it has by definition.
+pub fn sample_lane(random: &mut Rng, records: usize, batch_bytes: u64) -> (Lane<Vec<u8>>, Vec<Batch>) {
+    let kind = random.u8(..4);
+    let first = Sample::with_names(random, records * if kind == 1 { 2 } else { 1 }, true, |number| match kind {
+        1 => format!("r{}/{}", number / 2, number % 2 + 1),
+        _ => format!("r{number}/1"),
+    });
+    if kind == 0 {
+        return (Lane::Single(first.text.clone()), first.batches(batch_bytes));
+    }
+    let second = Sample::with_names(random, records, true, |number| format!("r{number}/2"));
+    let pairs: Vec<_> = match kind {
+        1 => first.records.chunks(2).map(|pair| (&pair[0], &pair[1])).collect(),
+        _ => first.records.iter().zip(&second.records).collect(),
+    };
+    let count = (first.text.len() as u64).div_ceil(batch_bytes).max(1);
+    let batch = |ordinal| {
+        let within = pairs.iter().filter(|((offset, _), _)| offset / batch_bytes == ordinal);
+        Batch::from_pairs(within.map(|(first, second)| [&first.1, &second.1]), ordinal + 1 == count)
+    };
+    let batches = (0..count).map(batch).collect();
+    (if kind == 1 { Lane::Interleaved(first.text) } else { Lane::Paired(first.text, second.text) }, batches)
+}
+
+pub fn from_lane(contents: &Lane<Vec<u8>>, batch_bytes: u64, threads: usize) -> Outcome {
+    let files = contents.as_ref().map(|content| file(content));
+    gather(|deliver| files.for_each_batch(batch_bytes, threads, || (), deliver))
+}
+
+pub fn fastq(names: impl IntoIterator<Item = usize>) -> Vec<u8> {
+    names.into_iter().flat_map(|name| format!("@r{name} x\nACGT\n+\nFFFF\n").into_bytes()).collect()
+}
+
+#[test]
+fn a_lane_gives_the_defined_batches_however_it_is_compressed() {
+    for seed in 0..400 {
+        let random = &mut Rng::with_seed(seed);
+        let batch_bytes = [random.u64(5..20), random.u64(100..900), 1 << 20][random.usize(..3)];
+        let (texts, expected) = sample_lane(random, seed as usize % 40, batch_bytes);
+        let contents = texts.map(|text| [gzip(&text), zstd(&text), text][random.usize(..3)].clone());
+        assert_eq!(from_lane(&contents, batch_bytes, random.usize(1..5)).unwrap(), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_first_record_without_its_mate_is_named() {
+    let names = |first: &str, second: &str| Some([first, second].map(|name| format!("{name:?}")));
+    let twice = |names: std::ops::Range<usize>| fastq(names.flat_map(|name| [name, name]));
+    let cases = [
+        (
+            Lane::Paired(fastq(0..50), fastq((0..20).chain(21..50))),
+            MateError::OutOfStep { record: 21, names: names("r20", "r21") },
+        ),
+        (Lane::Paired(fastq(0..50), fastq(0..49)), MateError::Unequal { records: 49, is_first_shorter: false }),
+        (Lane::Paired(fastq(0..49), fastq(0..50)), MateError::Unequal { records: 49, is_first_shorter: true }),
+        (Lane::Paired(Vec::new(), fastq(0..50)), MateError::Unequal { records: 0, is_first_shorter: true }),
+        (
+            Lane::Interleaved([twice(0..20), fastq([20]), twice(21..30)].concat()),
+            MateError::NotInterleaved { record: 41, names: names("r20", "r21") },
+        ),
+        (Lane::Interleaved([twice(0..20), fastq([20])].concat()), MateError::Odd { records: 41 }),
+    ];
+    for (lane, expected) in cases {
+        for (batch_bytes, threads) in [(7, 1), (50, 3), (333, 2), (1 << 20, 1)] {
+            let error = from_lane(&lane, batch_bytes, threads).unwrap_err();
+            assert!(error.is_bad_content() && error.to_string().contains("--single"), "{error}");
+            assert!(matches!(&error.cause, Cause::Mates(found) if *found == expected), "{error}");
+        }
+    }
+}
+
+#[test]
+fn one_program_may_write_both_pipes_in_turn() {
+    let folder = tempfile::tempdir().unwrap();
+    let pipes = Lane::Paired(folder.path().join("1"), folder.path().join("2"));
+    assert!(std::process::Command::new("mkfifo").args(pipes.files()).status().unwrap().success());
+    let batches = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // It opens the second pipe first, and each pipe gets far more than it can hold within one batch.
+            let mut ends = [pipes.second().unwrap(), pipes.first()].map(|path| File::create(path).unwrap());
+            (0..500).for_each(|step| {
+                ends.iter_mut().for_each(|end| end.write_all(&fastq(step * 100..step * 100 + 100)).unwrap())
+            });
+        });
+        gather(|deliver| pipes.for_each_batch::<InputError>(1 << 19, 1, || (), deliver)).unwrap()
+    });
+    assert_eq!(batches.iter().map(|batch| batch.summary().pairs).sum::<u64>(), 50_000);
+}
+
+#[test]
+fn files_hold_mates_if_they_share_a_name_even_out_of_step() {
+    let share = |first: Vec<u8>, second: Vec<u8>| share_read_names(file(&first).path(), file(&gzip(&second)).path());
+    assert!(share(fastq(0..10), fastq(0..10)) && share(fastq(0..10), fastq(9..20)));
+    assert!(!share(fastq(0..10), fastq(10..20)) && !share(Vec::new(), Vec::new()));
+}
