@@ -105,7 +105,7 @@ impl Network for Wire {
 pub fn configure(folder: &Path) -> Config {
     let (path, batch_size) = (folder.join("reads.fa"), 4096);
     std::fs::write(&path, READS).unwrap();
-    let kind = SourceKind::File(FileFacts::of(&path, batch_size, None).unwrap());
+    let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, None).unwrap());
     Config {
         spec: JobSpec {
             options: Options { ks: vec![K], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false },
@@ -122,7 +122,7 @@ pub fn configure(folder: &Path) -> Config {
         incarnation: 1,
         job_id: 1,
         location: Default::default(),
-        inputs: vec![Declared { name: path.display().to_string(), kind, batch_size }],
+        inputs: vec![Declared { name: path.display().to_string(), pairing: Default::default(), kind, batch_size }],
         out: folder.into(),
         force: false,
         spill_dir: folder.into(),

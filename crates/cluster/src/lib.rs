@@ -34,5 +34,5 @@ pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::job_state::{Command, JobState, Outcome};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use source::{Declared, FileFacts, Source, SourceChecksum, SourceKind};
+pub use source::{Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
 pub use thresh_assembly::{Phase, Workload, mebibytes};

@@ -1,4 +1,7 @@
-//! Where reads come from, and how their batches are named.
+//! The sources of a job's reads, and the ids of their batches.
+//!
+//! A source is a file, a pair of files of mates, or a stream that a client submits. It is cut into batches, which are
+//! numbered from 0. A batch is the unit that is saved on two nodes and later scanned for k-mers.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -6,15 +9,16 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::{Batch, Input, InputError};
+use thresh_reads::{Batch, Input, InputError, Lane};
 
-/// Bytes of text for each byte of a compressed file.
+/// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
 
-/// Names a source of one job, across restarts.
+/// Identifies a source within one job. It stays the same across restarts.
 pub type SourceId = u64;
 
-/// A batch is named by where it stands, never by its content, because identical reads count twice.
+/// Identifies a batch by its position in its source. Its content would not do, because two batches with identical reads
+/// must both be counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BatchId {
     /// Its source.
@@ -45,7 +49,7 @@ impl Pledge {
     }
 }
 
-/// A fixed hash of plain data.
+/// Returns a hash of a value that is the same on every node and in every run.
 pub(crate) fn hash_of(value: &impl Serialize) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
 }
@@ -53,7 +57,7 @@ pub(crate) fn hash_of(value: &impl Serialize) -> u64 {
 /// The number and digest of a source's batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceChecksum {
-    /// How many batches.
+    /// The number of batches.
     pub batches: u64,
     /// A digest of their ordinals and contents, whatever the order in which they were added.
     pub digest: u64,
@@ -71,45 +75,76 @@ impl SourceChecksum {
     }
 }
 
-/// What can be told of a file without reading it through.
+/// What can be told of a source's one or two files without reading them through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileFacts {
-    /// Its size in bytes.
+    /// The total size in bytes.
     pub size: u64,
-    /// Its time of modification. If only this has changed, the whole file is read to see whether more has.
+    /// The time of modification, or the sum of the two. It is only ever compared for equality. If it has changed and
+    /// nothing else has, the files are read through to see whether their reads have.
     pub modified: Duration,
     pub(crate) fingerprint: u64,
-    /// Known only if the file is not compressed, in which case any node that sees it can make any of its batches.
+    /// The number of batches, for an uncompressed file of single reads. Any node that sees such a file can make any of
+    /// its batches alone.
     pub(crate) batches: Option<u64>,
+    /// The size of the text. It is exact for uncompressed files, and a guess for compressed ones.
+    pub(crate) likely_text_bytes: u64,
 }
 
 impl FileFacts {
-    /// Looks at a file's two ends, unless its size and time of modification are still those of `earlier`.
-    pub fn of(path: &Path, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
-        let seen = size_and_time(path);
+    /// Looks at both ends of each file, unless the size and time of modification are still those of `earlier`.
+    pub fn of(files: &Lane<impl AsRef<Path>>, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
+        let seen = size_and_time(files);
         if let Some(earlier) = earlier.filter(|earlier| seen == Some((earlier.size, earlier.modified))) {
             return Ok(earlier);
         }
-        let modified = seen.unwrap_or_default().1;
-        let input = Input::open(path)?;
-        Ok(Self { size: input.size(), modified, fingerprint: input.fingerprint(), batches: input.batches(batch_size) })
+        let inputs = files.as_ref().try_map(Input::open)?;
+        let text_bytes = |input: &Input| input.size() * if input.is_compressed() { TYPICAL_COMPRESSION } else { 1 };
+        Ok(Self {
+            size: inputs.files().map(Input::size).sum(),
+            modified: seen.unwrap_or_default().1,
+            fingerprint: hash_of(&inputs.files().map(Input::fingerprint).collect::<Vec<_>>()),
+            batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
+            likely_text_bytes: inputs.files().map(text_bytes).sum(),
+        })
     }
 
-    /// Exact for a plain file, and a guess for a compressed one.
-    pub(crate) fn likely_text_bytes(&self) -> u64 {
-        if self.batches.is_some() { self.size } else { self.size * TYPICAL_COMPRESSION }
-    }
-
-    /// Whether the file has been written to or replaced since. One that has been removed is still as it was.
-    pub(crate) fn are_outdated(&self, path: &Path) -> bool {
-        size_and_time(path).is_some_and(|seen| seen != (self.size, self.modified))
+    /// Whether a file has been written to or replaced since these facts were taken. Removing it does not count,
+    /// because a reader that has it open still gets the same bytes.
+    pub(crate) fn are_outdated(&self, files: &Lane<impl AsRef<Path>>) -> bool {
+        size_and_time(files).is_some_and(|seen| seen != (self.size, self.modified))
     }
 }
 
-fn size_and_time(path: &Path) -> Option<(u64, Duration)> {
-    let metadata = path.metadata().ok()?;
-    let modified = metadata.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Some((metadata.len(), modified.unwrap_or_default()))
+fn size_and_time(files: &Lane<impl AsRef<Path>>) -> Option<(u64, Duration)> {
+    files.files().try_fold((0, Duration::ZERO), |(size, times), path| {
+        let metadata = path.as_ref().metadata().ok()?;
+        let modified = metadata.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Some((size + metadata.len(), times.saturating_add(modified.unwrap_or_default())))
+    })
+}
+
+/// Whether the reads of a source have mates, and where those are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pairing {
+    /// The reads have no mates. A stream that is fed by `thresh submit` says this too, since its client decides.
+    #[default]
+    Single,
+    /// Each first mate is followed by its second.
+    Interleaved,
+    /// The second mates are in the file with this absolute path.
+    WithFile(String),
+}
+
+impl Pairing {
+    /// Returns the pairing of a lane whose files are given by their absolute paths.
+    pub fn of(lane: &Lane<String>) -> Self {
+        match lane {
+            Lane::Single(_) => Self::Single,
+            Lane::Interleaved(_) => Self::Interleaved,
+            Lane::Paired(_, second) => Self::WithFile(second.clone()),
+        }
+    }
 }
 
 /// How a source reaches the job.
@@ -117,17 +152,20 @@ fn size_and_time(path: &Path) -> Option<(u64, Duration)> {
 pub enum SourceKind {
     /// Nodes read it, and can read it again.
     File(FileFacts),
-    /// A file that this node does not find. A job that has saved its batches does not need it.
+    /// This node cannot find the file. That is no error if its batches are already saved, or if another node can read
+    /// it.
     AbsentFile,
     /// A client submits it, and closes it.
     Stream,
 }
 
-/// An input as a node names it.
+/// An input as one node declares it to the job, from its command line.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declared {
     /// A file's absolute path, or a stream's name.
     pub name: String,
+    /// Where the mates of its reads are. Two files of mates are one source, named after the first.
+    pub pairing: Pairing,
     /// How it reaches the job.
     pub kind: SourceKind,
     /// The bytes of text in each of its batches.
@@ -135,18 +173,31 @@ pub struct Declared {
 }
 
 impl Declared {
-    /// A guess from a file's size: half of FASTQ is bases. It is 0 for a stream.
-    pub fn likely_bases(&self) -> u64 {
-        let SourceKind::File(facts) = self.kind else { return 0 };
-        facts.likely_text_bytes() / 2
+    /// Returns the paths of its one or two files.
+    pub fn files(&self) -> Lane<&str> {
+        match &self.pairing {
+            Pairing::Single => Lane::Single(&self.name),
+            Pairing::Interleaved => Lane::Interleaved(&self.name),
+            Pairing::WithFile(second) => Lane::Paired(&self.name, second),
+        }
     }
 
-    /// Batches belong to one job alone. Only its job state has the time of modification by which a change to the middle of
-    /// a file is noticed, and nothing is known of a stream beforehand.
+    /// Guesses the number of bases from the size of the files: about half of FASTQ text is bases. Returns 0 for a
+    /// stream.
+    pub fn likely_bases(&self) -> u64 {
+        let SourceKind::File(facts) = self.kind else { return 0 };
+        facts.likely_text_bytes / 2
+    }
+
+    /// Returns the id of the source, or `None` if its file is absent.
+    ///
+    /// The id includes the job's, so that no job uses batches that another has saved. It could not tell whether they
+    /// are still right: a change in the middle of a file is noticed only by the time of modification that the other job
+    /// recorded, and the content of a stream is not known in advance.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
         match &self.kind {
             SourceKind::File(facts) => {
-                Some(hash_of(&(&self.name, job, self.batch_size, facts.size, facts.fingerprint)))
+                Some(hash_of(&(self.files(), job, self.batch_size, facts.size, facts.fingerprint)))
             }
             SourceKind::AbsentFile => None,
             SourceKind::Stream => Some(hash_of(&(&self.name, job))),
@@ -157,9 +208,9 @@ impl Declared {
 /// An input that the job has committed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
-    /// What its batches are named by.
+    /// The id under which its batches are saved.
     pub id: SourceId,
-    /// As it was first named.
+    /// The input as it was first declared.
     pub declared: Declared,
     /// Set when a stream's client closes it.
     pub closed: Option<SourceChecksum>,
@@ -182,11 +233,15 @@ impl Source {
 
 impl fmt::Display for Source {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{} `{}`", if self.is_stream() { "stream" } else { "file" }, self.declared.name)
+        match self.declared.files() {
+            _ if self.is_stream() => write!(out, "stream `{}`", self.declared.name),
+            Lane::Paired(first, second) => write!(out, "file `{first}` with its mates in `{second}`"),
+            Lane::Single(name) | Lane::Interleaved(name) => write!(out, "file `{name}`"),
+        }
     }
 }
 
-/// Ascending numbers for a message, as in `0-3, 7`, cut short if there are many.
+/// Formats ascending numbers for a message, as in `0-3, 7`. A long list is cut short.
 pub(crate) fn list_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
     const MOST_RUNS: usize = 12;
     let numbers: Vec<u64> = numbers.into_iter().collect();

@@ -81,6 +81,11 @@ impl Input {
         self.fingerprint
     }
 
+    /// Whether it is compressed, by gzip or zstd.
+    pub fn is_compressed(&self) -> bool {
+        self.codec != Codec::Plain
+    }
+
     /// The number of its batches, if it is plain. Only then can they be made one by one.
     pub fn batches(&self, batch_bytes: u64) -> Option<u64> {
         (self.codec == Codec::Plain).then(|| self.size.div_ceil(batch_bytes).max(1))

@@ -33,6 +33,15 @@ impl<T> Lane<T> {
         std::iter::once(self.first()).chain(self.second())
     }
 
+    /// Does the same as [`Self::files`], but consumes the lane.
+    pub fn into_files(self) -> impl Iterator<Item = T> {
+        let (first, second) = match self {
+            Self::Single(file) | Self::Interleaved(file) => (file, None),
+            Self::Paired(first, second) => (first, Some(second)),
+        };
+        std::iter::once(first).chain(second)
+    }
+
     /// Returns the only file, or that of the first mates. Its text decides where batches begin.
     pub fn first(&self) -> &T {
         let (Self::Single(first) | Self::Interleaved(first) | Self::Paired(first, _)) = self;

@@ -161,6 +161,7 @@ fn rounds(run: &Run) -> String {
 fn totals(run: &Run) -> String {
     let totals = [
         ("Reads", run.reads),
+        ("Pairs among them", run.pairs),
         ("Bases read", run.bases),
         ("K-mer occurrences", run.kmers_total),
         ("Distinct k-mers", run.kmers_distinct),

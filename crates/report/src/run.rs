@@ -20,6 +20,8 @@ pub struct Run {
     pub copies: usize,
     /// Reads in the input.
     pub reads: u64,
+    /// Pairs among those reads. Each counts as two reads.
+    pub pairs: u64,
     /// Letters in those reads, N included.
     pub bases: u64,
     /// K-mer occurrences.

@@ -27,6 +27,7 @@ fn empty_run() -> Run {
         hosts: 1,
         copies: 1,
         reads: 0,
+        pairs: 0,
         bases: 0,
         kmers_total: 0,
         kmers_distinct: 0,

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
+use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::Options;
+
+use crate::lanes;
 
 /// Four times the largest job that has been tested.
 pub const MOST_NODES: usize = 4096;
@@ -18,17 +21,25 @@ pub const NOWHERE: &str = "127.0.0.1:0";
 /// What to assemble. The result depends on these alone.
 #[derive(Args)]
 pub struct Assembly {
-    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input
+    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates (R1 and R2, or _1 and _2) are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
 
-    /// First mates, separated by commas. Mates are assembled as single reads
+    /// First mates, separated by commas
     #[arg(short = '1', value_name = "FILES", value_delimiter = ',')]
     first_mates: Vec<PathBuf>,
 
     /// Second mates, a file for each of -1
     #[arg(short = '2', value_name = "FILES", value_delimiter = ',')]
     second_mates: Vec<PathBuf>,
+
+    /// Files in which each first mate is followed by its second, separated by commas
+    #[arg(long, value_name = "FILES", value_delimiter = ',')]
+    interleaved: Vec<PathBuf>,
+
+    /// Pair nothing: take all reads as single reads, and do not check their names
+    #[arg(long)]
+    single: bool,
 
     /// A file that names more READS, one on each line
     #[arg(short, long, value_name = "FILE")]
@@ -189,13 +200,35 @@ impl Assembly {
         Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa })
     }
 
-    /// Absolute, so that every node means the same by them.
+    /// Groups [`Self::paths`] into lanes of pairs and of single reads.
+    pub fn lanes(&self) -> Result<Vec<ReadFiles>> {
+        let paths = self.paths()?;
+        if self.single || self.unitigs {
+            return Ok(paths.into_iter().map(Lane::Single).collect());
+        }
+        let (firsts, rest) = paths.split_at(self.first_mates.len());
+        let (seconds, rest) = rest.split_at(self.second_mates.len());
+        let (interleaved, others) = rest.split_at(self.interleaved.len());
+        let by_name = lanes::pair_by_name(others);
+        for [first, second] in by_name.unrelated.iter().map(|files| files.each_ref().map(|file| file.display())) {
+            tracing::warn!(
+                "{first} and {second} are named like mates, but their read names differ; taking them as single reads"
+            );
+        }
+        let paired = firsts.iter().zip(seconds).map(|(first, second)| Lane::Paired(first.clone(), second.clone()));
+        Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(by_name.lanes).collect())
+    }
+
+    /// Returns every input: those of -1, those of -2, those of --interleaved, and then the rest. The paths are
+    /// absolute, so that they mean the same to every node.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.first_mates.len(), self.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
         let listed = self.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
         let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-        for given in [&self.reads, &self.first_mates, &self.second_mates, &listed].into_iter().flatten() {
+        for given in
+            [&self.first_mates, &self.second_mates, &self.interleaved, &self.reads, &listed].into_iter().flatten()
+        {
             let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
             let is_new = seen.insert(path.canonicalize().unwrap_or_else(|_| path.clone()));
             ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());

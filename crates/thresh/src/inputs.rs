@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Declared, FileFacts, SourceKind};
+use thresh_cluster::{Declared, FileFacts, Pairing, SourceKind};
+use thresh_reads::Lane;
 
 use crate::args::Job;
 
@@ -19,7 +20,7 @@ pub struct Pipe {
 /// first used. A pipe's stream is named by its path followed by `reader`, since one path is another pipe on each host.
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream = |name| Declared { name, kind: SourceKind::Stream, batch_size };
+    let stream = |name| Declared { name, pairing: Pairing::Single, kind: SourceKind::Stream, batch_size };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
@@ -32,7 +33,7 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Dec
             Ok(metadata) if metadata.is_dir() => bail!("{name} is a folder; name the files in it"),
             Ok(metadata) if metadata.is_file() && !is_descriptor => {
                 let known = if let Some(&SourceKind::File(facts)) = kind_of(&name) { Some(facts) } else { None };
-                SourceKind::File(FileFacts::of(&path, batch_size, known)?)
+                SourceKind::File(FileFacts::of(&Lane::Single(&path), batch_size, known)?)
             }
             Ok(_) => SourceKind::Stream,
             Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => SourceKind::Stream,
@@ -44,7 +45,7 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Dec
             inputs.push(stream(pipe.stream.clone()));
             pipes.push(pipe);
         } else {
-            inputs.push(Declared { name, kind, batch_size });
+            inputs.push(Declared { name, pairing: Pairing::Single, kind, batch_size });
         }
     }
     Ok((inputs, pipes))

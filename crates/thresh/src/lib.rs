@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `member` |
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
-//! | `args`, `inputs`, `setup` | From the command line to a node's configuration |
+//! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `claim` | The two folders of a job, and the locks on them |
 //! | `machine`, `allocation`, `memory`, `volume` | What there is to work with, and how much there is to do |
 //! | `log` | Messages on standard error |
@@ -14,6 +14,7 @@ mod args;
 mod claim;
 mod client;
 mod inputs;
+mod lanes;
 mod launch;
 mod log;
 mod machine;
@@ -137,12 +138,13 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
 }
 
 fn reference(args: &args::Reference) -> Result<()> {
-    let (options, paths) = (args.assembly.options()?, args.assembly.paths()?);
-    inputs::ensure_any(&paths)?;
+    let (options, lanes) = (args.assembly.options()?, args.assembly.lanes()?);
+    inputs::ensure_any(&lanes)?;
+    lanes::log(&lanes);
     output::check(&args.assembly, false)?;
     let _claim = claim::Claim::alone(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
-    let reads = thresh_reference::Reads::from_files(&paths)?;
+    let reads = thresh_reference::Reads::from_files(&lanes)?;
     output::prepare(&args.assembly, false)?;
     thresh_reference::assemble(&reads, &options).write(&args.assembly.out)
 }

@@ -85,16 +85,18 @@ impl StateDir {
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes`, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
         let files = inputs.iter().filter_map(|input| match input.kind {
-            SourceKind::File(facts) => Some((Path::new(&input.name), facts.size)),
+            SourceKind::File(facts) => Some((input.files(), facts.size)),
             _ => None,
         });
         let files: Vec<_> = files.collect();
         let share = |bytes: u64| bytes / nodes as u64 * here as u64;
         let free = rustix::fs::statvfs(&self.0).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        if share(files.iter().map(|&(_, size)| size).sum()) < free / MOST_GROWTH || self.has_nodes() {
+        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_nodes() {
             return Ok(());
         }
-        let packed = files.par_iter().map(|&(path, _)| Ok(Volume::of(path)?.packed_bytes())).sum::<Result<u64>>()?;
+        let paths: Vec<_> = files.into_iter().flat_map(|(lane, _)| lane.into_files()).collect();
+        let packed =
+            paths.par_iter().map(|path| Ok(Volume::of(Path::new(path))?.packed_bytes())).sum::<Result<u64>>()?;
         let needed = share(packed * nodes.min(2) as u64);
         ensure!(
             needed <= free,

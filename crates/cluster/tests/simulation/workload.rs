@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
-use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, SourceKind};
+use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, Pairing, SourceKind};
 use thresh_exchange::Routing;
-use thresh_reads::{Batch, InputError};
+use thresh_reads::{Batch, InputError, Lane};
 use thresh_reference::{Assembly, Reads};
 use thresh_rules::Options;
 use thresh_table::Remedies;
@@ -144,10 +144,14 @@ impl Input {
             SourceKind::Stream
         } else {
             write_file(Path::new(&name), &text, one_in(3));
-            SourceKind::File(FileFacts::of(Path::new(&name), batch_size, None).unwrap())
+            SourceKind::File(FileFacts::of(&Lane::Single(&name), batch_size, None).unwrap())
         };
         let named_by = (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len()));
-        Self { declared: Declared { name, kind, batch_size }, named_by, batches: batches.into_inner() }
+        Self {
+            declared: Declared { name, pairing: Pairing::Single, kind, batch_size },
+            named_by,
+            batches: batches.into_inner(),
+        }
     }
 }
 

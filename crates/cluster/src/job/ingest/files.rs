@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::path::Path;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
@@ -12,7 +11,7 @@ use super::inventory::{BatchInventory, ReadTask};
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
 use crate::protocol::job_state::Outcome;
-use crate::source::{BatchId, Declared, FileFacts, Source, SourceChecksum, SourceKind};
+use crate::source::{BatchId, Declared, Source, SourceChecksum, SourceKind};
 
 /// Sampling a file with this much text takes under a hundredth of the time of reading it.
 const SAMPLED_FROM_BYTES: u64 = 1 << 30;
@@ -70,7 +69,7 @@ pub(super) fn read(
 fn ensure_unmodified(source: &Source, files: &[Declared]) -> Result<()> {
     let name = &source.declared.name;
     match files.iter().find(|file| file.name == *name).map(|file| &file.kind) {
-        Some(SourceKind::File(facts)) if facts.are_outdated(Path::new(name)) => {
+        Some(SourceKind::File(facts)) if facts.are_outdated(&source.declared.files()) => {
             Err(Interrupted::Local(format!("{source} was modified while it was being read")))
         }
         _ => Ok(()),
@@ -90,14 +89,14 @@ fn read_whole(
         context.reporter.expect(1);
         context.reporter.advance();
     };
-    let Declared { name, batch_size, .. } = &source.declared;
-    let read = thresh_reads::for_each_batch_watched(name, *batch_size, threads, on_rereading, take);
+    let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
     read.map(drop).map_err(|stop| stop.interrupt(context))
 }
 
 /// For the progress bar alone. Only a file that takes long to read is worth sampling for a better guess.
 fn likely_batches(source: &Source) -> u64 {
-    let mut text_bytes = source.facts().map_or(0, FileFacts::likely_text_bytes);
+    let mut text_bytes =
+        source.facts().map_or(0, |facts| facts.likely_text_bytes) / source.declared.files().files().count() as u64;
     if text_bytes >= SAMPLED_FROM_BYTES
         && let Ok(input) = Input::open(&source.declared.name)
     {

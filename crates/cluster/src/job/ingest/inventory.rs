@@ -127,7 +127,7 @@ pub(super) fn assign_tasks(sources: &[Source], inventories: &[BatchInventory], r
             Some(batches) => inventory
                 .missing()
                 .for_each(|ordinal| assign(ReadTask::Batch { source, ordinal }, 1 + facts.size / batches)),
-            None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes()),
+            None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes),
         }
     }
     tasks

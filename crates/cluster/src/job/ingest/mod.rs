@@ -11,7 +11,6 @@ mod inventory;
 mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,7 +101,7 @@ fn take_inventory(
     let mut seen = BTreeMap::new();
     for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
         let earlier = if let SourceKind::File(facts) = file.kind { Some(facts) } else { None };
-        let facts = FileFacts::of(Path::new(&file.name), file.batch_size, earlier).ok();
+        let facts = FileFacts::of(&file.files(), file.batch_size, earlier).ok();
         file.kind = facts.map_or(SourceKind::AbsentFile, SourceKind::File);
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }

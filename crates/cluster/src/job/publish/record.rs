@@ -40,11 +40,16 @@ pub(super) fn describe(
     Ok(Run {
         version: VERSION.to_owned(),
         options: spec.options.clone(),
-        sources: node_context.sources().iter().map(|source| source.declared.name.clone()).collect(),
+        sources: node_context
+            .sources()
+            .iter()
+            .flat_map(|source| source.declared.files().into_files().map(str::to_owned))
+            .collect(),
         nodes: spec.peers.len(),
         hosts: context.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
         copies: spec.copies(),
         reads: reads.summary.reads,
+        pairs: reads.summary.pairs,
         bases: reads.summary.bases,
         kmers_total: spectrum.occurrences(),
         kmers_distinct: spectrum.at_least(1),
