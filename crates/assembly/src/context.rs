@@ -1,11 +1,10 @@
 //! Everything that a stage is given besides its input.
 
 use std::fmt::Debug;
-use std::sync::Arc;
 
 use thresh_exchange::{Interrupted, Result, Team};
 use thresh_rules::Options;
-use thresh_table::{Budget, Remedies};
+use thresh_table::Remedies;
 
 use crate::checkpoint::Checkpoints;
 use crate::memory::Workload;
@@ -14,14 +13,12 @@ use crate::reads::Reads;
 
 /// What one node has to work with, for as long as its team lasts.
 pub struct Context<'a> {
-    /// The nodes that work together, and this node's threads.
+    /// The nodes that work together, and this node's threads and pool of memory.
     pub team: &'a Team,
     /// What is to be assembled. The result depends on these options and on the reads, and on nothing else.
     pub options: &'a Options,
     /// The saved reads.
     pub reads: Reads<'a>,
-    /// The memory that the k-mer table and the graph may use on this node.
-    pub budget: &'a Arc<Budget>,
     /// Where the outputs of stages are saved.
     pub checkpoints: &'a dyn Checkpoints,
     /// Where progress is reported.

@@ -1,7 +1,7 @@
 //! The assembly itself: the stages that take saved reads to contigs. [`assemble`] lists them in order.
 //!
 //! Every node of a team calls [`assemble`] at the same time, and works on its own share of the data. A stage is given
-//! a [`Context`], which is all that it knows of the cluster: the team, the memory budget, this node's share of the
+//! a [`Context`], which is all that it knows of the cluster: the team, the memory pool, this node's share of the
 //! reads, a place for checkpoints, and a way to report progress.
 //!
 //! # Faults

@@ -9,11 +9,12 @@
 //! | Fragments, rescued k-mers, and the graph phases with their inboxes | Nothing helps: they set the minimum. |
 //!
 //! What the first two rows are sure to take is the *overhead*. The rest of a node's memory, less some slack for the
-//! allocator, is the table's [`Budget`], in which the other rows take turns. The size of the graph is guessed until
+//! allocator, is the node's [`Pool`], in which the other rows take turns. The size of the graph is guessed until
 //! counting has measured it.
 
+use thresh_pool::Pool;
 use thresh_rules::Options;
-use thresh_table::{Budget, Shortage, buffered_bytes, shard_bytes, table_bytes, wire_bytes};
+use thresh_table::{shard_bytes, table_bytes, wire_bytes};
 
 const MIB: u64 = 1 << 20;
 
@@ -29,8 +30,6 @@ const BYTES_PER_THREAD: u64 = 10 * MIB;
 const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
 /// What a thread needs besides to inflate a slice of a gzip file.
 const BYTES_PER_INFLATER: u64 = 16 * MIB;
-/// What each of a thread's two hash tables may take without asking.
-const TABLE_BYTES: u64 = 2 * MIB;
 /// However short memory is, this many times the size of a shard is kept free for a thread's tables.
 const WORK_PER_SHARD_BYTE: u64 = 2;
 /// What an allocator wastes grows with what it is asked for, so there is a byte of slack for so many of the budget.
@@ -115,18 +114,9 @@ impl Workload {
         self.overhead() + self.graph_bytes(fragment_bytes).max(LEAST_BUDGET)
     }
 
-    /// The minimum of a node that was short of room to count, and will have fragments of this size. Each of its
-    /// threads may come upon as large a partition.
-    pub(crate) fn minimum_after(&self, shortage: Shortage, fragment_bytes: u64) -> u64 {
-        let counting = shortage.charged_bytes + fragment_bytes + self.threads as u64 * shortage.bytes;
-        self.minimum_for(fragment_bytes).max(self.overhead() + counting)
-    }
-
     /// What is left of `memory` for the table and the graph.
-    pub fn budget(&self, memory: u64, spill_dir: &std::path::Path) -> Budget {
-        let bytes = self.without_slack(memory.saturating_sub(self.overhead()));
-        let charged_max = memory.saturating_sub(self.overhead()).max(LEAST_BUDGET);
-        Budget::new(bytes, spill_dir).with_tables_of(TABLE_BYTES as usize).with_charges_up_to(charged_max)
+    pub fn pool(&self, memory: u64, spill_dir: &std::path::Path) -> std::sync::Arc<Pool> {
+        Pool::new(self.without_slack(memory.saturating_sub(self.overhead())), spill_dir)
     }
 
     /// The threads that may inflate compressed files in parallel, which they do before the table needs any memory.
@@ -137,12 +127,6 @@ impl Workload {
     /// What is kept free for the threads to count shards of this size.
     pub(crate) fn work_bytes(&self, shard_bytes: u64) -> u64 {
         self.threads as u64 * WORK_PER_SHARD_BYTE * shard_bytes
-    }
-
-    /// The most of a budget that hash tables may reservation. One large partition would otherwise have them hold, for the
-    /// rest of the round, what the kept shards need.
-    pub(crate) fn tables_max(&self, k: usize, budget: u64) -> u64 {
-        self.tables_bytes(k).max(budget.saturating_sub(self.kept_bytes(k)))
     }
 
     /// A guess at the size of its fragments.
@@ -202,7 +186,7 @@ impl Workload {
     fn kept_bytes(&self, k: usize) -> u64 {
         let keeps_shards = !self.options.unitigs || self.options.min_count.is_none();
         let like_k = if k < K_OF_GUESSING { k } else { K_OF_EQUAL_KEEPING };
-        if keeps_shards { buffered_bytes(self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE) } else { 0 }
+        if keeps_shards { self.bases / self.nodes as u64 * like_k as u64 / K_OF_A_KEPT_BYTE * 5 / 4 } else { 0 }
     }
 
     /// One node's super-k-mers.

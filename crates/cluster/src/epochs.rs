@@ -147,7 +147,19 @@ impl Epochs {
         }
         let (scheduler, gauges) = (self.node_context.scheduler.clone(), self.node_context.gauges.clone());
         let (threads, send_budget) = (config.threads, config.send_budget);
-        Ok(Team::new(Setup { rank, grid, threads, send_budget, link_timeout: patience, scheduler, gauges }, links))
+        Ok(Team::new(
+            Setup {
+                rank,
+                grid,
+                threads,
+                send_budget,
+                link_timeout: patience,
+                scheduler,
+                pool: self.node_context.pool.clone(),
+                gauges,
+            },
+            links,
+        ))
     }
 
     fn start_program(

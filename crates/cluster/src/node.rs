@@ -91,7 +91,7 @@ impl Node {
             job_update: job_update.subscribe(),
             gauges: gauges.clone(),
             scheduler: platform.scheduler.clone(),
-            budget: Arc::new(config.workload(0).budget(config.memory, &config.spill_dir)),
+            pool: config.workload(0).pool(config.memory, &config.spill_dir),
             observer: platform.observer.clone(),
             submit_handler: watch::Sender::new(None),
             backlog: Mutex::default(),

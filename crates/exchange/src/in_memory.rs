@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use thresh_pool::Pool;
 use tokio::io::DuplexStream;
 
 use crate::{Grid, Interrupted, Routing, Setup, Team, Threads};
@@ -12,13 +13,24 @@ const PIPE_BYTES: usize = 256 << 10;
 impl Team {
     /// Runs a program on each of `nodes` nodes that are linked by pipes in memory, and gives their results in order.
     pub fn run_in_memory<T: Send>(nodes: usize, threads: usize, program: impl Fn(&Team) -> T + Sync) -> Vec<T> {
-        Self::run_on_grid(Grid::new(nodes, Routing::Auto), threads, 16 << 20, program)
+        Self::run_with_pools(nodes, threads, u64::MAX, program)
+    }
+
+    /// Like [`Team::run_in_memory`], but each node has a pool of `pool_bytes` and spills to the temporary folder.
+    pub fn run_with_pools<T: Send>(
+        nodes: usize,
+        threads: usize,
+        pool_bytes: u64,
+        program: impl Fn(&Team) -> T + Sync,
+    ) -> Vec<T> {
+        Self::run_on_grid(Grid::new(nodes, Routing::Auto), threads, 16 << 20, pool_bytes, program)
     }
 
     fn run_on_grid<T: Send>(
         grid: Grid,
         threads: usize,
         send_budget: usize,
+        pool_bytes: u64,
         program: impl Fn(&Team) -> T + Sync,
     ) -> Vec<T> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().expect("threads can start");
@@ -33,8 +45,9 @@ impl Team {
         }
         let team = |(rank, pipes)| {
             let (link_timeout, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
+            let pool = Pool::new(pool_bytes, std::env::temp_dir());
             Team::new(
-                Setup { rank, grid, threads, send_budget, link_timeout, scheduler, gauges: Arc::default() },
+                Setup { rank, grid, threads, send_budget, link_timeout, scheduler, pool, gauges: Arc::default() },
                 pipes,
             )
         };
@@ -68,7 +81,7 @@ mod tests {
     fn every_message_arrives_once_and_in_its_own_step() {
         let content = |from: usize, to: usize, tag: u64| vec![(from * 16 + to) as u8; tag as usize * 37 % 3000];
         for grid in grids() {
-            Team::run_on_grid(grid, 3, 4096, |team| {
+            Team::run_on_grid(grid, 3, 4096, u64::MAX, |team| {
                 for step in 0..4 {
                     let tags = 50 * step..50 * step + 50;
                     let messages = team.exchange(|post| {
@@ -91,7 +104,7 @@ mod tests {
         let content =
             |from: usize, tag: u64| vec![from as u8 + tag as u8; [PIPE_BYTES + 9, 10, 150_000][tag as usize % 3]];
         for routing in [Routing::Direct, Routing::TwoHop] {
-            Team::run_on_grid(Grid::new(4, routing), 3, 4 << 20, |team| {
+            Team::run_on_grid(Grid::new(4, routing), 3, 4 << 20, u64::MAX, |team| {
                 for step in 0..4 {
                     let tags = 9 * step..9 * step + 9;
                     let messages = team.exchange(|post| {
@@ -112,7 +125,7 @@ mod tests {
         for grid in grids() {
             let ranks = || 0..grid.size();
             let posted: usize = ranks().flat_map(|from| ranks().map(move |to| content(from, to).len())).sum();
-            let frames = Team::run_on_grid(grid, 1, 4096, |team| {
+            let frames = Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
                 let messages = ranks().map(|to| (to, content(team.rank(), to))).collect();
                 let (messages, bytes) = team.exchange_light(messages).unwrap();
                 let mut got: Vec<_> = messages.into_iter().map(|message| (message.from, message.bytes)).collect();
@@ -128,7 +141,7 @@ mod tests {
     #[test]
     fn reductions_merge_in_the_order_of_ranks() {
         for grid in grids() {
-            for ranks in Team::run_on_grid(grid, 1, 4096, |team| team.all_gather(team.rank()).unwrap()) {
+            for ranks in Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| team.all_gather(team.rank()).unwrap()) {
                 assert_eq!(ranks, (0..grid.size()).collect::<Vec<_>>());
             }
         }
@@ -138,7 +151,7 @@ mod tests {
     fn no_node_leaves_a_step_before_all_have_posted() {
         for grid in grids() {
             let posted = AtomicUsize::new(0);
-            Team::run_on_grid(grid, 1, 4096, |team| {
+            Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
                 let post_late = |_: &crate::Post| {
                     std::thread::sleep(Duration::from_millis(2 * team.rank() as u64));
                     posted.fetch_add(1, SeqCst);
@@ -164,7 +177,7 @@ mod tests {
             }
         }
         let sink = Arc::new(Slow(AtomicUsize::new(0)));
-        let peaks = Team::run_on_grid(Grid::new(9, Routing::TwoHop), 1, BUDGET, |team| {
+        let peaks = Team::run_on_grid(Grid::new(9, Routing::TwoHop), 1, BUDGET, u64::MAX, |team| {
             team.exchange_into(sink.clone(), |post| (0..MESSAGES).try_for_each(|_| post.send(4, 0, &[0; 1000])))
                 .unwrap();
             team.gauges().peak_buffered()

@@ -146,8 +146,16 @@ mod tests {
         }
         let (grid, link_timeout, scheduler) =
             (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));
-        let setup =
-            Setup { rank: 0, grid, threads: 1, send_budget: 4096, link_timeout, scheduler, gauges: Arc::default() };
+        let setup = Setup {
+            rank: 0,
+            grid,
+            threads: 1,
+            send_budget: 4096,
+            link_timeout,
+            scheduler,
+            pool: thresh_pool::Pool::unlimited(),
+            gauges: Arc::default(),
+        };
         assert!(matches!(Team::new(setup, near).exchange(|_| Ok(())), Err(Interrupted::Link { peer: 1, .. })));
     }
 }

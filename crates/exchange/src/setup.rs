@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use thresh_pool::Pool;
+
 use crate::{Gauges, Grid, Scheduler};
 
 /// What a node needs to take its place in a team.
@@ -20,6 +22,8 @@ pub struct Setup {
     pub link_timeout: Duration,
     /// Holds the program while it waits.
     pub scheduler: Arc<dyn Scheduler>,
+    /// The memory of the node, in which the program keeps what it receives.
+    pub pool: Arc<Pool>,
     /// Where traffic is counted.
     pub gauges: Arc<Gauges>,
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use thresh_pool::{Buckets, Pool};
 use tokio::runtime::{EnterGuard, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -31,6 +32,7 @@ pub struct Team {
     /// The values of reductions, for each port.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
+    pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
     steps: AtomicU32,
@@ -43,6 +45,16 @@ impl Sink for Mutex<Vec<Message>> {
         let message = Message { from, tag, bytes: bytes.to_vec() };
         self.lock().push(message);
         Ok(())
+    }
+}
+
+/// Appends each message to the bucket that its tag names.
+impl Sink for Buckets {
+    fn accept(&self, _: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if tag >= self.count() as u64 {
+            return Err(std::io::Error::other(format!("a message came for bucket {tag}, which does not exist")));
+        }
+        self.append(tag as usize, bytes)
     }
 }
 
@@ -95,6 +107,7 @@ impl Team {
             switch,
             values,
             threads: setup.threads,
+            pool: setup.pool,
             scheduler: setup.scheduler,
             runtime: Handle::current(),
             steps: AtomicU32::new(0),
@@ -116,6 +129,11 @@ impl Team {
     /// The threads that this node's program may keep busy.
     pub fn threads(&self) -> usize {
         self.threads
+    }
+
+    /// This node's pool of memory.
+    pub fn pool(&self) -> &Arc<Pool> {
+        &self.pool
     }
 
     /// The nodes that this one has a connection to.

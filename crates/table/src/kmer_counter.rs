@@ -1,22 +1,27 @@
-//! Counts the k-mers of one partition's distinct super-k-mers, and keeps the solid ones.
+//! Counts the k-mers in the distinct super-k-mers of one partition, and hands over the solid ones.
 //!
-//! K-mers of one word go into a hash table one by one. Longer ones cost too much for that, and are counted on
-//! [`KmerRuns`], unless memory is so short that they have to be done in passes.
+//! K-mers of one word go into a hash table one by one. That would cost too much for longer ones, which are counted in
+//! [`KmerRuns`] instead.
+//!
+//! A partition can be far larger than usual, for instance if it holds the copies of a repeat. If its table does not fit
+//! in memory, it is counted in several *passes*, each of which takes the k-mers in one range of hashes. If even its
+//! solid k-mers do not fit, its junctions are divided by their hash into *parts*, and each part is handed over as a
+//! partition of its own. That is the last resort, because it cuts unitigs into many short fragments.
 
 use std::io;
 use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
+use thresh_pool::Pool;
 
-use crate::budget::Budget;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
 use crate::instructions::Instructions;
 use crate::kmer_runs::KmerRuns;
-use crate::quota::{Claim, Quota};
+use crate::quota::{ListQuota, TableQuota};
 use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 
-/// The occurrence that a canonical k-mer and its state stand for.
+/// Unpacks the count and the flags of a canonical k-mer from its state in a hash table.
 #[inline(always)]
 pub fn solid_of<const W: usize>(kmer: Kmer<W>, state: State) -> Solid<W> {
     let foreign = [state & 1 != 0, state & 2 != 0];
@@ -29,13 +34,13 @@ pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
     solid.count << FLAG_BITS | flags | (u64::from(solid.carried) * CARRIED_FLAG)
 }
 
-/// A larger table is sized by growing, since a partition with so many k-mers may have few distinct ones.
+/// A table starts with room for at most so many k-mers, since a large partition may have few distinct ones.
 const EXPECTED_MAX: usize = 1 << 17;
 
-/// What whoever is handed solid k-mers may take for each, to compact or to copy them.
+/// The memory that the receiver of solid k-mers may use for each, to compact or to copy them.
 const HANDLING_BYTES: usize = 20;
 
-/// The room for so many solid k-mers.
+/// The memory that is needed to hand over so many solid k-mers.
 pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
     solids * (size_of::<Solid<W>>() + HANDLING_BYTES)
 }
@@ -43,80 +48,81 @@ pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
 /// One thread's table of k-mers.
 pub struct KmerCounter<const W: usize> {
     instructions: Instructions,
-    /// At most one of the two holds memory, under the one quota.
+    /// At most one of `kmers` and `runs` holds memory at a time, so they share one quota.
     kmers: Counts<Kmer<W>>,
     runs: KmerRuns<W>,
-    quota: Quota,
+    table_quota: TableQuota,
     solids: Vec<Solid<W>>,
-    claim: Claim,
+    solids_quota: ListQuota,
 }
 
 impl<const W: usize> KmerCounter<W> {
     const USES_RUNS: bool = W > 1;
 
     pub fn new() -> Self {
-        let (kmers, runs, quota, claim) = Default::default();
-        Self { instructions: Instructions::best(), kmers, runs, quota, solids: Vec::new(), claim }
+        let (kmers, runs, table_quota, solids_quota) = Default::default();
+        Self { instructions: Instructions::best(), kmers, runs, table_quota, solids: Vec::new(), solids_quota }
     }
 
-    /// The k-mers of a partition that are carried or seen `min_count` times. All go into the tally.
-    pub fn solids(
+    /// Tallies all k-mers of a partition, and calls `visit` with those that are carried or seen `min_count` times, if
+    /// there are any. It also returns those k-mers, unless the partition had to be divided into parts.
+    pub fn count(
         &mut self,
         records: RecordSlice,
         min_count: u64,
-        budget: &Arc<Budget>,
+        pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
-    ) -> io::Result<&[Solid<W>]> {
-        self.give_back(budget);
-        let counted = self.instructions.run(
+        mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+    ) -> io::Result<Option<&[Solid<W>]>> {
+        self.release(pool);
+        let mut visit = |solids: &[Solid<W>]| if solids.is_empty() { Ok(()) } else { visit(solids) };
+        let filled = self.instructions.run(
             #[inline(always)]
-            || self.count(records, budget),
+            || self.fill(records, pool),
         );
-        let solid = match counted {
-            Ok(inserts) => {
-                tallier.add_inserts(inserts);
-                self.instructions.run(
-                    #[inline(always)]
-                    || {
-                        if Self::USES_RUNS {
-                            self.sift_runs(records, min_count, tallier)
-                        } else {
-                            self.sift(0, min_count, tallier)
-                        }
-                    },
-                )
-            }
+        let inserts = match filled {
+            Ok(inserts) => inserts,
             Err(Overflow { offset }) => {
-                self.count_in_passes(records, records.len() / offset + 2, min_count, budget, tallier)?
+                let passes = records.len() / offset + 2;
+                return self.count_in_passes(records, passes, min_count, pool, tallier, visit);
             }
         };
-        self.claim.cover(solids_bytes::<W>(solid), budget)?;
-        self.shed_table(budget);
-        Ok(&self.solids[..solid])
+        tallier.add_inserts(inserts);
+        let solid = self.instructions.run(
+            #[inline(always)]
+            || {
+                if Self::USES_RUNS {
+                    self.sift_runs(records, min_count, tallier)
+                } else {
+                    self.sift(0, min_count, tallier)
+                }
+            },
+        );
+        // They are no more than the table held, so they do not grow with the input even if the pool would refuse.
+        let bytes = solids_bytes::<W>(solid).saturating_sub(self.solids_quota.bytes(pool));
+        let _reservation = (bytes > 0).then(|| pool.reserve(bytes)).transpose()?;
+        visit(&self.solids[..solid])?;
+        Ok(Some(&self.solids[..solid]))
     }
 
-    /// Gives up the room that the last partition's solid k-mers claimed, and the table if others need its room.
-    pub fn give_back(&mut self, budget: &Budget) {
-        self.shed_table(budget);
-        if self.solids.len() > self.quota.keys() + STAGE {
+    /// Frees the memory that an unusually large partition has left behind.
+    pub fn release(&mut self, pool: &Pool) {
+        if self.table_quota.is_wasteful(EXPECTED_MAX, pool) {
+            (self.kmers, self.runs, self.table_quota) = Default::default();
+        }
+        if self.solids.len() > self.table_quota.keys() + STAGE {
             self.solids = Vec::new();
         }
-        self.claim = Claim::default();
+        self.solids_quota = ListQuota::default();
     }
 
-    fn shed_table(&mut self, budget: &Budget) {
-        if self.quota.is_wanted_back(budget) {
-            (self.kmers, self.runs, self.quota) = Default::default();
-        }
-    }
-
-    /// Returns the number of inserts.
+    /// Puts all k-mers into the table, and returns the number of their occurrences in the records.
     #[inline(always)]
-    fn count(&mut self, records: RecordSlice, budget: &Arc<Budget>) -> Result<usize, Overflow> {
-        // Two or three times too many, which keeps collisions rare.
+    fn fill(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
+        // This is two or three times the usual number of distinct k-mers, which keeps collisions rare.
         let expected = (records.len() / W).min(EXPECTED_MAX);
-        let is_admitted = self.quota.admits::<Kmer<W>>(expected, budget);
-        let expected = if is_admitted { expected } else { self.quota.keys() };
+        let is_admitted = self.table_quota.admits::<Kmer<W>>(expected, pool);
+        let expected = if is_admitted { expected } else { self.table_quota.keys() };
         if Self::USES_RUNS {
             self.runs.expect(expected)
         } else {
@@ -125,7 +131,7 @@ impl<const W: usize> KmerCounter<W> {
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
             let held = if Self::USES_RUNS { self.runs.len } else { self.kmers.len_bound() };
-            if !self.quota.admits::<Kmer<W>>(held, budget) || Self::USES_RUNS && !self.runs.can_take(entry) {
+            if !self.table_quota.admits::<Kmer<W>>(held, pool) || Self::USES_RUNS && !self.runs.can_take(entry) {
                 return Err(Overflow { offset });
             }
             if Self::USES_RUNS {
@@ -138,45 +144,78 @@ impl<const W: usize> KmerCounter<W> {
         Ok(inserts)
     }
 
-    /// Goes over the records several times, and counts the k-mers of one range of hashes each time.
+    /// Does the work of [`KmerCounter::count`] for a partition whose k-mers would fill the table `passes` times.
     #[cold]
     fn count_in_passes(
         &mut self,
         records: RecordSlice,
         passes: usize,
         min_count: u64,
-        budget: &Arc<Budget>,
+        pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
-    ) -> io::Result<usize> {
+        mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+    ) -> io::Result<Option<&[Solid<W>]>> {
         self.kmers.drain(|_, _| ());
         self.runs = KmerRuns::default();
-        let (mut of_record, mut solid) = (Counts::default(), 0);
-        of_record.expect(4 * STAGE);
-        for pass in 0..passes as u64 {
-            for (_, entry) in records.entries() {
-                add_kmers(records, entry, &mut of_record);
-                tallier.add_inserts(entry.header.kmers());
-                of_record.drain(|kmer: Kmer<W>, state| {
-                    if ((kmer.digest() >> 32) * passes as u64) >> 32 == pass {
-                        self.kmers.add(kmer, state);
-                    }
-                });
+        let is_in = |kmer: Kmer<W>, pass, passes| scaled(kmer.digest(), passes) == pass;
+
+        // All passes are alike, so the first one tells how many solid k-mers there are.
+        let mut first_tallier = Tallier::new();
+        self.fill_selected(records, tallier, |kmer, state| is_in(kmer, 0, passes).then_some(state));
+        let mut solid = self.sift(0, min_count, &mut first_tallier);
+        let expected = solid * passes + solid * passes / 16;
+        let is_whole =
+            self.solids_quota.admits(solids_bytes::<W>(expected), pool) || expected <= self.table_quota.keys();
+        if is_whole {
+            tallier.merge(first_tallier);
+            self.solids.reserve_exact(expected);
+            for pass in 1..passes {
+                self.fill_selected(records, tallier, |kmer, state| is_in(kmer, pass, passes).then_some(state));
+                solid = self.sift(solid, min_count, tallier);
             }
-            solid = self.sift(solid, min_count, tallier);
-            if pass == 0 {
-                // All passes are alike, so the room for the others can be made before it is used, and in one piece.
-                let foreseen = solid * passes + solid * passes / 16;
-                self.claim.cover(solids_bytes::<W>(foreseen), budget)?;
-                self.solids.reserve_exact(foreseen);
+            visit(&self.solids[..solid])?;
+        } else {
+            // A k-mer has two junctions, and so nearly always touches two parts.
+            let parts = (2 * expected).div_ceil(self.table_quota.keys());
+            let passes = (2 * passes).div_ceil(parts);
+            for part in 0..parts {
+                solid = 0;
+                for pass in 0..passes {
+                    self.fill_selected(records, tallier, |kmer, state| {
+                        is_in(kmer, pass, passes).then(|| state_in_part(kmer, state, records.k, part, parts))?
+                    });
+                    solid = self.sift(solid, min_count, tallier);
+                }
+                visit(&self.solids[..solid])?;
             }
         }
         if Self::USES_RUNS {
             self.kmers = Counts::default();
         }
-        Ok(solid)
+        Ok(is_whole.then(|| &self.solids[..solid]))
     }
 
-    /// Empties the runs into `solids`, and returns where they end.
+    /// Puts into the hash table each k-mer for which `select` gives a state.
+    fn fill_selected(
+        &mut self,
+        records: RecordSlice,
+        tallier: &mut Tallier<W>,
+        select: impl Fn(Kmer<W>, State) -> Option<State>,
+    ) {
+        let mut of_record = Counts::default();
+        of_record.expect(4 * STAGE);
+        for (_, entry) in records.entries() {
+            add_kmers(records, entry, &mut of_record);
+            tallier.add_inserts(entry.header.kmers());
+            of_record.drain(|kmer, state| {
+                if let Some(state) = select(kmer, state) {
+                    self.kmers.add(kmer, state);
+                }
+            });
+        }
+    }
+
+    /// Moves the solid k-mers from the runs to `solids`, and returns their number.
     #[inline(always)]
     fn sift_runs(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>) -> usize {
         self.solids.clear();
@@ -185,7 +224,7 @@ impl<const W: usize> KmerCounter<W> {
         self.solids.len()
     }
 
-    /// Empties the table into `solids` from `first` on, and returns where they end.
+    /// Empties the hash table. It writes the solid k-mers to `solids` from the index `first` on, and returns their end.
     #[inline(always)]
     fn sift(&mut self, first: usize, min_count: u64, tallier: &mut Tallier<W>) -> usize {
         if self.solids.len() < first + self.kmers.len_bound() {
@@ -206,12 +245,25 @@ impl<const W: usize> KmerCounter<W> {
     }
 }
 
-/// The table was full when it had the records before this offset.
+/// The table was full when it held the k-mers of the records before this offset.
 struct Overflow {
     offset: usize,
 }
 
-/// Adds the canonical k-mers of a record.
+/// What a k-mer's state becomes in one of the `parts` of a divided partition, or `None` if it does not touch that part.
+/// The junctions that fall into the other parts are marked as foreign, just like those of other partitions.
+fn state_in_part<const W: usize>(kmer: Kmer<W>, state: State, k: usize, part: usize, parts: usize) -> Option<State> {
+    let is_foreign = |junction: Kmer<W>| scaled(junction.canonical(k - 1).digest(), parts) != part;
+    let state = state | u64::from(is_foreign(kmer.prefix(k - 1))) | u64::from(is_foreign(kmer.suffix())) << 1;
+    (state & 3 != 3).then_some(state)
+}
+
+/// Maps a uniform hash to a number below `count`.
+fn scaled(hash: u64, count: usize) -> usize {
+    (((hash >> 32) * count as u64) >> 32) as usize
+}
+
+/// Adds the canonical k-mers of a record to a hash table.
 #[inline(always)]
 fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Counts<Kmer<W>>) {
     let (k, state, first) = (records.k, state_of(entry.weight), 4 * entry.start + HEADER_BASES);
@@ -238,7 +290,7 @@ fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Co
     counts.flag(0, foreign[1] << u32::from(!flipped));
 }
 
-/// `a < b`, without a branch.
+/// Computes `a < b` without a branch.
 #[inline(always)]
 fn less<const W: usize>(a: Kmer<W>, b: Kmer<W>) -> bool {
     a.0.iter().zip(b.0).fold(false, |borrow, (a, b)| a.borrowing_sub(b, borrow).1)

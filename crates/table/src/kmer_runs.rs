@@ -6,9 +6,9 @@
 //! and one subtraction count them all.
 
 use thresh_dna::{Kmer, Solid, reverse_complement_word};
+use thresh_pool::Pages;
 
 use crate::hash_table::STAGE;
-use crate::pages::Pages;
 use crate::record::{CARRIED, Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 

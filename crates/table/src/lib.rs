@@ -1,29 +1,32 @@
-//! The partitioned k-mer table: reads are cut into super-k-mers, binned up at their owners, counted and looked up.
+//! The partitioned k-mer table. Reads are cut into super-k-mers, which are sent to their owners, collected in bins,
+//! counted, and then looked up.
 //!
 //! ```text
 //! Sample -> Plan -> Routes
-//! batch --Cutter--> one message per destination --> Bins --Counter--> solid k-mers by partition, a Tally, a Shard for lookups
+//! batch --Cutter--> one message per destination --> Bins --Counter--> solid k-mers by partition, a Tally, a Shard
 //! ```
 //!
-//! What is partitioned is the *junctions*, the (k-1)-mers at which k-mers meet. A partition receives every occurrence
-//! of every k-mer that touches one of its junctions exactly once, so it can be counted, and then compacted, with no
-//! word from any other. Partitions are sized for the cache. They are grouped in *shards*, the unit of placement and
-//! recovery, and the shards that go to one owner make a *destination*.
+//! The table is partitioned by *junctions*, the (k-1)-mers at which consecutive k-mers overlap. The minimizer of a
+//! junction decides its partition. A partition receives every occurrence of every k-mer that touches one of its
+//! junctions exactly once, so it can be counted and then compacted without hearing from any other. Seen from one
+//! partition, the junctions of the others are *foreign*.
 //!
-//! The [`Plan`] decides only where work is done. No count depends on it, however poor the sample behind it.
-//! Nothing here opens a socket or starts a thread.
+//! Partitions are sized to fit a core's cache. They are grouped in *shards*, which are the unit that is placed on a node
+//! and that is recounted when a node is lost.
+//!
+//! The [`Plan`] decides only where work is done. No count depends on it, however poor the sample that it was made from.
+//! Nothing in this crate opens a socket or starts a thread.
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Decide where things go | `layout`, `sample`, `plan`, `split` |
-//! | Cut, at the sender | `scan` finds the runs, and `cut` makes a `record` of each and a `message` of those |
-//! | Receive | `bins`, within the `budget` |
-//! | Count | `count` merges equal records, `kmer_counter` counts their k-mers, long ones on `runs`, and `tally` adds up |
-//! | Look up | `shard`, from a `spill_buffer`, by its `seed_index` |
-//! | Beneath them | `hash_table`, `pages`, `instructions` |
+//! | Decide where each junction goes | `layout`, `sample`, `plan` and `split` |
+//! | Cut reads at the sender | `scan` finds the super-k-mers, and `cut` makes a `record` of each and packs them in a `message`. |
+//! | Receive them at the owner | `bins`, with their `merge_policy` |
+//! | Count | `count` merges equal records, and `kmer_counter` counts their k-mers, long ones in `kmer_runs`. `tally` adds up the spectrum, and `quota` limits the memory. |
+//! | Look up | `shard`, through its `seed_index` |
+//! | Used by all of these | `hash_table`, `instructions` and `prefetch` |
 
 mod bins;
-mod budget;
 mod count;
 mod cut;
 mod hash_table;
@@ -33,25 +36,22 @@ mod kmer_runs;
 mod layout;
 mod merge_policy;
 mod message;
-mod pages;
 mod plan;
+mod prefetch;
 mod quota;
 mod record;
 mod sample;
 mod scan;
 mod seed_index;
 mod shard;
-mod spill_buffer;
 mod split;
 mod tally;
 
 pub use bins::Bins;
-pub use budget::{Budget, Reservation, Shortage};
 pub use count::{Counted, Counter, table_bytes};
 pub use cut::{Cutter, Origin, Routes};
 pub use layout::{shard_bytes, wire_bytes};
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};
-pub use spill_buffer::{SpillBuffer, buffered_bytes};
 pub use tally::Tally;

@@ -1,47 +1,50 @@
-//! How large one of a thread's hash tables may grow, and the room for what comes out of it.
+//! Limits on the working memory of one counting thread.
 //!
-//! Each table has some memory of its own, so that no thread can starve another. It reservations the rest from the node's
-//! budget, and keeps it, as the table keeps its size. A table that is refused has to do its work in several parts.
-//!
-//! What comes out, a shard's distinct records or a partition's solid k-mers, is needed all at once. It too has some
-//! memory of its own, and claims the rest.
+//! A thread has two hash tables, and a list of results for each. Each of the four may use a small amount of memory
+//! without asking, so that no thread can starve another, and reserves the rest from the node's pool. If the pool
+//! refuses, the thread does its work in several passes.
 
-use std::io;
 use std::sync::Arc;
 
-use crate::budget::{Budget, Purpose, Reservation};
+use thresh_pool::{Pool, Priority, Reservation};
+
 use crate::hash_table::{STAGE, bytes_per_key};
 
-/// The room that one table has.
+/// The memory that a table or a list may use without asking. Nodes count it as part of their fixed overhead.
+fn own_bytes(pool: &Pool) -> usize {
+    pool.limit().min(2 << 20) as usize
+}
+
+/// The number of keys that one hash table may hold. It only grows, as the table does.
 #[derive(Default)]
-pub struct Quota {
-    /// Zero or a power of two, like the capacity of a table.
+pub struct TableQuota {
+    /// Zero or a power of two, like the capacity of the table.
     keys: usize,
     reservations: Vec<Reservation>,
 }
 
-impl Quota {
+impl TableQuota {
     /// Whether a table of `K` that holds so many keys may take another [`STAGE`] of them.
     #[inline(always)]
-    pub fn admits<K>(&mut self, keys: usize, budget: &Arc<Budget>) -> bool {
-        keys + STAGE <= self.keys || self.raise(keys + STAGE, bytes_per_key::<K>(), budget)
+    pub fn admits<K>(&mut self, keys: usize, pool: &Arc<Pool>) -> bool {
+        keys + STAGE <= self.keys || self.raise(keys + STAGE, bytes_per_key::<K>(), pool)
     }
 
-    /// The most keys that are admitted without asking the budget again.
+    /// The most keys that are admitted without asking the pool again.
     pub fn keys(&self) -> usize {
         self.keys.saturating_sub(STAGE)
     }
 
-    /// Whether it has reserved what the budget now lacks.
-    pub fn is_wanted_back(&self, budget: &Budget) -> bool {
-        !self.reservations.is_empty() && budget.is_overdrawn()
+    /// Whether the table should be freed because memory is short and it has room for far more keys than it needs.
+    pub fn is_wasteful(&self, needed_keys: usize, pool: &Pool) -> bool {
+        !self.reservations.is_empty() && self.keys > 4 * needed_keys && pool.spilled_bytes() > 0
     }
 
     #[cold]
-    fn raise(&mut self, keys: usize, key_bytes: usize, budget: &Arc<Budget>) -> bool {
-        self.keys = self.keys.max(1 << (budget.table_bytes() / key_bytes).max(2 * STAGE).ilog2());
+    fn raise(&mut self, keys: usize, key_bytes: usize, pool: &Arc<Pool>) -> bool {
+        self.keys = self.keys.max(1 << (own_bytes(pool) / key_bytes).max(2 * STAGE).ilog2());
         while self.keys < keys {
-            let Some(reservation) = budget.reserve(Purpose::Table, self.keys * key_bytes) else { return false };
+            let Some(reservation) = pool.try_reserve(self.keys * key_bytes, Priority::Working) else { return false };
             self.reservations.push(reservation);
             self.keys *= 2;
         }
@@ -49,22 +52,28 @@ impl Quota {
     }
 }
 
-/// The room for what has come out of a table.
+/// The memory of a list of results, such as the distinct records of a shard or the solid k-mers of a partition.
 #[derive(Default)]
-pub struct Claim {
-    /// Beyond its own.
-    bytes: usize,
-    _reservation: Option<Reservation>,
+pub struct ListQuota {
+    /// The total of the reservations.
+    reserved_bytes: usize,
+    reservations: Vec<Reservation>,
 }
 
-impl Claim {
-    /// Makes sure of room for so many bytes in all.
-    pub fn cover(&mut self, bytes: usize, budget: &Arc<Budget>) -> io::Result<()> {
-        let bytes = bytes.saturating_sub(budget.table_bytes());
-        if bytes > self.bytes {
-            *self = Self::default();
-            *self = Self { bytes, _reservation: Some(budget.claim(bytes)?) };
+impl ListQuota {
+    /// Whether the list may have this size in all.
+    pub fn admits(&mut self, bytes: usize, pool: &Arc<Pool>) -> bool {
+        let more = bytes.saturating_sub(own_bytes(pool) + self.reserved_bytes);
+        if more > 0 {
+            let Some(reservation) = pool.try_reserve(more, Priority::Working) else { return false };
+            self.reservations.push(reservation);
+            self.reserved_bytes += more;
         }
-        Ok(())
+        true
+    }
+
+    /// The size that is admitted without asking the pool again.
+    pub fn bytes(&self, pool: &Pool) -> usize {
+        own_bytes(pool) + self.reserved_bytes
     }
 }

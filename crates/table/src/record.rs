@@ -12,7 +12,7 @@
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::Kmer;
 
-use crate::pages::prefetch;
+use crate::prefetch::prefetch;
 
 /// Bytes that must be readable, or writable, from the start of any record, since records are moved whole.
 pub const SLACK: usize = 80;

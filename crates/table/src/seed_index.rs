@@ -15,7 +15,7 @@ use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
 use crate::instructions::Instructions;
-use crate::pages::prefetch;
+use crate::prefetch::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
 
 const STRIDE: usize = 8;

@@ -1,34 +1,33 @@
-//! What stays of a counted shard to answer lookups.
+//! What is kept of a counted shard in order to answer lookups.
 //!
-//! Each partition keeps its distinct super-k-mers, from which any count is recomputed exactly. It may keep its solid
-//! k-mers too, never singletons, which answer faster and can take several times the room. Both are plain bytes, in memory if the budget allows and on disk if not. They are indexed when
-//! first asked, and the index stays if the budget allows that too.
+//! Each partition keeps its distinct super-k-mers, from which the count of any k-mer can be recomputed exactly. It may
+//! also keep its solid k-mers, which answer faster but can take several times the memory. Singletons are never stored
+//! as k-mers. Both lists are plain bytes that spill to disk when memory is short. Each is indexed when it is first
+//! needed, and the index is kept if the pool has room for it.
 
-use std::borrow::Cow;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use thresh_dna::{Kmer, Solid};
+use thresh_pool::{Cache, Pool, Priority, SpillCell};
 use thresh_rules::JunctionCounts;
 
-use crate::budget::{Budget, Purpose, Reservation};
 use crate::hash_table::{FLAG_BITS, State, hash};
 use crate::kmer_counter::{KmerCounter, solid_of, solids_bytes, state_of_solid};
 use crate::plan::Place;
-use crate::quota::Claim;
+use crate::quota::ListQuota;
 use crate::record::{RecordSlice, word_at};
 use crate::seed_index::{self, HashIndex, IndexEntry, JunctionFinder};
-use crate::spill_buffer::SpillBuffer;
 use crate::tally::Tallier;
 
-/// What stays of a shard once it has been counted, from least to most.
+/// How much is kept of a shard once it has been counted, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Keep {
-    /// No [`Shard`].
+    /// Nothing is kept, and no [`Shard`] is made.
     Nothing,
-    /// Its distinct super-k-mers.
+    /// The distinct super-k-mers are kept.
     Records,
-    /// Those, and its solid k-mers.
+    /// The distinct super-k-mers and the solid k-mers are kept.
     RecordsAndSolids,
 }
 
@@ -36,98 +35,98 @@ pub enum Keep {
 pub struct Shard {
     k: usize,
     number: u32,
-    /// The solid tables hold the k-mers seen this often, and the carried ones. Without it, they are empty.
+    /// The lists of solid k-mers hold those seen this often, and the carried ones. It is `None` if there are no lists.
     kept_min: Option<u64>,
-    budget: Arc<Budget>,
+    pool: Arc<Pool>,
     partitions: Vec<Partition>,
 }
 
 struct Partition {
-    /// Rows of a k-mer and its state.
-    solids: Stored,
-    records: Stored,
+    /// Rows that each hold a k-mer and its state. A partition that was counted in parts has none.
+    solids: Option<Indexed>,
+    records: Indexed,
 }
 
 impl Shard {
-    pub(crate) fn new(k: usize, number: u32, min_count: u64, keep: Keep, budget: &Arc<Budget>) -> Option<Self> {
+    pub(crate) fn new(k: usize, number: u32, min_count: u64, keep: Keep, pool: &Arc<Pool>) -> Option<Self> {
         let kept_min = (keep == Keep::RecordsAndSolids).then_some(min_count.max(2));
-        (keep != Keep::Nothing).then(|| Self { k, number, kept_min, budget: budget.clone(), partitions: Vec::new() })
+        (keep != Keep::Nothing).then(|| Self { k, number, kept_min, pool: pool.clone(), partitions: Vec::new() })
     }
 
     /// Keeps the next partition.
-    pub(crate) fn push<const W: usize>(&mut self, padded_records: &[u8], solids: &[Solid<W>]) -> io::Result<()> {
-        let (solids, kept_min) = self.kept_min.map_or((&[][..], 0), |kept_min| (solids, kept_min));
-        let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
-        for solid in solids.iter().filter(|solid| solid.count >= kept_min || solid.carried) {
-            solid.kmer.0.iter().for_each(|word| rows.extend_from_slice(&word.to_le_bytes()));
-            rows.extend_from_slice(&state_of_solid(solid).to_le_bytes());
-        }
-        let records = Stored::new(padded_records.into(), &self.budget)?;
-        self.partitions.push(Partition { solids: Stored::new(rows.into(), &self.budget)?, records });
+    pub(crate) fn push<const W: usize>(
+        &mut self,
+        padded_records: &[u8],
+        solids: Option<&[Solid<W>]>,
+    ) -> io::Result<()> {
+        let rows = solids.zip(self.kept_min).map(|(solids, kept_min)| {
+            let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
+            for solid in solids.iter().filter(|solid| solid.count >= kept_min || solid.carried) {
+                solid.kmer.0.iter().for_each(|word| rows.extend_from_slice(&word.to_le_bytes()));
+                rows.extend_from_slice(&state_of_solid(solid).to_le_bytes());
+            }
+            Indexed::new(rows, &self.pool)
+        });
+        let partition =
+            Partition { solids: rows.transpose()?, records: Indexed::new(padded_records.into(), &self.pool)? };
+        self.partitions.push(partition);
         Ok(())
     }
 
-    /// Leaves what [`Keep::Records`] would have.
-    pub fn forget_solids(&mut self) -> io::Result<()> {
+    /// Drops the solid k-mers, which leaves what [`Keep::Records`] would have kept.
+    pub fn forget_solids(&mut self) {
         self.kept_min = None;
-        for partition in &mut self.partitions {
-            partition.solids = Stored::new(Cow::default(), &self.budget)?;
-        }
-        Ok(())
+        self.partitions.iter_mut().for_each(|partition| partition.solids = None);
     }
 
-    /// Hands over each partition's solid k-mers again, and returns the number and checksum of the owned ones.
+    /// Hands over each partition's solid k-mers again, and returns the number and the checksum of the owned ones.
     ///
-    /// This only filters if they were kept, unless `min_count` is 1 or below the one that the shard was counted with.
+    /// If the solid k-mers were kept and include all that are asked for, they are only filtered. Otherwise the
+    /// partition's records are counted again.
     pub fn solids<const W: usize>(
         &self,
         min_count: u64,
-        mut on_partition: impl FnMut(&[Solid<W>]),
+        mut on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<(u64, u64)> {
         let (mut tallier, mut kmer_counter) = (Tallier::new(), KmerCounter::new());
+        let has_all = self.kept_min.is_some_and(|kept_min| kept_min <= min_count);
         for partition in &self.partitions {
-            let (mut claim, mut filtered) = (Claim::default(), Vec::new());
-            let solids = if self.kept_min.is_none_or(|kept_min| min_count < kept_min) {
-                kmer_counter.solids(
-                    RecordSlice { padded: &partition.records.bytes()?, k: self.k },
-                    min_count,
-                    &self.budget,
-                    &mut tallier,
-                )?
-            } else {
-                let rows = partition.solids.bytes()?;
+            let mut quota = ListQuota::default();
+            let fits = |rows: &&Indexed| quota.admits(solids_bytes::<W>(rows.len / row_bytes::<W>()), &self.pool);
+            if let Some(rows) = partition.solids.as_ref().filter(|_| has_all).filter(fits) {
+                let rows = rows.bytes.read()?;
                 let all = rows.chunks_exact(row_bytes::<W>()).map(row).map(|(kmer, state)| solid_of(kmer, state));
-                claim.cover(solids_bytes::<W>(all.len()), &self.budget)?;
-                filtered.reserve_exact(all.len());
-                filtered.extend(all.filter(|solid| solid.count >= min_count || solid.carried));
-                tallier.add_solids(&filtered);
-                &filtered
-            };
-            if !solids.is_empty() {
-                on_partition(solids);
+                let mut solids = Vec::with_capacity(all.len());
+                solids.extend(all.filter(|solid| solid.count >= min_count || solid.carried));
+                tallier.add_solids(&solids);
+                if !solids.is_empty() {
+                    on_partition(&solids)?;
+                }
+            } else {
+                let records = RecordSlice { padded: &partition.records.bytes.read()?, k: self.k };
+                kmer_counter.count(records, min_count, &self.pool, &mut tallier, &mut on_partition)?;
             }
         }
         let tally = tallier.finish(self.k);
         Ok((tally.solid, tally.solid_checksum))
     }
 
-    /// Appends the count of each k-mer, given on either strand with the place that the plan locates it in.
+    /// Appends the count of each k-mer. A query is a k-mer on either strand, with the place that the plan gives for it.
     pub fn lookup<const W: usize>(&self, queries: &[(Place, Kmer<W>)], counts: &mut Vec<u64>) -> io::Result<()> {
         let first = counts.len();
         counts.resize(first + queries.len(), 0);
         let counts = &mut counts[first..];
         self.by_partition(queries, |partition, asked| {
-            let mut missed = Vec::new();
-            partition.solids.with_index(&self.budget, index_rows::<W>, |rows, index| {
-                for &at in asked {
-                    let kmer = queries[at].1.canonical(self.k);
-                    let mut candidates = index.candidates(hash(&kmer)).map(|n| row(&rows[n * row_bytes::<W>()..]));
-                    match candidates.find(|row| row.0 == kmer) {
-                        Some((_, state)) => counts[at] = state >> FLAG_BITS,
-                        None => missed.push((at, kmer)),
-                    }
-                }
-            })?;
+            let mut missed: Vec<_> = asked.iter().map(|&at| (at, queries[at].1.canonical(self.k))).collect();
+            if let Some(solids) = &partition.solids {
+                solids.with_index(&self.pool, index_rows::<W>, |rows, index| {
+                    missed.retain(|&(at, kmer)| {
+                        let mut candidates = index.candidates(hash(&kmer)).map(|n| row(&rows[n * row_bytes::<W>()..]));
+                        let found = candidates.find(|row| row.0 == kmer);
+                        found.inspect(|&(_, state)| counts[at] = state >> FLAG_BITS).is_none()
+                    })
+                })?;
+            }
             if missed.is_empty() {
                 return Ok(());
             }
@@ -140,14 +139,15 @@ impl Shard {
         })
     }
 
-    /// The k-mers that touch a junction, on the strand given.
+    /// The counts of the eight k-mers that touch a junction, on the strand given.
     pub fn around<const W: usize>(&self, place: Place, junction: Kmer<W>) -> io::Result<JunctionCounts> {
         let mut found = JunctionCounts::default();
         self.open(place, |around| found = around(junction))?;
         Ok(found)
     }
 
-    /// Lends `visit` [`Shard::around`] for one partition. One that is on disk is read once for all its questions.
+    /// Gives `visit` a function like [`Shard::around`] for one partition. A partition that is on disk is then read only
+    /// once, however many junctions are looked up.
     pub fn open<const W: usize>(
         &self,
         place: Place,
@@ -157,7 +157,7 @@ impl Shard {
         self.with_records::<W>(partition, |finder| visit(&mut |junction| finder.around(junction)))
     }
 
-    /// Visits each partition that is asked about, with the numbers of its queries.
+    /// Visits each partition that is asked about, with the indices of its queries.
     fn by_partition<T>(
         &self,
         queries: &[(Place, T)],
@@ -180,7 +180,7 @@ impl Shard {
         visit: impl FnOnce(&mut JunctionFinder<W>),
     ) -> io::Result<()> {
         let index = |padded: &[u8]| seed_index::index::<W>(RecordSlice { padded, k: self.k });
-        partition.records.with_index(&self.budget, index, |padded, index| {
+        partition.records.with_index(&self.pool, index, |padded, index| {
             visit(&mut JunctionFinder::new(RecordSlice { padded, k: self.k }, index))
         })
     }
@@ -199,37 +199,36 @@ fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<HashIndex> {
     Ok(HashIndex::new(&hashes.zip(0..).map(|(hash, row)| IndexEntry::new(hash, row)).collect::<Vec<_>>()))
 }
 
-/// Bytes under the budget, and their index once there is one.
-struct Stored {
-    content: SpillBuffer,
-    index: OnceLock<(HashIndex, Reservation)>,
+/// Bytes that can spill, and their index once it has been built.
+struct Indexed {
+    bytes: SpillCell<Vec<u8>>,
+    len: usize,
+    index: Cache<HashIndex>,
 }
 
-impl Stored {
-    fn new(bytes: Cow<[u8]>, budget: &Arc<Budget>) -> io::Result<Self> {
-        Ok(Self { content: SpillBuffer::new(bytes, budget)?, index: OnceLock::new() })
-    }
-
-    fn bytes(&self) -> io::Result<Arc<Vec<u8>>> {
-        self.content.bytes()
+impl Indexed {
+    fn new(bytes: Vec<u8>, pool: &Arc<Pool>) -> io::Result<Self> {
+        Ok(Self {
+            len: bytes.len(),
+            bytes: SpillCell::with_priority(bytes, Priority::Low, pool)?,
+            index: Cache::default(),
+        })
     }
 
     fn with_index(
         &self,
-        budget: &Arc<Budget>,
+        pool: &Arc<Pool>,
         build: impl FnOnce(&[u8]) -> io::Result<HashIndex>,
         visit: impl FnOnce(&[u8], &HashIndex),
     ) -> io::Result<()> {
-        let bytes = self.bytes()?;
-        if let Some((index, _)) = self.index.get() {
-            visit(&bytes, index);
+        let bytes = self.bytes.read()?;
+        if let Some(index) = self.index.get() {
+            visit(&bytes, &index);
             return Ok(());
         }
         let index = build(&bytes)?;
         visit(&bytes, &index);
-        if let Some(reservation) = budget.reserve(Purpose::Keeping, index.bytes()) {
-            self.index.get_or_init(|| (index, reservation));
-        }
+        self.index.offer(index.bytes(), index, pool);
         Ok(())
     }
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
-use thresh_table::{Bins, Budget, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Tally};
+use thresh_pool::Pool;
+use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Tally};
 
 const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
 
@@ -101,10 +102,10 @@ fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, reme
 }
 
 /// Scatters in two passes over three destinations, as a job does that loses some shards, and gives each shard's bins.
-fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>) -> Vec<Arc<Bins>> {
+fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> Vec<Arc<Bins>> {
     let shards = 0..plan.shards() as u32;
     let bins = |destination| {
-        Bins::new(plan, &shards.clone().filter(|shard| shard % 3 == destination).collect::<Vec<_>>(), budget)
+        Bins::new(plan, &shards.clone().filter(|shard| shard % 3 == destination).collect::<Vec<_>>(), pool)
     };
     let all_bins = [0, 1, 2].map(bins).map(Arc::new);
     let (mut cutter, mut counter) = (Cutter::new(plan), Counter::<W>::new(plan));
@@ -130,10 +131,34 @@ fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], budget: &Arc<Budget>)
 /// The solid k-mers of each partition that has any, in order.
 type Partitions<const W: usize> = Vec<Vec<Solid<W>>>;
 
-fn sorted<const W: usize>(solids: &[Solid<W>]) -> Vec<Solid<W>> {
-    let mut solids = solids.to_vec();
-    solids.sort_by_key(|solid| solid.kmer);
-    solids
+fn collect_into<const W: usize>(partitions: &mut Partitions<W>) -> impl FnMut(&[Solid<W>]) -> std::io::Result<()> {
+    |solids| {
+        let mut solids = solids.to_vec();
+        solids.sort_by_key(|solid| solid.kmer);
+        partitions.push(solids);
+        Ok(())
+    }
+}
+
+/// Puts back together the partitions that were handed over in parts for want of memory. It checks that each junction
+/// was in one part only, and that each end and the count of every k-mer were in exactly one.
+fn reunited<const W: usize>(plan: &Plan, parts: Partitions<W>) -> Partitions<W> {
+    let (mut part_of_junction, mut partitions) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, Solid<W>>>::new());
+    for (part, solids) in parts.into_iter().enumerate() {
+        for solid in solids {
+            let junctions = [solid.kmer.prefix(plan.k() - 1), solid.kmer.suffix()].map(|it| it.canonical(plan.k() - 1));
+            let own: Vec<_> = (0..2).filter(|&end| !solid.foreign[end]).map(|end| junctions[end]).collect();
+            assert!(own.iter().all(|&junction| *part_of_junction.entry(junction).or_insert(part) == part));
+            let partition = partitions.entry(plan.locate_junction(own[0])).or_default();
+            let unite = |other: &mut Solid<W>| {
+                assert_eq!((other.foreign, other.owned), (solid.foreign.map(|is| !is), !solid.owned));
+                assert_eq!((other.count, other.carried), (solid.count, solid.carried));
+                (other.foreign, other.owned) = ([false; 2], true);
+            };
+            partition.entry(solid.kmer).and_modify(unite).or_insert(solid);
+        }
+    }
+    partitions.into_values().map(|solids| solids.into_values().collect()).collect()
 }
 
 fn expected_partitions<const W: usize>(plan: &Plan, twin: &Twin<W>, min_count: u64) -> Partitions<W> {
@@ -196,41 +221,42 @@ fn check_lookups<const W: usize>(plan: &Plan, shards: &[Shard], twin: &Twin<W>, 
     }
 }
 
-fn check<const W: usize>(plan: &Plan, batches: &[Batch], budget_bytes: u64, min_count: u64, rng: &mut Rng) {
+fn check<const W: usize>(plan: &Plan, batches: &[Batch], pool_bytes: u64, min_count: u64, rng: &mut Rng) {
     let dir = tempfile::tempdir().unwrap();
-    let budget = Arc::new(Budget::new(budget_bytes, dir.path()));
+    let pool = Pool::new(pool_bytes, dir.path());
     let twin = twin_of::<W>(batches, plan.k());
     let (mut counter, mut tally) = (Counter::<W>::new(plan), Tally::default());
     let (mut partitions, mut shards) = (Vec::new(), Vec::new());
-    for (shard, bins) in (0..).zip(scatter::<W>(plan, batches, &budget)) {
+    for (shard, bins) in (0..).zip(scatter::<W>(plan, batches, &pool)) {
         let keep = if shard % 3 == 0 { Keep::Records } else { Keep::RecordsAndSolids };
-        let counted = counter.count(&bins, shard, min_count, keep, |solids| partitions.push(sorted(solids))).unwrap();
-        assert!(counter.count(&bins, shard, min_count, Keep::Nothing, |_| ()).is_err(), "a shard is counted once");
+        let counted = counter.count(&bins, shard, min_count, keep, collect_into(&mut partitions)).unwrap();
+        assert!(counter.count(&bins, shard, min_count, Keep::Nothing, |_| Ok(())).is_err(), "a shard is counted once");
         tally.merge(&counted.tally);
         shards.push(counted.kept.unwrap());
     }
-    shards.iter_mut().skip(1).step_by(3).for_each(|shard| shard.forget_solids().unwrap());
-    assert!(partitions == expected_partitions(plan, &twin, min_count), "k = {}", plan.k());
+    shards.iter_mut().skip(1).step_by(3).for_each(|shard| shard.forget_solids());
+    let whole = |parts| if pool_bytes < u64::MAX { reunited(plan, parts) } else { parts };
+    assert!(whole(partitions) == expected_partitions(plan, &twin, min_count), "k = {}", plan.k());
     check_tally(&tally, &twin, plan.k(), min_count);
     check_lookups(plan, &shards, &twin, rng);
     for again in [1, min_count + 1] {
         let mut partitions = Vec::new();
-        let solid = shards.iter().map(|shard| shard.solids(again, |solids| partitions.push(sorted(solids))).unwrap().0);
+        let solid = shards.iter().map(|shard| shard.solids(again, collect_into(&mut partitions)).unwrap().0);
         assert_eq!(solid.sum::<u64>(), twin.values().filter(|entry| entry.0 >= again || entry.1).count() as u64);
-        assert!(partitions == expected_partitions(plan, &twin, again));
+        assert!(whole(partitions) == expected_partitions(plan, &twin, again));
     }
-    assert_eq!(budget.spilled_bytes() > 0, budget_bytes < u64::MAX);
-    assert!(budget.held_bytes() <= budget_bytes);
+    assert_eq!(pool.spilled_bytes() > 0, pool_bytes < u64::MAX);
+    assert!(pool.reserved_bytes() <= pool_bytes);
     drop((shards, counter));
-    assert_eq!(budget.held_bytes(), 0);
+    assert_eq!(pool.reserved_bytes(), 0);
 }
 
 /// Checks every k on fresh reads.
-fn check_each_k(seed: u64, budget_bytes: u64, min_count: u64, plan: impl Fn(&[Batch], usize) -> Plan) {
+fn check_each_k(seed: u64, pool_bytes: u64, min_count: u64, plan: impl Fn(&[Batch], usize) -> Plan) {
     let rng = &mut Rng::with_seed(seed);
     for k in KS {
         let batches = hostile_batches(k, rng);
-        with_width!(k, W => check::<W>(&plan(&batches, k), &batches, budget_bytes, min_count, rng));
+        with_width!(k, W => check::<W>(&plan(&batches, k), &batches, pool_bytes, min_count, rng));
     }
 }
 
@@ -257,8 +283,8 @@ fn a_bins_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
     let shards: Vec<_> = (0..plan.shards() as u32).collect();
     let routes = Routes::new(&plan, &vec![Some(0); shards.len()], 1);
     let [plain, condensed] = [false, true].map(|condenses| {
-        let budget = Arc::new(Budget::new(3_000_000, dir.path()).with_tables_of(1 << 20));
-        let (bins, mut cutter) = (Bins::new(&plan, &shards, &budget), Cutter::new(&plan));
+        let pool = Pool::new(3_000_000, dir.path());
+        let (bins, mut cutter) = (Bins::new(&plan, &shards, &pool), Cutter::new(&plan));
         let (mut counter, mut solids) = (Counter::<1>::new(&plan), Vec::new());
         for batch in batches.iter().cycle().take(1000) {
             cutter.cut(batch.stretches(), batch.origin, &routes, |_, message| bins.add(message)).unwrap();
@@ -267,9 +293,9 @@ fn a_bins_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
             }
         }
         for &shard in &shards {
-            counter.count(&bins, shard, 1, Keep::Nothing, |more| solids.push(sorted(more))).unwrap();
+            counter.count(&bins, shard, 1, Keep::Nothing, collect_into(&mut solids)).unwrap();
         }
-        (budget.spilled_bytes() > 0, solids)
+        (pool.spilled_bytes() > 0, solids)
     });
     assert_eq!((plain.0, condensed.0), (true, false), "whether each spilled");
     assert!(plain.1 == condensed.1);

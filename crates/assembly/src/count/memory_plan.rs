@@ -1,4 +1,4 @@
-//! Keeps room in the table's budget for what comes next, and tells when a job cannot fit.
+//! Keeps room in the node's pool for what comes next, and tells when a job cannot fit.
 //!
 //! Fragments are made shard by shard, so the first few foretell the size of all. Until there are any, the size of the
 //! input has to. Whatever can go to disk gives way.
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_table::{Plan, Reservation, Shortage};
+use thresh_pool::Reservation;
 
 use crate::context::Context;
 use crate::memory::{Workload, mebibytes};
@@ -24,7 +24,8 @@ pub(crate) struct MemoryPlan<'a> {
     own_shards: u64,
     /// The number of shards that have their fragments, and the size of those.
     made: Mutex<(u64, u64)>,
-    shortage: Mutex<Option<Shortage>>,
+    /// The memory that is set aside for the graph, besides the fragments.
+    graph: Mutex<Option<Reservation>>,
 }
 
 /// A node that has too little memory. The job names the greatest, since any other's figure would not do for it.
@@ -33,15 +34,12 @@ pub(super) struct Shortfall {
     needed: u64,
     node: usize,
     memory: u64,
-    /// If not, it is for the graph.
-    is_for_counting: bool,
 }
 
 impl Shortfall {
     pub fn message(self) -> String {
-        let purpose = if self.is_for_counting { "its largest partitions of k-mers" } else { "its share of the graph" };
         format!(
-            "node {} needs at least {} of memory for {purpose}, and has {}; run the same command again with a greater \
+            "node {} needs at least {} of memory for its share of the graph, and has {}; run the same command again with a greater \
              --memory, or start afresh with more nodes or a greater --min-count",
             self.node,
             mebibytes(self.needed),
@@ -52,16 +50,12 @@ impl Shortfall {
 
 impl<'a> MemoryPlan<'a> {
     /// Comes before the scatter, which would otherwise leave nothing for counting.
-    pub fn new(context: &'a Context<'a>, plan: &Plan, own_shards: usize) -> Self {
+    pub fn new(context: &'a Context<'a>, own_shards: usize) -> Self {
         let workload = context.node.workload.clone();
         if context.node.memory < 2 * workload.liked() {
             context.progress.note_memory_is_short();
         }
-        let budget = &context.budget;
-        budget.keep_free(workload.work_bytes(plan.shard_bytes()).min(budget.bytes_max() * 3 / 4));
-        budget.keep_for_later(workload.graph_bytes(workload.fragment_bytes()));
-        budget.limit_tables(workload.tables_max(plan.k(), budget.bytes_max()));
-        Self { context, workload, own_shards: own_shards as u64, made: Mutex::default(), shortage: Mutex::default() }
+        Self { context, workload, own_shards: own_shards as u64, made: Mutex::default(), graph: Mutex::default() }
     }
 
     /// Takes note of a shard's fragments.
@@ -75,15 +69,15 @@ impl<'a> MemoryPlan<'a> {
         *made = (made.0 - 1, made.1 - fragments.heap_bytes() as u64);
     }
 
-    /// Counts new fragments against the budget, for as long as the reservation is held.
-    pub fn hold(&self, mut fragments: Fragments) -> (Fragments, Reservation) {
+    /// Counts new fragments against the pool, for as long as the reservation is held.
+    pub fn hold(&self, mut fragments: Fragments) -> io::Result<(Fragments, Reservation)> {
         fragments.shrink_to_fit();
         self.note(&fragments);
         self.charge(fragments)
     }
 
     /// Like [`MemoryPlan::hold`], but drops fragments that would make a [`MemoryPlan::shortfall`].
-    pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<(Fragments, Reservation)> {
+    pub fn hold_if_fits(&self, mut fragments: Fragments) -> Option<io::Result<(Fragments, Reservation)>> {
         fragments.shrink_to_fit();
         let mut made = self.made.lock();
         self.fits(made.1 + fragments.heap_bytes() as u64).then(|| {
@@ -92,17 +86,11 @@ impl<'a> MemoryPlan<'a> {
         })
     }
 
-    /// What this member lacks, if the fragments that there are already make too large a graph, or a shard could not be
-    /// counted. It need count no further.
+    /// What this member lacks, if the fragments that there are already make too large a graph. It
+    /// need count no further.
     pub(super) fn shortfall(&self) -> Option<Shortfall> {
-        let (made, shortage) = (*self.made.lock(), *self.shortage.lock());
-        let fragment_bytes = with_margin(self.foreseen(made));
-        let needed = match shortage {
-            None if self.fits(made.1) => return None,
-            None => self.workload.minimum_for(fragment_bytes),
-            Some(shortage) => self.workload.minimum_after(shortage, fragment_bytes.max(self.workload.fragment_bytes())),
-        };
-        Some(self.lacking(needed, shortage.is_some()))
+        let made = *self.made.lock();
+        (!self.fits(made.1)).then(|| self.lacking(self.workload.minimum_for(with_margin(self.foreseen(made)))))
     }
 
     /// Evicts what is in the way of the graph, now that rescue has added to it, or ends the job. The whole team must
@@ -110,37 +98,38 @@ impl<'a> MemoryPlan<'a> {
     pub fn admit_rescued(&self, rescued_bytes: u64) -> Result<()> {
         let own_bytes = self.made.lock().1;
         let bytes = self.workload.with_rescued(own_bytes, rescued_bytes);
-        let shortfall = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes)), false));
+        let shortfall = (!self.fits(bytes)).then(|| self.lacking(self.workload.minimum_for(with_margin(bytes))));
         if let Some(shortfall) = self.context.team.all_reduce(shortfall, Option::max)? {
             return Err(self.context.fail(shortfall.message()));
         }
-        let budget = &self.context.budget;
-        budget.keep_for_later(self.workload.graph_bytes(bytes).saturating_sub(own_bytes));
-        Ok(budget.clear_for_later()?)
+        Ok(self.reserve_for(bytes)?)
     }
 
-    /// Gives `None` for work that has failed for want of memory, and takes note of that.
-    pub fn unless_short<T>(&self, work: io::Result<T>) -> io::Result<Option<T>> {
-        let shortage = work.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref::<Shortage>());
-        let Some(&shortage) = shortage else { return work.map(Some) };
-        let mut greatest = self.shortage.lock();
-        *greatest = greatest.max(Some(shortage));
-        Ok(None)
+    /// Evicts whatever is in the way of the graph, once all fragments have been made.
+    pub fn reserve_graph(&self) -> io::Result<()> {
+        let own_bytes = self.made.lock().1;
+        self.reserve_for(own_bytes)
     }
 
-    fn lacking(&self, needed: u64, is_for_counting: bool) -> Shortfall {
-        Shortfall { needed, node: self.context.node_id(), memory: self.context.node.memory, is_for_counting }
+    fn reserve_for(&self, fragment_bytes: u64) -> io::Result<()> {
+        let bytes = self.workload.graph_bytes(fragment_bytes).saturating_sub(self.made.lock().1);
+        let mut graph = self.graph.lock();
+        *graph = None;
+        *graph = Some(self.context.team.pool().reserve(bytes as usize)?);
+        Ok(())
+    }
+
+    fn lacking(&self, needed: u64) -> Shortfall {
+        Shortfall { needed, node: self.context.node_id(), memory: self.context.node.memory }
     }
 
     fn add(&self, made: &mut (u64, u64), fragments: &Fragments) {
         *made = (made.0 + 1, made.1 + fragments.heap_bytes() as u64);
-        let to_come = self.workload.graph_bytes(self.foreseen(*made)).saturating_sub(made.1);
-        self.context.budget.keep_for_later(to_come);
     }
 
-    fn charge(&self, fragments: Fragments) -> (Fragments, Reservation) {
-        let reservation = self.context.budget.charge(fragments.heap_bytes());
-        (fragments, reservation)
+    fn charge(&self, fragments: Fragments) -> io::Result<(Fragments, Reservation)> {
+        let reservation = self.context.team.pool().reserve(fragments.heap_bytes())?;
+        Ok((fragments, reservation))
     }
 
     fn fits(&self, fragment_bytes: u64) -> bool {

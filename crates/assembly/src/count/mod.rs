@@ -20,8 +20,9 @@ use parking_lot::Mutex;
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
+use thresh_pool::{Pool, Priority, SpillCell};
 use thresh_rules::Rules;
-use thresh_table::{Budget, Counter, Plan, Shard, SpillBuffer, Tally};
+use thresh_table::{Counter, Plan, Shard, Tally};
 
 pub(crate) use self::input::Input;
 use self::memory_plan::MemoryPlan;
@@ -42,7 +43,7 @@ pub(crate) struct Table {
     inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     sealed: BTreeMap<u32, Sealed>,
     /// Encoded copies of shards that other members have sealed.
-    replicas: BTreeMap<u32, SpillBuffer>,
+    replicas: BTreeMap<u32, SpillCell<Vec<u8>>>,
 }
 
 /// What the whole table holds.
@@ -78,7 +79,7 @@ impl Table {
             self.settle::<W>(context, &memory_plan, &sealer, &rules)?;
             tally = self.add_up(context, &memory_plan)?;
         }
-        context.budget.clear_for_later()?;
+        memory_plan.reserve_graph()?;
         Ok(Counted { rules, tally, owners, memory_plan })
     }
 
@@ -106,7 +107,7 @@ impl Table {
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         let placement = placement::place(&inventories, &weights, &pace::shares(context, &plan, &inventories)?);
         let own_shards = placement.iter().filter(|&&(owner, _)| owner == context.team.rank()).count();
-        let memory_plan = MemoryPlan::new(context, &plan, own_shards);
+        let memory_plan = MemoryPlan::new(context, own_shards);
         self.take_on(input, &memory_plan, &plan, &placement)?;
 
         let binned = || self.inboxes.iter().map(|(_, inbox)| inbox.bins.bytes()).sum::<u64>();
@@ -177,9 +178,9 @@ impl Table {
             .flat_map(|sealed| &sealed.fragments)
             .for_each(|(fragments, _)| memory_plan.note(fragments));
         for (shard, replica) in self.replicas.extract_if(.., |&shard, _| own(shard) == Some(Means::Replica)) {
-            let replica = replica.bytes()?;
+            let replica = replica.into_inner()?;
             let (tally, fragments) = postcard::take_from_bytes(&replica).expect("a member encoded it");
-            let fragments = Some(memory_plan.hold(Fragments::from_bytes(fragments)));
+            let fragments = Some(memory_plan.hold(Fragments::from_bytes(fragments))?);
             self.sealed.insert(shard, Sealed { tally, fragments, is_settled: true, resident: None, replica_on: None });
         }
         for (index, (shards, _)) in self.inboxes.iter_mut().enumerate() {
@@ -190,7 +191,7 @@ impl Table {
         let is_new = |&shard: &u32| own(shard) == Some(Means::Incomplete(self.inboxes.len()));
         let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
         if !new.is_empty() {
-            let inbox = Inbox::new(plan, &new, input.batches(), context.budget);
+            let inbox = Inbox::new(plan, &new, input.batches(), context.team.pool());
             self.inboxes.push((new, Arc::new(inbox)));
         }
         Ok(())
@@ -221,8 +222,8 @@ impl Table {
             let (shard, inbox) = &work[index];
             // Counting takes the shard out of its bins, even if it fails.
             table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
-            let sealed = memory_plan.unless_short(sealer.seal(tools, &inbox.bins, *shard))?;
-            table.lock().sealed.extend(sealed.map(|sealed| (*shard, sealed)));
+            let sealed = sealer.seal(tools, &inbox.bins, *shard)?;
+            table.lock().sealed.insert(*shard, sealed);
             context.progress.advance();
             Ok(())
         })?;
@@ -244,7 +245,7 @@ impl Table {
         let work: Vec<_> = work.into_iter().map(Mutex::new).collect();
         let settle = |compactor: &mut _, index: usize| {
             if memory_plan.shortfall().is_none() {
-                memory_plan.unless_short(sealer.settle(compactor, &mut work[index].lock(), rules))?;
+                sealer.settle(compactor, &mut work[index].lock(), rules)?;
             }
             Ok(())
         };
@@ -268,7 +269,7 @@ impl Table {
         let lacks_replica = |sealed: &Sealed| sealed.replica_on.is_none_or(|node| !context.node.ids.contains(&node));
         let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_replica(sealed));
         let work: Vec<_> = lacking.zip(context.node.partners.iter().copied().cycle()).collect();
-        let replicas = Arc::new(Replicas { budget: context.budget.clone(), arrived: Mutex::default() });
+        let replicas = Arc::new(Replicas { pool: context.team.pool().clone(), arrived: Mutex::default() });
         context.team.exchange_into(replicas.clone(), |post| {
             let send = |((&shard, sealed), partner): ((&u32, &mut Sealed), usize)| {
                 let node = context.node.ids[partner];
@@ -286,13 +287,13 @@ impl Table {
 
 /// Takes in replicas, each tagged with its shard.
 struct Replicas {
-    budget: Arc<Budget>,
-    arrived: Mutex<BTreeMap<u32, SpillBuffer>>,
+    pool: Arc<Pool>,
+    arrived: Mutex<BTreeMap<u32, SpillCell<Vec<u8>>>>,
 }
 
 impl Sink for Replicas {
     fn accept(&self, _: usize, shard: u64, bytes: &[u8]) -> io::Result<()> {
-        let replica = SpillBuffer::new(bytes.into(), &self.budget)?;
+        let replica = SpillCell::with_priority(bytes.to_vec(), Priority::Low, &self.pool)?;
         self.arrived.lock().insert(shard as u32, replica);
         Ok(())
     }

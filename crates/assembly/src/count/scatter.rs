@@ -13,7 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Sink};
-use thresh_table::{Bins, Budget, Counter, Cutter, Plan, Routes};
+use thresh_pool::Pool;
+use thresh_table::{Bins, Counter, Cutter, Plan, Routes};
 
 use super::input::Input;
 use super::placement::{Inventory, Means};
@@ -29,9 +30,9 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(plan: &Plan, shards: &[u32], batches: usize, budget: &Arc<Budget>) -> Self {
+    pub fn new(plan: &Plan, shards: &[u32], batches: usize, pool: &Arc<Pool>) -> Self {
         let had = Mutex::new(FixedBitSet::with_capacity(batches));
-        Self { bins: Bins::new(plan, shards, budget), had, is_spoilt: AtomicBool::new(false) }
+        Self { bins: Bins::new(plan, shards, pool), had, is_spoilt: AtomicBool::new(false) }
     }
 
     fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::{Solid, Spectrum};
 use thresh_graph::{Compactor, Fragments};
+use thresh_pool::Reservation;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
-use thresh_table::{Bins, Counter, Keep, Reservation, Shard, Tally};
+use thresh_table::{Bins, Counter, Keep, Shard, Tally};
 
 use super::memory_plan::MemoryPlan;
 
@@ -77,15 +78,18 @@ impl<'a> Sealer<'a> {
             None => (Keep::RecordsAndSolids, self.is_later_round),
         };
         let mut fragments = compacts.then(Fragments::default);
-        let compact = |solids: &[Solid<W>]| fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
+        let compact = |solids: &[Solid<W>]| {
+            fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
+            Ok(())
+        };
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
         let counted = counter.count(bins, shard, min_count, keep, compact)?;
         let fragments = if is_settled {
-            fragments.map(|fragments| self.memory_plan.hold(fragments))
+            fragments.map(|fragments| self.memory_plan.hold(fragments)).transpose()?
         } else {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
             // A wrong guess can make far more fragments than there will be, which must not end the job.
-            fragments.and_then(|fragments| self.memory_plan.hold_if_fits(fragments))
+            fragments.and_then(|fragments| self.memory_plan.hold_if_fits(fragments)).transpose()?
         };
         Ok(Sealed {
             tally: counted.tally,
@@ -113,14 +117,17 @@ impl<'a> Sealer<'a> {
         let shard = sealed.resident.as_mut().expect("it was kept for this");
         if sealed.fragments.is_none() {
             let mut fragments = Fragments::default();
-            let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
+            let solid = shard.solids::<W>(rules.min_count, |solids| {
+                compactor.compact(solids, &mut fragments);
+                Ok(())
+            })?;
             (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-            sealed.fragments = Some(self.memory_plan.hold(fragments));
+            sealed.fragments = Some(self.memory_plan.hold(fragments)?);
         }
         sealed.is_settled = true;
         match self.keep {
             Keep::Nothing => sealed.resident = None,
-            Keep::Records => Arc::get_mut(shard).expect("only served shards are shared").forget_solids()?,
+            Keep::Records => Arc::get_mut(shard).expect("only served shards are shared").forget_solids(),
             Keep::RecordsAndSolids => {}
         }
         Ok(())

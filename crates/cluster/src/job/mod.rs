@@ -71,7 +71,6 @@ fn context_for_stages<'a>(
     Context {
         team: &context.team,
         options: &spec.options,
-        budget: &context.node.budget,
         checkpoints,
         progress: context,
         node: Node {

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 use std::io;
-use std::sync::Arc;
 
 use rayon::prelude::*;
 use thresh_dna::{Stretches, with_width};
+use thresh_pool::Pool;
 use thresh_reads::Batch;
 use thresh_simulate::{Recipe, Shard, Simulation};
-use thresh_table::{Bins, Budget, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Tally};
+use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Tally};
 
 const BATCH_BASES: u64 = 4_000_000;
 
@@ -59,8 +59,8 @@ pub fn scatter(
     for (owner, shards) in (0..).zip(placed) {
         shards.iter().for_each(|&shard| destinations[shard as usize] = Some(owner));
     }
-    let budget = Arc::new(Budget::new(u64::MAX, std::env::temp_dir()));
-    let all_bins: Vec<_> = placed.iter().map(|shards| Bins::new(plan, shards, &budget)).collect();
+    let pool = Pool::unlimited();
+    let all_bins: Vec<_> = placed.iter().map(|shards| Bins::new(plan, shards, &pool)).collect();
     let (routes, mut cutter, mut spans) =
         (Routes::new(plan, &destinations, placed.len()), Cutter::new(plan), Vec::new());
     for batch in batches {
@@ -77,7 +77,7 @@ pub fn count(plan: &Plan, all_bins: &[Bins], placed: &[Vec<u32>]) -> io::Result<
         let mut counter = Counter::<W>::new(plan);
         for ((bins, shards), tally) in all_bins.iter().zip(placed).zip(&mut tallies) {
             for &shard in shards {
-                tally.merge(&counter.count(bins, shard, 2, Keep::Nothing, |_| ())?.tally);
+                tally.merge(&counter.count(bins, shard, 2, Keep::Nothing, |_| Ok(()))?.tally);
             }
         }
     });

@@ -3,9 +3,10 @@
 //! An empty slot then costs four bytes instead of up to 72, growing moves no key out of order, and draining is one pass.
 
 use bytemuck::Pod;
+use thresh_pool::Pages;
 
 use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
-use crate::pages::{Pages, prefetch};
+use crate::prefetch::prefetch;
 
 const NUMBERS_PER_KEY: usize = 4;
 /// Entries that take more than this are asked for ahead of their turn, since they cannot all be in the cache.

@@ -3,9 +3,9 @@
 //! A list of the filled slots makes draining cost only what was put in.
 
 use bytemuck::Pod;
+use thresh_pool::Pages;
 
 use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
-use crate::pages::Pages;
 
 pub struct Inline<K> {
     /// Only the first `1 << bits` are in use; the rest are empty. At most half of those are filled.

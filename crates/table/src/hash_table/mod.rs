@@ -11,7 +11,7 @@ use bytemuck::{Pod, Zeroable};
 
 use self::dense::Dense;
 use self::inline::Inline;
-use crate::pages::prefetch;
+use crate::prefetch::prefetch;
 
 /// A count, shifted up by [`FLAG_BITS`], and flags below it. Zero is an empty slot.
 pub type State = u64;

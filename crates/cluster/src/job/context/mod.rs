@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Gauges, Interrupted, Result, Scheduler, Team};
-use thresh_table::Budget;
+use thresh_pool::Pool;
 use tokio::sync::watch;
 
 pub(crate) use self::backlog::Backlog;
@@ -38,7 +38,7 @@ pub(crate) struct NodeContext {
     pub job_update: watch::Receiver<JobUpdate>,
     pub gauges: Arc<Gauges>,
     pub scheduler: Arc<dyn Scheduler>,
-    pub budget: Arc<Budget>,
+    pub pool: Arc<Pool>,
     pub observer: Arc<dyn Observer>,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,

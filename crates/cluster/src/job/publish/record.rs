@@ -86,7 +86,7 @@ fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
         barrier_seconds: barrier.as_secs_f64(),
         peak_rss_bytes,
         peak_send_buffer_bytes: team.gauges().peak_buffered(),
-        spilled_bytes: node_context.budget.spilled_bytes(),
+        spilled_bytes: node_context.pool.spilled_bytes(),
         cpu_seconds: cpu.as_secs_f64(),
         ..run_stats.load.clone()
     }

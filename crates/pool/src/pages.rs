@@ -1,4 +1,7 @@
-//! Zeroed arrays whose cost in page faults and address translations suits their size, and a hint for the cache.
+//! Arrays of zeros that are allocated in the way that suits their size.
+//!
+//! Small arrays come from the allocator. Large ones are mapped from the system, on huge pages where possible, which
+//! saves page faults and address translations and returns the memory as soon as the array is dropped.
 
 use std::ops::{Deref, DerefMut};
 
@@ -6,18 +9,29 @@ use bytemuck::Pod;
 use memmap2::MmapMut;
 
 const SMALL_PAGE: usize = 4 << 10;
-pub const HUGE_PAGE: usize = 2 << 20;
+pub(crate) const HUGE_PAGE: usize = 2 << 20;
 /// Arrays of this size or more are mapped, so that dropping one gives its memory back to the system at once.
-pub const MAPPED_MIN: usize = 128 << 10;
+pub(crate) const MAPPED_MIN: usize = 128 << 10;
+/// The same limit for [`Pages::touched_apart`].
 const APART_MIN: usize = 16 << 10;
 
 /// An array that starts as zeros. One of a huge page or more lies on huge pages, where the system has them.
 pub enum Pages<T> {
+    /// An array from the allocator.
     Allocated(Vec<T>),
-    Mapped { map: MmapMut, start: usize, bytes: usize },
+    /// An array in a mapping of its own.
+    Mapped {
+        /// The mapping, which may be larger than the array.
+        map: MmapMut,
+        /// The offset of the array in the mapping.
+        start: usize,
+        /// The size of the array.
+        bytes: usize,
+    },
 }
 
 impl<T: Pod> Pages<T> {
+    /// An array of `len` zeros, whose pages are faulted in when they are first used.
     pub fn zeroed(len: usize) -> Self {
         Self::mapped_from(MAPPED_MIN, len)
     }
@@ -28,14 +42,15 @@ impl<T: Pod> Pages<T> {
         mapped.unwrap_or_else(|| Self::Allocated(vec![T::zeroed(); len]))
     }
 
-    /// For an array that will be used throughout. One call for all its pages costs less than a fault for each, above all
-    /// if they are read first: replacing the system's shared page of zeros interrupts every other thread of the process.
+    /// An array that will be used throughout, with all its pages faulted in at once. That costs less than a fault for
+    /// each page, above all if a page is read before it is written: replacing the system's shared page of zeros
+    /// interrupts every other thread of the process.
     pub fn touched(len: usize) -> Self {
         Self::zeroed(len).touch()
     }
 
-    /// The same for one of many that are freed in no order, and whose room is then promised to others. On the heap, it
-    /// would stay resident until its neighbours were freed too.
+    /// Like [`Pages::touched`], but it maps smaller arrays too. It is meant for many arrays that are freed in no
+    /// particular order, which on the heap would stay resident until their neighbours were freed as well.
     pub fn touched_apart(len: usize) -> Self {
         Self::mapped_from(APART_MIN, len).touch()
     }
@@ -57,7 +72,7 @@ impl<T: Pod> Pages<T> {
         }
         // The addresses that are left over after aligning are never touched.
         let map = MmapMut::map_anon(bytes.next_multiple_of(HUGE_PAGE) + HUGE_PAGE)?;
-        // Only a hint: without huge pages the array is slower.
+        // This is only a hint. Without huge pages the array works too, but is slower.
         #[cfg(target_os = "linux")]
         let _ = map.advise(memmap2::Advice::HugePage);
         Ok(Self::Mapped { start: map.as_ptr().align_offset(HUGE_PAGE), map, bytes })
@@ -84,16 +99,4 @@ impl<T: Pod> DerefMut for Pages<T> {
             Self::Mapped { map, start, bytes } => bytemuck::cast_slice_mut(&mut map[*start..][..*bytes]),
         }
     }
-}
-
-/// Asks for the cache line at an address, which need not be valid.
-#[inline(always)]
-pub fn prefetch<T>(address: *const T) {
-    // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 processor has the instruction.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

@@ -1,0 +1,288 @@
+//! Numbered lists of records that any thread can append to, in memory while the pool has room and on disk after that.
+//!
+//! A bucket is a list of chunks, and an append is never divided between two, so every chunk holds whole records. The
+//! last chunk is the one being filled. When the pool refuses a further chunk, the last one serves as a write buffer: it
+//! is written to disk whenever it is full, and is then filled again. Records come back in no particular order.
+//!
+//! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
+//! pool. These buffers are not evicted, and together take at most an eighth of the pool or one disk block each.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use crate::file::Extent;
+use crate::pages::{HUGE_PAGE, MAPPED_MIN, Pages};
+use crate::pool::{Evictable, Pool, Priority, Reservation};
+
+/// The least and the greatest size of a write buffer.
+const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, 128 << 10);
+/// The least and the greatest size of a chunk in buckets whose final size is not known.
+const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
+/// Fresh memory is slow if it costs more than this, which is ten times the usual cost.
+const SLOW_NANOS_PER_BYTE: u128 = 2;
+
+/// A fixed number of buckets. Its methods fail only if the disk does, and a failed append adds nothing.
+pub struct Buckets {
+    buckets: Vec<Arc<Shared>>,
+    pool: Arc<Pool>,
+    priority: Priority,
+    /// The size of every chunk, or `None` if chunks grow with their bucket.
+    chunk_bytes: Option<usize>,
+    write_buffer_bytes: usize,
+    padding: usize,
+    /// Empty chunks that are used before new ones are made.
+    recycled: Mutex<Vec<Chunk>>,
+    /// The number of large chunks that were slow to allocate, less the number that were fast.
+    slow_allocations: AtomicIsize,
+}
+
+struct Shared {
+    pool: Arc<Pool>,
+    content: Mutex<Content>,
+}
+
+#[derive(Default)]
+struct Content {
+    chunks: Vec<Chunk>,
+    /// Each holds the records of one chunk, and their padding.
+    spilled: Vec<Extent>,
+    bytes: usize,
+    /// Whether the pool lists this bucket as evictable.
+    is_registered: bool,
+}
+
+impl Buckets {
+    /// So many empty buckets of any size, with the priority [`Priority::High`].
+    pub fn new(count: usize, pool: &Arc<Pool>) -> Self {
+        let bucket = |_| Arc::new(Shared { pool: pool.clone(), content: Mutex::default() });
+        let share = usize::try_from(pool.limit() / count.max(1) as u64).unwrap_or(usize::MAX);
+        Self {
+            buckets: (0..count).map(bucket).collect(),
+            pool: pool.clone(),
+            priority: Priority::High,
+            chunk_bytes: None,
+            write_buffer_bytes: (share / 8).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
+            padding: 0,
+            recycled: Mutex::default(),
+            slow_allocations: AtomicIsize::new(0),
+        }
+    }
+
+    /// So many empty buckets that are each expected to receive `expected_bytes`, with the priority [`Priority::Low`].
+    ///
+    /// Their chunks are large and all of one size. The records of each are followed by `padding` readable bytes, for
+    /// readers that load whole words.
+    pub fn for_bulk(count: usize, expected_bytes: u64, padding: usize, pool: &Arc<Pool>) -> Self {
+        // Half of each bucket's last chunk is wasted, and every bucket should get a chunk before the pool is full.
+        let chunk_bytes = match (expected_bytes / 2).min(pool.limit() / count.max(1) as u64 / 4) as usize {
+            HUGE_PAGE.. => HUGE_PAGE,
+            bytes => (bytes / 4).next_power_of_two(),
+        };
+        Self { priority: Priority::Low, chunk_bytes: Some(chunk_bytes), padding, ..Self::new(count, pool) }
+    }
+
+    /// The number of buckets.
+    pub fn count(&self) -> usize {
+        self.buckets.len()
+    }
+
+    /// The size of the records that a bucket holds.
+    pub fn bytes(&self, bucket: usize) -> usize {
+        self.buckets[bucket].content.lock().bytes
+    }
+
+    /// Appends whole records to a bucket.
+    pub fn append(&self, bucket: usize, records: &[u8]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let shared = &self.buckets[bucket];
+        let mut content = shared.content.lock();
+        if !content.append(records) {
+            self.make_room(&mut content, records.len())?;
+            if !content.append(records) {
+                content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat())?);
+            }
+            if !std::mem::replace(&mut content.is_registered, true) {
+                self.pool.register(shared, self.priority);
+            }
+        }
+        content.bytes += records.len();
+        Ok(())
+    }
+
+    /// Gives a bucket an empty last chunk. It may be too small for `bytes` if the pool is full.
+    fn make_room(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
+        let (least, greatest) = GROWING_CHUNK_BYTES;
+        let usual = self.chunk_bytes.unwrap_or_else(|| (content.bytes / 2).next_power_of_two().clamp(least, greatest));
+        let capacity = usual.max(bytes + self.padding);
+        if let Some(chunk) = self.reuse_chunk(capacity).or_else(|| self.allocate_chunk(capacity)) {
+            content.chunks.push(chunk);
+            return Ok(());
+        }
+        if let Some(last) = content.chunks.last_mut().filter(|last| last.bytes.len() >= self.write_buffer_bytes) {
+            if last.len > 0 {
+                content.spilled.push(self.pool.spill(last.padded())?);
+                last.len = 0;
+            }
+            return Ok(());
+        }
+        let reservation = self.pool.reserve(self.write_buffer_bytes)?;
+        let buffer = self.new_chunk(self.write_buffer_bytes, reservation);
+        content.chunks.push(Chunk { is_write_buffer: true, ..buffer });
+        Ok(())
+    }
+
+    fn reuse_chunk(&self, capacity: usize) -> Option<Chunk> {
+        (Some(capacity) == self.chunk_bytes).then(|| self.recycled.lock().pop())?
+    }
+
+    fn allocate_chunk(&self, capacity: usize) -> Option<Chunk> {
+        let reservation = self.pool.try_reserve(capacity, self.priority)?;
+        // The time for a small chunk is that of the call, and says nothing about the cost of its pages.
+        let began = (capacity >= MAPPED_MIN).then(Instant::now);
+        let chunk = self.new_chunk(capacity, reservation);
+        if let Some(began) = began {
+            let is_slow = began.elapsed().as_nanos() > SLOW_NANOS_PER_BYTE * capacity as u128;
+            self.slow_allocations.fetch_add(if is_slow { 1 } else { -1 }, Relaxed);
+        }
+        Some(chunk)
+    }
+
+    /// Bulk chunks are mapped, so that each goes back to the system when it is freed. Other chunks live for one step,
+    /// and the allocator reuses their memory in the next without page faults.
+    fn new_chunk(&self, capacity: usize, reservation: Reservation) -> Chunk {
+        let is_bulk = self.chunk_bytes.is_some();
+        let bytes = if is_bulk { Pages::touched_apart(capacity) } else { Pages::Allocated(vec![0; capacity]) };
+        Chunk { bytes, len: 0, padding: self.padding, is_write_buffer: false, _reservation: reservation }
+    }
+
+    /// Whether most large chunks were slow to get, as they are in a virtual machine whose host has to find the pages.
+    pub fn is_memory_slow(&self) -> bool {
+        self.slow_allocations.load(Relaxed) > 0
+    }
+
+    /// Empties a bucket and gives all its records in memory. This suits buckets that are small beside the pool.
+    pub fn take(&self, bucket: usize) -> io::Result<Bucket> {
+        let (mut chunks, spilled) = self.take_content(bucket);
+        for extent in spilled {
+            let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
+            extent.read(&mut chunk.bytes)?;
+            chunks.push(Chunk { len: extent.len() - self.padding, ..chunk });
+        }
+        Ok(Bucket(chunks))
+    }
+
+    /// Empties a bucket of any size. It visits one chunk of records at a time, with its padding, and then frees it.
+    pub fn drain(&self, bucket: usize, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        self.recycled.lock().clear();
+        // Chunks are taken one by one, so that the rest can still be evicted.
+        let pop = || self.buckets[bucket].content.lock().chunks.pop();
+        std::iter::from_fn(pop).filter(|chunk| chunk.len > 0).try_for_each(|chunk| visit(chunk.padded()))?;
+        let mut buffer = Vec::new();
+        for extent in self.take_content(bucket).1 {
+            buffer.resize(extent.len(), 0);
+            extent.read(&mut buffer)?;
+            visit(&buffer)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the records that a bucket has in memory, and leaves those on disk.
+    pub fn take_resident(&self, bucket: usize) -> Vec<Chunk> {
+        let mut content = self.buckets[bucket].content.lock();
+        let mut chunks = std::mem::take(&mut content.chunks);
+        chunks.retain(|chunk| chunk.len > 0);
+        content.bytes -= chunks.iter().map(|chunk| chunk.len).sum::<usize>();
+        chunks
+    }
+
+    /// Keeps the memory of a chunk that has been read for later appends, which spares them the page faults.
+    pub fn recycle(&self, chunk: Chunk) {
+        if Some(chunk.bytes.len()) == self.chunk_bytes && !chunk.is_write_buffer {
+            self.recycled.lock().push(Chunk { len: 0, ..chunk });
+        }
+    }
+
+    fn take_content(&self, bucket: usize) -> (Vec<Chunk>, Vec<Extent>) {
+        let mut content = self.buckets[bucket].content.lock();
+        content.bytes = 0;
+        content.chunks.retain(|chunk| chunk.len > 0);
+        (std::mem::take(&mut content.chunks), std::mem::take(&mut content.spilled))
+    }
+}
+
+impl Content {
+    /// Appends all the records to the last chunk, or none if they do not fit.
+    #[inline]
+    fn append(&mut self, records: &[u8]) -> bool {
+        let has_room = |last: &&mut Chunk| last.len + records.len() + last.padding <= last.bytes.len();
+        let Some(last) = self.chunks.last_mut().filter(has_room) else { return false };
+        last.bytes[last.len..][..records.len()].copy_from_slice(records);
+        last.len += records.len();
+        true
+    }
+}
+
+impl Evictable for Shared {
+    fn try_evict(&self) -> io::Result<bool> {
+        let Some(mut content) = self.content.try_lock() else { return Ok(false) };
+        let Content { chunks, spilled, is_registered, .. } = &mut *content;
+        let mut evicted = chunks.len() - usize::from(chunks.last().is_some_and(|last| last.is_write_buffer));
+        while evicted > 0 {
+            // Small chunks are joined, since each write takes a whole block and a call of its own.
+            let (mut first, mut bytes) = (evicted - 1, chunks[evicted - 1].len);
+            while first > 0 && bytes + chunks[first - 1].len <= WRITE_BUFFER_BYTES.1 {
+                (first, bytes) = (first - 1, bytes + chunks[first - 1].len);
+            }
+            match &chunks[first..evicted] {
+                _ if bytes == 0 => {}
+                [chunk] => spilled.push(self.pool.spill(chunk.padded())?),
+                [earlier @ .., last] => {
+                    let parts: Vec<_> = earlier.iter().map(Chunk::records).chain([last.padded()]).collect();
+                    spilled.push(self.pool.spill(&parts.concat())?);
+                }
+                [] => unreachable!("at least one chunk was chosen"),
+            }
+            chunks.drain(first..evicted);
+            evicted = first;
+        }
+        *is_registered = false;
+        Ok(true)
+    }
+}
+
+/// Whole records in memory.
+pub struct Chunk {
+    bytes: Pages<u8>,
+    len: usize,
+    padding: usize,
+    is_write_buffer: bool,
+    _reservation: Reservation,
+}
+
+impl Chunk {
+    /// The records.
+    pub fn records(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+
+    /// The records, followed by the bytes of padding that their buckets were made with.
+    pub fn padded(&self) -> &[u8] {
+        &self.bytes[..self.len + self.padding]
+    }
+}
+
+/// The records that were taken from one bucket. Their memory stays reserved until this is dropped.
+pub struct Bucket(Vec<Chunk>);
+
+impl Bucket {
+    /// The records, in slices that each hold whole ones.
+    pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Chunk::records)
+    }
+}

@@ -1,0 +1,153 @@
+//! Counts the memory that is in use, and decides what has to go to disk.
+//!
+//! Every request has a [`Priority`]. When the pool is full, a request evicts containers of a lower priority, and is
+//! refused if that is not enough. A container never evicts its equals: the data of a stage is scanned from end to end,
+//! so replacing one part of it by another would only add writes.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::file::{Extent, SpillFile};
+
+/// How much it matters that something stays in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Data that is large and is seldom read, such as super-k-mers. It goes to disk first.
+    Low,
+    /// Data that is read in step after step, such as the unitig graph.
+    High,
+    /// Memory that a thread is working in, such as a hash table. It cannot go to disk.
+    Working,
+}
+
+/// A container that can give its memory back to the pool.
+pub(crate) trait Evictable: Send + Sync {
+    /// Writes what it has in memory to disk, and loses nothing if that fails. It returns `false`, and does not wait, if
+    /// another thread is using the container, since that thread may be trying to evict the caller's.
+    fn try_evict(&self) -> io::Result<bool>;
+}
+
+/// The memory that one node may use for data, and the file that takes the rest.
+pub struct Pool {
+    limit: u64,
+    reserved: AtomicU64,
+    /// The part of `reserved` that has the priority [`Priority::Working`].
+    working: AtomicU64,
+    /// The containers of low and of high priority that hold memory. The last in a list is evicted first.
+    evictable: [Mutex<Vec<Weak<dyn Evictable>>>; 2],
+    file: Arc<SpillFile>,
+}
+
+impl Pool {
+    /// A pool of `limit` bytes, which spills to a file in `spill_dir`.
+    pub fn new(limit: u64, spill_dir: impl Into<PathBuf>) -> Arc<Self> {
+        let (reserved, working, evictable) = Default::default();
+        Arc::new(Self { limit, reserved, working, evictable, file: SpillFile::new(spill_dir.into()) })
+    }
+
+    /// A pool that never spills, for tests and tools.
+    pub fn unlimited() -> Arc<Self> {
+        Self::new(u64::MAX, std::env::temp_dir())
+    }
+
+    /// The bytes that may be in memory.
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    /// The bytes that are reserved now.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.reserved.load(Relaxed)
+    }
+
+    /// The bytes that have ever been written to disk.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.file.written_bytes()
+    }
+
+    /// Reserves memory for a caller that can do without it, by spilling or by working in several passes.
+    ///
+    /// Working memory is granted up to three quarters of the limit, which leaves the rest for [`Pool::reserve`].
+    pub fn try_reserve(self: &Arc<Self>, bytes: usize, priority: Priority) -> Option<Reservation> {
+        let reservation = self.count(bytes, priority);
+        if priority == Priority::Working && self.working.load(Relaxed) > self.limit - self.limit / 4 {
+            return None;
+        }
+        // A disk error counts as a refusal here. It is reported by the next write that cannot be avoided.
+        self.evict_below(priority).unwrap_or(false).then_some(reservation)
+    }
+
+    /// Reserves working memory that the caller cannot do without, and evicts whatever is in the way.
+    ///
+    /// This fails only if the disk does. It exceeds the limit if there is nothing left to evict, so it is meant for
+    /// amounts that do not grow with the input, such as one bucket.
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> io::Result<Reservation> {
+        let reservation = self.count(bytes, Priority::Working);
+        self.evict_below(Priority::Working)?;
+        Ok(reservation)
+    }
+
+    /// Counts bytes as reserved before room is made for them, so that no other thread can take that room.
+    pub(crate) fn count(self: &Arc<Self>, bytes: usize, priority: Priority) -> Reservation {
+        let (bytes, is_working) = (bytes as u64, priority == Priority::Working);
+        self.reserved.fetch_add(bytes, Relaxed);
+        if is_working {
+            self.working.fetch_add(bytes, Relaxed);
+        }
+        Reservation { pool: self.clone(), bytes, is_working }
+    }
+
+    /// Evicts containers of a lower priority until the pool is within its limit, and says whether it is.
+    fn evict_below(&self, priority: Priority) -> io::Result<bool> {
+        for list in &self.evictable[..priority as usize] {
+            let (mut skipped, mut outcome) = (Vec::new(), Ok(true));
+            while outcome.is_ok() && self.reserved_bytes() > self.limit {
+                let Some(next) = list.lock().pop() else { break };
+                outcome = next.upgrade().map_or(Ok(true), |container| container.try_evict());
+                if !matches!(outcome, Ok(true)) {
+                    skipped.push(next);
+                }
+            }
+            if !skipped.is_empty() {
+                list.lock().append(&mut skipped);
+            }
+            outcome?;
+        }
+        Ok(self.reserved_bytes() <= self.limit)
+    }
+
+    /// Lists a container as one that holds memory. It stays listed until it has been evicted once, or is dropped.
+    pub(crate) fn register(&self, container: &Arc<impl Evictable + 'static>, priority: Priority) {
+        let mut list = self.evictable[priority as usize].lock();
+        if list.len() == list.capacity() {
+            list.retain(|container| container.strong_count() > 0);
+            let live = list.len();
+            list.reserve(live);
+        }
+        list.push(Arc::downgrade(container) as _);
+    }
+
+    pub(crate) fn spill(&self, bytes: &[u8]) -> io::Result<Extent> {
+        self.file.write(bytes)
+    }
+}
+
+/// Memory that is set aside in a [`Pool`] until this is dropped.
+pub struct Reservation {
+    pool: Arc<Pool>,
+    bytes: u64,
+    is_working: bool,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if self.is_working {
+            self.pool.working.fetch_sub(self.bytes, Relaxed);
+        }
+        self.pool.reserved.fetch_sub(self.bytes, Relaxed);
+    }
+}

@@ -1,0 +1,105 @@
+//! The containers give back what they were given, and the pool keeps its limit, however little memory there is.
+
+use thresh_pool::{Buckets, Pool, Priority, SpillCell};
+
+const KIB: usize = 1 << 10;
+
+/// A record of `len` bytes, at least 4, that spells its own length.
+fn record(len: u32) -> Vec<u8> {
+    len.to_le_bytes().into_iter().cycle().take(len as usize).collect()
+}
+
+fn lengths(mut records: &[u8], found: &mut Vec<u32>) {
+    while let Some(head) = records.first_chunk() {
+        let len = u32::from_le_bytes(*head);
+        assert_eq!(records.split_off(..len as usize).expect("records are whole"), record(len));
+        found.push(len);
+    }
+}
+
+#[test]
+fn buckets_keep_every_record_while_threads_append_and_evict() {
+    for (limit, is_bulk) in [0, 600 << 10, u64::MAX].into_iter().flat_map(|limit| [(limit, false), (limit, true)]) {
+        let dir = tempfile::tempdir().unwrap();
+        let (pool, padding) = (Pool::new(limit, dir.path()), if is_bulk { 80 } else { 0 });
+        let buckets = if is_bulk { Buckets::for_bulk(8, 1 << 20, padding, &pool) } else { Buckets::new(8, &pool) };
+        let appends = |thread| {
+            let mut rng = fastrand::Rng::with_seed(thread);
+            (0..2000).map(move |at| (rng.usize(..8), rng.u32(4..if at % 100 == 0 { 50_000 } else { 500 })))
+        };
+        std::thread::scope(|scope| {
+            for thread in 0..4 {
+                let (buckets, pool) = (&buckets, &pool);
+                scope.spawn(move || {
+                    for (bucket, len) in appends(thread) {
+                        buckets.append(bucket, &record(len)).unwrap();
+                        let _working = (len % 64 == 0).then(|| pool.reserve(200 * KIB).unwrap());
+                    }
+                });
+            }
+        });
+        assert!(pool.reserved_bytes() <= limit.max(32 << 10), "{} of {limit}", pool.reserved_bytes());
+        assert_eq!(pool.spilled_bytes() > 0, limit < u64::MAX);
+        for bucket in 0..8 {
+            let mut expected: Vec<_> = (0..4).flat_map(appends).filter(|it| it.0 == bucket).map(|it| it.1).collect();
+            assert_eq!(buckets.bytes(bucket), expected.iter().sum::<u32>() as usize);
+            let mut found = Vec::new();
+            if bucket % 2 == 0 {
+                buckets.take(bucket).unwrap().slices().for_each(|records| lengths(records, &mut found));
+            } else {
+                let visit = |padded: &[u8]| {
+                    lengths(&padded[..padded.len() - padding], &mut found);
+                    Ok(())
+                };
+                buckets.drain(bucket, visit).unwrap();
+            }
+            found.sort_unstable();
+            expected.sort_unstable();
+            assert_eq!((found, buckets.bytes(bucket)), (expected, 0));
+        }
+        assert_eq!(pool.reserved_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_request_evicts_only_what_has_a_lower_priority() {
+    let dir = tempfile::tempdir().unwrap();
+    let pool = Pool::new(100 << 10, dir.path());
+    let cell = |byte, priority| SpillCell::with_priority(vec![byte; 60 * KIB], priority, &pool).unwrap();
+    let spilled = || pool.spilled_bytes() as usize / (60 * KIB);
+    let mut cells = vec![cell(0_u8, Priority::Low), cell(1, Priority::High)];
+    assert_eq!(spilled(), 1, "the first has made way");
+    cells.extend([cell(2, Priority::High), cell(3, Priority::Low)]);
+    assert_eq!(spilled(), 3, "these went straight to disk");
+    assert!(pool.try_reserve(76 * KIB, Priority::Working).is_none() && spilled() == 3);
+    assert!(pool.try_reserve(75 * KIB, Priority::Working).is_some() && spilled() == 4);
+    for (byte, cell) in (0..).zip(&cells) {
+        assert_eq!(*cell.read().unwrap(), vec![byte; 60 * KIB]);
+    }
+    assert_eq!(pool.reserved_bytes(), 0);
+}
+
+#[test]
+fn an_updated_cell_comes_back_to_memory_and_can_be_evicted_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let pool = Pool::new(100 << 10, dir.path());
+    let mut cell = SpillCell::new(vec![7_u64; KIB], &pool).unwrap();
+    for round in 0..3 {
+        drop(pool.reserve(100 * KIB).unwrap());
+        assert_eq!(pool.reserved_bytes(), 0);
+        cell.update(|numbers| numbers[round] = 0).unwrap();
+        assert!(pool.reserved_bytes() > 0);
+    }
+    assert_eq!(cell.into_inner().unwrap()[..4], [0, 0, 0, 7]);
+}
+
+#[test]
+fn an_eviction_that_fails_loses_nothing() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let pool = Pool::new(100 << 10, file.path().join("not a folder"));
+    let (cell, buckets) = (SpillCell::new(vec![1_u8; KIB], &pool).unwrap(), Buckets::new(1, &pool));
+    buckets.append(0, b"ACGT").unwrap();
+    assert!(pool.reserve(100 * KIB).is_err());
+    assert_eq!(*cell.read().unwrap(), [1; KIB]);
+    assert_eq!(Vec::from_iter(buckets.take(0).unwrap().slices()), [b"ACGT"]);
+}
