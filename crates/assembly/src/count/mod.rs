@@ -1,7 +1,14 @@
-//! One member's part of the k-mer table, and how the team completes the whole.
+//! Counts the k-mers of the reads in a hash table that is spread over the team.
 //!
-//! A shard goes from an inbox, through counting, to a [`Sealed`] result. All of these outlast their epoch, tagged with
-//! the input, the k and the plan that they were made for. A new team keeps the plan under which it holds the most.
+//! The table is divided into *shards*, and each shard has one owner. Counting goes as follows.
+//!
+//! 1. A sample of the reads gives the *plan*, which says which shard each k-mer belongs to (`sample`).
+//! 2. The shards are dealt out to the nodes (`placement`), with fewer for hosts that are slow (`pace`).
+//! 3. Each node cuts its batches into super-k-mers, and sends those to the inboxes of their owners (`scatter`).
+//! 4. Each owner *seals* its shards: it counts their k-mers, and compacts the solid ones into pieces of unitigs (`seal`).
+//!
+//! A node keeps its [`Table`] when the team changes. The new team begins by taking an inventory of what its members hold,
+//! and repeats these steps only for the shards that nobody has.
 
 mod input;
 mod memory_plan;
@@ -26,7 +33,7 @@ use thresh_table::{Counter, Plan, Shard, Tally};
 
 pub(crate) use self::input::Input;
 use self::memory_plan::MemoryPlan;
-use self::placement::{InboxInventory, Inventory, Means};
+use self::placement::{InboxInventory, Inventory, ShardSource};
 use self::scatter::Inbox;
 use self::seal::{Sealed, Sealer};
 pub use self::tables::{ServedShards, Tables};
@@ -34,19 +41,20 @@ use crate::context::Context;
 use crate::progress::Phase;
 use crate::stage::digest;
 
+/// One node's part of the k-mer table.
 #[derive(Default)]
 pub(crate) struct Table {
-    /// The digest of the input, and k.
+    /// The digest of the input, and k. Asking for another input or k empties the table.
     subject: (u64, usize),
     plan: Option<Arc<Plan>>,
-    /// Each with the shards that it has yet to give up.
+    /// Each inbox, with those of its shards that have not been counted yet.
     inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     sealed: BTreeMap<u32, Sealed>,
     /// Encoded copies of shards that other members have sealed.
     replicas: BTreeMap<u32, SpillCell<Vec<u8>>>,
 }
 
-/// What the whole table holds.
+/// The result of counting, which is the same on every node apart from the memory plan.
 pub(crate) struct Counted<'a> {
     pub rules: Rules,
     pub tally: Tally,
@@ -56,7 +64,8 @@ pub(crate) struct Counted<'a> {
 }
 
 impl Table {
-    /// Counts whatever the team does not hold yet. It ends with the barrier after which lookups are answered.
+    /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
+    /// node, every k-mer has been counted.
     pub fn count<'a>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
         with_width!(k, W => self.count_with::<W>(input, k))
     }
@@ -83,6 +92,7 @@ impl Table {
         Ok(Counted { rules, tally, owners, memory_plan })
     }
 
+    /// The pieces of unitigs in this node's shards.
     pub fn fragments(&self) -> Vec<&Fragments> {
         self.sealed.values().map(|sealed| &sealed.fragments.as_ref().expect("counting is over").0).collect()
     }
@@ -91,12 +101,13 @@ impl Table {
         self.plan.as_ref().expect("counting is over")
     }
 
-    /// One of this member's shards, in a job that cleans.
+    /// The counts of one of this node's shards. They are kept only in a job that cleans the graph or serves lookups.
     pub fn resident(&self, shard: u32) -> &Shard {
         self.sealed[&shard].resident.as_ref().expect("it was kept for rescue")
     }
 
-    /// Gives every shard an owner that has it sealed, or has all of its super-k-mers.
+    /// Places the shards and scatters the input. Afterwards the owner of each shard has either sealed it, or holds all
+    /// of its super-k-mers. Gives the plan, the rank of each owner, and the plan for this node's memory.
     fn fill<'a, const W: usize>(
         &mut self,
         input: &Input<'a>,
@@ -120,7 +131,8 @@ impl Table {
         Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), memory_plan))
     }
 
-    /// Agrees on a plan, drops what was made under any other, and gives what each member holds under it.
+    /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
+    /// the one under which they hold the most shards is kept, and the work done under the others is dropped.
     fn take_inventory(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<Inventory>)> {
         let (context, team, subject) = (input.context, input.context.team, (input.digest(), k));
         if self.subject != subject {
@@ -166,18 +178,18 @@ impl Table {
         input: &Input,
         memory_plan: &MemoryPlan,
         plan: &Plan,
-        placement: &[(usize, Means)],
+        placement: &[(usize, ShardSource)],
     ) -> Result<()> {
         let context = input.context;
         let own = |shard: u32| {
-            Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, means)| means)
+            Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, source)| source)
         };
         self.sealed.retain(|&shard, _| own(shard).is_some());
         self.sealed
             .values()
             .flat_map(|sealed| &sealed.fragments)
             .for_each(|(fragments, _)| memory_plan.note(fragments));
-        for (shard, replica) in self.replicas.extract_if(.., |&shard, _| own(shard) == Some(Means::Replica)) {
+        for (shard, replica) in self.replicas.extract_if(.., |&shard, _| own(shard) == Some(ShardSource::Replica)) {
             let replica = replica.into_inner()?;
             let (tally, fragments) = postcard::take_from_bytes(&replica).expect("a member encoded it");
             let fragments = Some(memory_plan.hold(Fragments::from_bytes(fragments))?);
@@ -185,10 +197,10 @@ impl Table {
         }
         for (index, (shards, _)) in self.inboxes.iter_mut().enumerate() {
             shards.retain(
-                |&shard| matches!(own(shard), Some(Means::Complete(at) | Means::Incomplete(at)) if at == index),
+                |&shard| matches!(own(shard), Some(ShardSource::Complete(at) | ShardSource::Incomplete(at)) if at == index),
             );
         }
-        let is_new = |&shard: &u32| own(shard) == Some(Means::Incomplete(self.inboxes.len()));
+        let is_new = |&shard: &u32| own(shard) == Some(ShardSource::Incomplete(self.inboxes.len()));
         let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
         if !new.is_empty() {
             let inbox = Inbox::new(plan, &new, input.batches(), context.team.pool());
@@ -252,7 +264,7 @@ impl Table {
         context.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
     }
 
-    /// Ends the job if some member has stopped for lack of memory.
+    /// Adds up the tallies of all shards in the team. Ends the job if some node has stopped for lack of memory.
     fn add_up(&self, context: &Context, memory_plan: &MemoryPlan) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));

@@ -1,8 +1,9 @@
-//! Gives a smaller share of the table to members that are much slower than the rest.
+//! Gives fewer shards to nodes that are much slower than the rest.
 //!
-//! Others can cut a slow member's batches for it, but all that it owns must pass through it, and every sender waits.
-//! So before shards are placed, each member times a little cutting. A wrong verdict costs only time, and not much: no
-//! share grows by more than it would if one member in nine were lost.
+//! Other nodes can take over a slow node's batches, but every super-k-mer of its shards must still pass through it, and
+//! all senders wait for that. So before shards are placed, each node measures how fast it cuts a few batches.
+//!
+//! A wrong measurement costs only time, and not much: no node's share grows by more than an eighth.
 
 use thresh_exchange::Result;
 use thresh_table::{Cutter, Origin, Plan, Routes};
@@ -13,10 +14,11 @@ use crate::context::Context;
 
 /// The trial cuts one batch in this many, which is about a hundredth of the round's work.
 const TRIAL_ONE_IN: usize = 8;
-/// This many take about a tenth of a second, which is enough to show a shared processor.
+/// So many batches take about a tenth of a second, which is enough to show a shared processor.
 const TRIAL_BATCHES_PER_THREAD_MAX: usize = 24;
-/// Trials of equal hosts differ by a quarter, and acting on that gains nothing.
+/// A node is slow if it has less than this fraction of the median speed. Trials on equal hosts differ by a quarter.
 const SLOW_BELOW: f64 = 0.75;
+/// At most this fraction of all the work is moved away from slow nodes.
 const SHED_MAX: f64 = 1.0 / 9.0;
 
 /// Each member's share, out of [`FULL_SHARE`]. The whole team must call this.
@@ -41,7 +43,7 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
     Ok(shares)
 }
 
-/// Cuts so many batches to no purpose, and gives the bases a microsecond.
+/// Cuts some batches into super-k-mers, throws those away, and gives the speed in bases per microsecond.
 fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
     let (routes, began) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Instant::now());
     let tools = || (0, Cutter::new(plan), Vec::new());
@@ -55,6 +57,7 @@ fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
     Ok((1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64)
 }
 
+/// The share of each node, given the speed of each.
 fn shares_at(paces: &[f64]) -> Vec<u64> {
     let mut sorted = paces.to_vec();
     sorted.sort_by(f64::total_cmp);

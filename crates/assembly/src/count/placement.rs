@@ -1,8 +1,9 @@
-//! Which member owns each shard. Every member works this out alike, from what all of them hold.
+//! Decides which node owns each shard. Every node computes the same answer from the inventories of all nodes.
 //!
-//! A shard stays wherever the most of its work is already done. The rest go, heaviest first, to whoever has the least
-//! left to count for its share. Ties go to the greatest share, and then to the last rank: the heaviest shard takes the
-//! most memory to count, and the first ranks spend theirs on reductions and on leading.
+//! A shard stays on the node where most of its work has already been done. The other shards are dealt out, heaviest first,
+//! each to the node that has the least left to count in proportion to its speed. A tie goes to the faster node, and then to
+//! the higher rank. That is because the heaviest shard needs the most memory, and the lowest ranks already use more
+//! than the others for reductions and for leading the job.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ pub(super) const FULL_SHARE: u64 = 1000;
 /// What one member holds of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Inventory {
-    /// The digest of the plan that the rest was made under.
+    /// The digest of the plan under which its shards and inboxes were made.
     pub plan: Option<u64>,
     pub counted: Vec<u32>,
     /// Copies of shards that other members counted.
@@ -23,7 +24,7 @@ pub(super) struct Inventory {
     pub inboxes: Vec<InboxInventory>,
 }
 
-/// Shards whose super-k-mers arrive together.
+/// The shards of one inbox, and whether it has received a message from every batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct InboxInventory {
     pub shards: Vec<u32>,
@@ -36,9 +37,10 @@ impl Inventory {
     }
 }
 
-/// How an owner comes by a shard, best first.
+/// Where the owner of a shard gets its content from. The variants that need less work come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Means {
+pub(super) enum ShardSource {
+    /// It has counted the shard already.
     Counted,
     Replica,
     /// From its inbox of this index, which has all its messages.
@@ -47,26 +49,29 @@ pub(super) enum Means {
     Incomplete(usize),
 }
 
-/// The owner of each shard, and its means. Each member has a share, out of [`FULL_SHARE`].
-pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) -> Vec<(usize, Means)> {
-    let mut placed: Vec<Option<(usize, Means)>> = vec![None; weights.len()];
+/// Gives the rank that owns each shard, and where it gets the content from. Each member has a share, out of [`FULL_SHARE`].
+pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) -> Vec<(usize, ShardSource)> {
+    let mut placed: Vec<Option<(usize, ShardSource)>> = vec![None; weights.len()];
     for (rank, inventory) in inventories.iter().enumerate() {
-        let mut offer = |shards: &[u32], means| {
+        let mut offer = |shards: &[u32], source| {
             for &shard in shards {
                 let place = &mut placed[shard as usize];
-                *place = place.filter(|&(_, best)| best <= means).or(Some((rank, means)));
+                *place = place.filter(|&(_, best)| best <= source).or(Some((rank, source)));
             }
         };
-        offer(&inventory.counted, Means::Counted);
-        offer(&inventory.replicas, Means::Replica);
+        offer(&inventory.counted, ShardSource::Counted);
+        offer(&inventory.replicas, ShardSource::Replica);
         for (index, inbox) in inventory.inboxes.iter().enumerate() {
-            offer(&inbox.shards, if inbox.is_complete { Means::Complete(index) } else { Means::Incomplete(index) });
+            offer(
+                &inbox.shards,
+                if inbox.is_complete { ShardSource::Complete(index) } else { ShardSource::Incomplete(index) },
+            );
         }
     }
     let burden = |rank: usize, weight: u64| weight * FULL_SHARE / shares[rank];
     let mut loads = vec![0; inventories.len()];
     for (place, weight) in placed.iter().zip(weights) {
-        if let Some((rank, Means::Complete(_) | Means::Incomplete(_))) = place {
+        if let Some((rank, ShardSource::Complete(_) | ShardSource::Incomplete(_))) = place {
             loads[*rank] += burden(*rank, *weight);
         }
     }
@@ -75,7 +80,7 @@ pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) 
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
     for shard in unplaced {
         let (load, Reverse((share, rank))) = by_load.pop_first().expect("a team has members");
-        placed[shard] = Some((rank, Means::Incomplete(inventories[rank].inboxes.len())));
+        placed[shard] = Some((rank, ShardSource::Incomplete(inventories[rank].inboxes.len())));
         by_load.insert((load + burden(rank, weights[shard].max(1)), Reverse((share, rank))));
     }
     placed.into_iter().flatten().collect()
@@ -93,12 +98,12 @@ mod tests {
             Inventory { counted: vec![2], replicas: vec![0, 3], ..Inventory::default() },
             Inventory::default(),
         ];
-        let new = Means::Incomplete(0);
+        let new = ShardSource::Incomplete(0);
         let expected = [
-            (0, Means::Counted),
-            (0, Means::Complete(0)),
-            (1, Means::Counted),
-            (1, Means::Replica),
+            (0, ShardSource::Counted),
+            (0, ShardSource::Complete(0)),
+            (1, ShardSource::Counted),
+            (1, ShardSource::Replica),
             (1, new),
             (2, new),
         ];

@@ -1,4 +1,6 @@
-//! Draws the sample from which the plan is made.
+//! Samples some reads, to find the minimizers that are very frequent and to estimate the weight of each shard.
+//!
+//! This sample decides only where work is done. So it may depend on how the reads fall into batches and nodes.
 
 use thresh_dna::Stretches;
 use thresh_exchange::Result;

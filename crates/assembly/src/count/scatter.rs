@@ -1,9 +1,12 @@
-//! Cuts the batches into super-k-mers, and sends those to their owners exactly once.
+//! Cuts the batches into super-k-mers, and delivers each to the owner of its shard exactly once.
 //!
-//! The shards that an owner takes on at one time make an [`Inbox`]. Each batch sends each inbox one message, even an
-//! empty one, and the inbox keeps a bit for each batch: it ignores a message that it has had, and is complete when it
-//! has had all. So an interrupted scatter is simply done again, by whoever now holds each batch. A batch that all old
-//! inboxes have had is cut only for new ones, and if there are none it is not read at all.
+//! An [`Inbox`] receives the super-k-mers of all shards that a node has taken on at one time. So a node has one inbox at
+//! first, and gets another each time that it takes over shards from a node that was lost.
+//!
+//! Each batch sends exactly one message to each inbox, even if it is empty. The inbox keeps one bit for each batch. It
+//! ignores a message from a batch that it has already heard from, and it is complete when it has heard from all. So after
+//! a fault the scatter is simply run again, by whichever node now holds each batch. A batch that has reached all of the
+//! old inboxes is cut only for the new ones, and if there are no new ones it is not read at all.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,15 +20,16 @@ use thresh_pool::Pool;
 use thresh_table::{Bins, Counter, Cutter, Plan, Routes};
 
 use super::input::Input;
-use super::placement::{Inventory, Means};
+use super::placement::{Inventory, ShardSource};
 
-/// A message's tag is its inbox's index above its batch's number.
+/// The low bits of a message's tag are the number of its batch. The high bits are the index of the inbox.
 const BATCH_BITS: u32 = 48;
 
 pub(super) struct Inbox {
     pub bins: Bins,
+    /// The batches whose message has arrived.
     had: Mutex<FixedBitSet>,
-    /// Part of a message may have been added, so no count from this bins can be trusted.
+    /// Set when a write has failed. Part of a message may have been added, so this inbox must not be counted.
     is_spoilt: AtomicBool,
 }
 
@@ -35,6 +39,7 @@ impl Inbox {
         Self { bins: Bins::new(plan, shards, pool), had, is_spoilt: AtomicBool::new(false) }
     }
 
+    /// Saves memory by merging equal super-k-mers that have arrived so far, in the bins where that pays.
     fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {
         counter.condense(&self.bins).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
     }
@@ -68,10 +73,10 @@ struct Destinations {
 }
 
 impl Destinations {
-    /// To the incomplete inboxes for which `wanted(owner, index)` holds.
-    fn new(plan: &Plan, placement: &[(usize, Means)], wanted: impl Fn(usize, usize) -> bool) -> Self {
-        let end_of = |&(owner, means): &(usize, Means)| match means {
-            Means::Incomplete(inbox) if wanted(owner, inbox) => Some((owner, inbox)),
+    /// The destinations are the incomplete inboxes for which `wanted(owner, index)` holds.
+    fn new(plan: &Plan, placement: &[(usize, ShardSource)], wanted: impl Fn(usize, usize) -> bool) -> Self {
+        let end_of = |&(owner, source): &(usize, ShardSource)| match source {
+            ShardSource::Incomplete(inbox) if wanted(owner, inbox) => Some((owner, inbox)),
             _ => None,
         };
         let mut destinations: BTreeMap<_, _> = placement.iter().filter_map(end_of).map(|end| (end, 0)).collect();
@@ -86,20 +91,20 @@ impl Destinations {
 }
 
 /// Which inboxes each batch has yet to reach.
-struct Itinerary {
+struct Deliveries {
     to_all: Destinations,
     to_new: Destinations,
     /// The batches that some inbox of an earlier epoch has not had.
     lacking: FixedBitSet,
 }
 
-impl Itinerary {
+impl Deliveries {
     /// The whole team must call this. Gives `None` if every inbox is complete.
     fn agree(
         input: &Input,
         plan: &Plan,
         inventories: &[Inventory],
-        placement: &[(usize, Means)],
+        placement: &[(usize, ShardSource)],
         inboxes: &[Arc<Inbox>],
     ) -> Result<Option<Self>> {
         let team = input.context.team;
@@ -131,15 +136,15 @@ pub(super) fn scatter<const W: usize>(
     input: &Input,
     plan: &Plan,
     inventories: &[Inventory],
-    placement: &[(usize, Means)],
+    placement: &[(usize, ShardSource)],
     inboxes: Vec<Arc<Inbox>>,
 ) -> Result<()> {
-    let Some(itinerary) = Itinerary::agree(input, plan, inventories, placement, &inboxes)? else { return Ok(()) };
-    let is_needed = |number| !itinerary.destinations_for(number).ends.is_empty();
+    let Some(deliveries) = Deliveries::agree(input, plan, inventories, placement, &inboxes)? else { return Ok(()) };
+    let is_needed = |number| !deliveries.destinations_for(number).ends.is_empty();
     let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new());
     input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
         input.scan(is_needed, tools, |(cutter, counter, spans), number, batch, origin| {
-            let destinations = itinerary.destinations_for(number);
+            let destinations = deliveries.destinations_for(number);
             cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {
                 let (owner, inbox) = destinations.ends[destination as usize];
                 post.send(owner, (inbox as u64) << BATCH_BITS | number as u64, message)
