@@ -19,6 +19,8 @@
 //! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
 //! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod carry;
 mod checkpoint;
 mod context;

@@ -67,6 +67,11 @@ impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
     pub fn count<'a>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
+        // The table of the round before goes first, so that its memory is free when the scatter begins.
+        let subject = (input.digest(), k);
+        if self.subject != subject {
+            *self = Self { subject, ..Self::default() };
+        }
         with_width!(k, W => self.count_with::<W>(input, k))
     }
 
@@ -134,10 +139,7 @@ impl Table {
     /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
     /// the one under which they hold the most shards is kept, and the work done under the others is dropped.
     fn take_inventory(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<Inventory>)> {
-        let (context, team, subject) = (input.context, input.context.team, (input.digest(), k));
-        if self.subject != subject {
-            *self = Self { subject, ..Self::default() };
-        }
+        let (context, team, subject) = (input.context, input.context.team, self.subject);
         self.inboxes.retain(|(shards, inbox)| !shards.is_empty() && !inbox.is_spoilt());
         let mut inventories = team.all_gather(self.inventory())?;
 
