@@ -96,6 +96,7 @@ impl Node {
             submit_handler: watch::Sender::new(None),
             backlog: Mutex::default(),
             query_index: Mutex::default(),
+            publication: Mutex::default(),
             run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });
@@ -131,7 +132,7 @@ impl Node {
         tasks.spawn(epochs.run());
         let peers = &self.context.config.spec.peers;
         let outcome = self.follower.run(seeds(peers)).await;
-        if outcome == Outcome::Published {
+        if matches!(outcome, Outcome::Published(_)) {
             out::unmark(&self.context.config, self.context.job_update.borrow().job);
         }
         on_end(&outcome);
@@ -168,7 +169,7 @@ impl Node {
             Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
             Request::Status => self.direct(self.leader.status()),
             Request::StillSubmitting => self.direct(self.leader.tell(Event::ClientSeen)),
-            Request::Stop => self.direct(self.leader.stop()),
+            Request::Stop => self.direct(self.leader.stop().await),
             Request::Close { source, checksum } => self.direct(self.leader.close(source, checksum).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Copy { epoch, id, batch, durability } => {

@@ -88,7 +88,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let (mut children, outcome) = Children::start(&state, peers, listeners, log)?;
     let result = machine::runtime(2)?.block_on(own_pipes.feed_beside(&client, children.supervise(&client, outcome)));
     children.kill();
-    if !job.cluster.keep_state && matches!(result, Ok(Outcome::Published | Outcome::BadInput(_))) {
+    if !job.cluster.keep_state && matches!(result, Ok(Outcome::Published(_) | Outcome::BadInput(_))) {
         state.remove_nodes(0..nodes);
         state.remove_if_unused();
     }

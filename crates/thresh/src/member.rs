@@ -82,7 +82,10 @@ pub async fn run(
 
 pub fn conclude(outcome: Outcome) -> Result<()> {
     match outcome {
-        Outcome::Published => Ok(()),
+        Outcome::Published(place) => {
+            tracing::info!("the job has succeeded, and its contigs are in {place}");
+            Ok(())
+        }
         Outcome::BadInput(reason) | Outcome::Failed(reason) => Err(anyhow!(reason)),
     }
 }

@@ -177,8 +177,11 @@ impl Follower {
         if seconds < REMINDER_SECONDS {
             return None;
         }
-        if self.progress.report().published && !self.config.spec.serve {
-            return Some(Ok(JobUpdate { outcome: Some(Outcome::Published), ..self.job_update.borrow().clone() }));
+        if let Some(place) = self.progress.report().published {
+            return Some(Ok(JobUpdate {
+                outcome: Some(Outcome::Published(place)),
+                ..self.job_update.borrow().clone()
+            }));
         }
         if let Some(complaint) = other_version {
             return Some(Err(complaint.to_owned()));

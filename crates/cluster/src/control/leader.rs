@@ -242,7 +242,10 @@ impl Leader {
         self.feed(event).map_or_else(|| self.not_leader(), |()| Response::Done)
     }
 
-    pub fn stop(&self) -> Response {
+    pub async fn stop(&self) -> Response {
+        if self.office.lock().as_ref().is_some_and(|office| office.coordinator.is_published()) {
+            return self.council.propose(Command::Stop).await.map_or_else(|_| self.not_leader(), |()| Response::Done);
+        }
         if self.office.lock().as_ref().is_some_and(|office| !office.coordinator.may_stop()) {
             return Response::Later("the contigs are not published yet".to_owned());
         }

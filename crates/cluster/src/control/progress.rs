@@ -34,7 +34,8 @@ impl Progress {
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
-        self.report.send_modify(|report| *report = Report { epoch, published: report.published, ..Report::default() });
+        self.report
+            .send_modify(|report| *report = Report { epoch, published: report.published.take(), ..Report::default() });
         Reporter { progress: self.clone(), epoch }
     }
 
@@ -100,7 +101,9 @@ impl Reporter {
             _ => 0,
         };
         self.update(|report| {
-            report.published |= state == State::Reached(Outcome::Published);
+            if let State::Reached(Outcome::Published(place)) = &state {
+                report.published = Some(place.clone());
+            }
             if finality(&report.state) == 0 || finality(&state) > finality(&report.state) {
                 report.state = state;
             }

@@ -38,7 +38,6 @@ const PUBLISHING_STAGE: u16 = u16::MAX;
 pub(crate) struct Cache {
     unchanged: Unchanged,
     tables: Tables,
-    is_published: bool,
 }
 
 /// Runs the job as far as this team can take it.
@@ -49,16 +48,38 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     if context.config().spec.serve {
         serve_lookups(context, &stages, &cache.tables)?;
     }
-    // A job that serves lookups goes on losing nodes after it has published, and must not publish again.
-    let is_published = context.team.all_reduce(cache.is_published, |a, b| a || b)?;
-    let assembly = (!is_published).then(|| thresh_assembly::assemble(&stages, &cache.tables)).transpose()?;
+    finish(context, || {
+        let Assembly { contigs, statistics } = thresh_assembly::assemble(&stages, &cache.tables)?;
+        context.reporter.begin_stage(PUBLISHING_STAGE);
+        with_width!(contigs.k(), W => publish::publish::<W>(context, &reads, &contigs, &statistics))
+    })
+}
+
+/// Reports success once the contigs are seen to exist, and calls `assemble_and_publish` whenever they do not.
+///
+/// A job that serves lookups first waits until a client stops it, and then looks at the contigs once more.
+fn finish(context: &EpochContext, mut assemble_and_publish: impl FnMut() -> Result<()>) -> Result<()> {
+    let mut ensure_published = || -> Result<publish::Confirmed> {
+        if let Some(confirmed) = publish::confirm(context)? {
+            return Ok(confirmed);
+        }
+        context.reporter.set_state(State::Working);
+        assemble_and_publish()?;
+        let complaint = "the contigs were removed or changed as soon as they were written; run the same command again";
+        publish::confirm(context)?.ok_or_else(|| context.fail(Outcome::Failed(complaint.to_owned())))
+    };
+    let mut confirmed = ensure_published()?;
     context.reporter.begin_stage(PUBLISHING_STAGE);
-    if let Some(Assembly { contigs, statistics }) = assembly {
-        with_width!(contigs.k(), W => publish::publish::<W>(context, &reads, &contigs, &statistics))?;
-        cache.is_published = true;
-    }
     context.reporter.finish_at(Phase::PUBLISH);
-    context.reporter.set_state(State::Reached(Outcome::Published));
+    if context.config().spec.serve {
+        context.reporter.set_state(State::Published);
+        let mut job_update = context.node.job_update.clone();
+        context.team.wait(async { drop(job_update.wait_for(|update| update.is_stopping).await) })?;
+        confirmed = ensure_published()?;
+    }
+    // Only a member that sees the contigs ends the job, so the leader cannot end it after their host has been lost.
+    let state = if confirmed.is_here { State::Reached(Outcome::Published(confirmed.place)) } else { State::Published };
+    context.reporter.set_state(state);
     Ok(())
 }
 

@@ -24,6 +24,8 @@ pub struct JobState {
     /// The latest epoch whose team was allowed to acknowledge batches, or 0.
     pub(crate) trusted: u64,
     pub(crate) faults: Vec<Fault>,
+    /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
+    pub(crate) is_stopping: bool,
     /// With the incarnations that it applies to. Processes started later begin a new run on the same sources.
     pub(crate) outcome: Option<(Outcome, BTreeSet<u64>)>,
 }
@@ -46,8 +48,8 @@ pub struct ViewRecord {
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// The contigs are complete, verified and in place.
-    Published,
+    /// The contigs are complete, verified and in place. The text says where: a path, and its host.
+    Published(String),
     /// The input is at fault, so what has been saved of it is of no more use.
     BadInput(String),
     /// The same command resumes, once what the message names has been seen to.
@@ -69,6 +71,8 @@ pub enum Command {
     Trust(u64),
     /// Records that this earlier team was allowed to, which old disks had undone.
     RecallTrust(u64),
+    /// Has a job that serves lookups confirm its contigs and end.
+    Stop,
     /// Ends the run of these incarnations.
     End(Outcome, BTreeSet<u64>),
     /// Forgets a run that has ended, and keeps its sources.
@@ -98,7 +102,9 @@ impl thresh_council::Ledger for JobState {
             Command::RecallTrust(epoch) if epoch < self.view.epoch => self.trusted = self.trusted.max(epoch),
             Command::Regroup(..) | Command::Trust(_) | Command::RecallTrust(_) => {}
             Command::End(outcome, incarnations) => drop(self.outcome.get_or_insert((outcome, incarnations))),
+            Command::Stop => self.is_stopping = true,
             Command::Restart => {
+                self.is_stopping = false;
                 self.outcome = None;
                 self.faults.clear();
                 self.view.members.clear();

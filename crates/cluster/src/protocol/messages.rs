@@ -64,6 +64,8 @@ pub(crate) enum State {
     Working,
     /// All that can be read has been, and streams are still open.
     AwaitingStreams,
+    /// The team has found the contigs in place. The node answers lookups, or waits for the job to end.
+    Published,
     /// Batches are missing that no member can supply.
     Paused(String),
     /// The team cannot go on. The fault is with the links to these nodes or, if there are none, with this one.
@@ -92,8 +94,8 @@ pub(crate) struct Report {
     pub asks_for_trust: bool,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
-    /// Whether it has seen the contigs published, in this epoch or an earlier one.
-    pub published: bool,
+    /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
+    pub published: Option<String>,
     /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
@@ -128,6 +130,8 @@ pub(crate) struct JobUpdate {
     /// Left out before the first epoch, and if the node has this version.
     pub sources: Option<Arc<Vec<Source>>>,
     pub faults: Vec<Fault>,
+    /// Whether a client has asked a job that serves lookups to end.
+    pub is_stopping: bool,
     pub outcome: Option<Outcome>,
 }
 

@@ -125,7 +125,8 @@ impl Cluster {
                 }
             });
             let outcome = node.run(|_| ()).await;
-            window.lock().exit = Some(if outcome == Outcome::Published { Ok(()) } else { Err(format!("{outcome:?}")) });
+            window.lock().exit =
+                Some(if matches!(outcome, Outcome::Published(_)) { Ok(()) } else { Err(format!("{outcome:?}")) });
         }
     }
 

@@ -27,6 +27,7 @@ mod forgeries;
 mod launcher;
 mod lookups;
 mod losses;
+mod lost_contigs;
 mod messages;
 mod old_disks;
 mod partitions;

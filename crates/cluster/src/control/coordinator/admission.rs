@@ -51,7 +51,7 @@ impl Coordinator {
 
     fn welcome(&mut self, now: Duration, node: usize, incarnation: u64, hello: Hello) -> Result<(), Unheard> {
         let has_predecessor = self.job_state.view.members.contains_key(&node) || self.followers.contains_key(&node);
-        if hello.job.is_none() && has_predecessor && self.outcome() == Some(&Outcome::Published) {
+        if hello.job.is_none() && has_predecessor && matches!(self.outcome(), Some(Outcome::Published(_))) {
             return Err(Unheard::Early);
         }
         if let Some((name, ours)) = self.spec.iter().find(|&(name, ours)| hello.spec.get(name) != Some(ours)) {

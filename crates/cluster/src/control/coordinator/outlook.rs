@@ -39,6 +39,7 @@ impl Coordinator {
                 trusted,
                 sources_version,
                 &outcome,
+                self.job_state.is_stopping,
                 &voters,
             )),
             job: self.job_state.job.unwrap_or_default(),
@@ -49,6 +50,7 @@ impl Coordinator {
             sources_version,
             sources: (epoch > 0).then(|| self.job_state.sources.clone()),
             faults: self.job_state.faults.clone(),
+            is_stopping: self.job_state.is_stopping,
             outcome,
         }
     }

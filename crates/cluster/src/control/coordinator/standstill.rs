@@ -46,19 +46,13 @@ impl Coordinator {
     pub(super) fn ending(&self, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
         let limit = self.config.pause_limit.as_secs();
         let reached = self.reports().find_map(|(_, report)| match &report.state {
-            State::Reached(outcome) if *outcome != Outcome::Published || !self.config.spec.serve => {
-                Some(outcome.clone())
-            }
+            State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
         if reached.is_some() {
             reached
         } else if self.stopping {
-            Some(if self.is_published() {
-                Outcome::Published
-            } else {
-                Outcome::Failed("stopped by a client".to_owned())
-            })
+            Some(Outcome::Failed("stopped by a client".to_owned()))
         } else if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
             // However short the limit, a node that breaks the team gets the two tries that it takes to find it.
             let least = if self.pause.is_some() { Duration::ZERO } else { 3 * self.job_state.view.link_timeout };
@@ -73,7 +67,7 @@ impl Coordinator {
 
     /// A job that serves lookups is stopped only once it has published, unless it is waiting for something.
     pub fn may_stop(&self) -> bool {
-        !self.config.spec.serve || self.is_published() || self.pause.is_some() || !self.open_streams().is_empty()
+        !self.config.spec.serve || self.pause.is_some() || !self.open_streams().is_empty()
     }
 
     pub(super) fn time_left(&self, now: Duration) -> Duration {
@@ -93,8 +87,10 @@ impl Coordinator {
         self.reports().any(|(_, report)| report.state == State::AwaitingStreams) && !self.open_streams().is_empty()
     }
 
-    pub(super) fn is_published(&self) -> bool {
-        self.followers.values().any(|follower| follower.report.published)
+    /// Whether the present team has found the contigs in place, and has lost no member since.
+    pub fn is_published(&self) -> bool {
+        let is_published = |state: &State| matches!(state, State::Published | State::Reached(Outcome::Published(_)));
+        self.lost.is_empty() && self.reports().any(|(_, report)| is_published(&report.state))
     }
 
     /// How the run that this process belongs to has ended.

@@ -18,6 +18,7 @@ pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::RunStats;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
+use crate::job::publish::Publication;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, Phase, State, View};
@@ -46,6 +47,8 @@ pub(crate) struct NodeContext {
     pub backlog: Mutex<Option<Arc<Backlog>>>,
     /// Answers lookups, once counting is over.
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,
+    /// The result files, once this node has taken part in publishing them.
+    pub publication: Mutex<Option<Publication>>,
     pub run_stats: Mutex<RunStats>,
     pub leader_messages: Arc<AtomicU64>,
 }

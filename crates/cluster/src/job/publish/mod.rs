@@ -6,6 +6,7 @@
 //! rename, when everything else is synced.
 
 mod checksum;
+mod confirm;
 mod folder;
 mod manifest;
 mod record;
@@ -17,6 +18,8 @@ use thresh_exchange::Result;
 use thresh_graph::{Contigs, Printer};
 use thresh_report::Run;
 
+pub(crate) use self::confirm::Publication;
+pub(super) use self::confirm::{Confirmed, confirm};
 use self::folder::{PART_PREFIX, cannot_write};
 use self::manifest::Manifest;
 use self::writing::{Text, rendered};
@@ -35,7 +38,8 @@ pub(super) fn publish<const W: usize>(
     let manifest = write_drafts::<W>(context, contigs)?;
     context.team.wait_for_self(context.node.store.sync())??;
     let run = record::describe(context, reads, statistics, contigs, manifest[CONTIGS].crc32)?;
-    put_in_place(context, &manifest, &run, &statistics.tally.spectrum)
+    put_in_place(context, &manifest, &run, &statistics.tally.spectrum)?;
+    confirm::remember(context, &manifest)
 }
 
 fn write_drafts<const W: usize>(context: &EpochContext, contigs: &Contigs) -> Result<Manifest> {

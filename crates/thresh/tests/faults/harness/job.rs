@@ -28,6 +28,8 @@ pub struct Setup {
     pub hosts: Vec<usize>,
     /// The rack of each host, if there are racks.
     pub racks: Vec<usize>,
+    /// Whether each host has an output folder that no other host sees.
+    pub separate_outs: bool,
     pub assembly: Assembly,
     pub threads: usize,
     pub pause_limit: u64,
@@ -44,6 +46,7 @@ impl Setup {
         Self {
             hosts,
             racks: Vec::new(),
+            separate_outs: false,
             assembly: Assembly::Contigs,
             threads: 1,
             pause_limit: PATIENCE.as_secs(),
@@ -142,9 +145,10 @@ impl Job {
         &self.peers
     }
 
-    /// Hosts share an output folder, unless the output is left in parts.
+    /// Hosts share an output folder, unless the setup says otherwise or the output is left in parts.
     pub fn out(&self, host: usize) -> PathBuf {
-        self.path(&if self.setup.args.contains(&"--parts") { format!("out-{host}") } else { "out".to_owned() })
+        let is_separate = self.setup.separate_outs || self.setup.args.contains(&"--parts");
+        self.path(&if is_separate { format!("out-{host}") } else { "out".to_owned() })
     }
 
     /// A node's `--state-dir`, relative to the job's folder.

@@ -1,0 +1,97 @@
+//! Confirms that published contigs still exist.
+//!
+//! When a job succeeds, its nodes delete their saved reads. Having published once is not enough for that: the host
+//! that holds the contigs may have been lost since, or somebody may have removed them while the job served lookups.
+//! So each member remembers the files that were published, and the team looks at them again before it reports success.
+//! If any is missing, the team publishes again.
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use fixedbitset::FixedBitSet;
+use serde::{Deserialize, Serialize};
+use thresh_exchange::Result;
+
+use super::manifest::Manifest;
+use crate::job::context::EpochContext;
+use crate::out::{CONTIGS, MANIFEST};
+
+/// What one member remembers of the last time that its team published.
+#[derive(Clone)]
+pub(crate) struct Publication {
+    epoch: u64,
+    /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
+    file_count: usize,
+    /// The files that this member may be able to see, each with its number.
+    files: Vec<(usize, PathBuf, FileVersion)>,
+}
+
+/// Tells a published file from an older one of the same name on another host, and from one that was changed later.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct FileVersion {
+    bytes: u64,
+    modified: SystemTime,
+}
+
+impl FileVersion {
+    fn of(path: &Path) -> Option<Self> {
+        let metadata = path.metadata().ok()?;
+        Some(Self { bytes: metadata.len(), modified: metadata.modified().ok()? })
+    }
+}
+
+/// The team has just found the whole result.
+pub(in crate::job) struct Confirmed {
+    /// The path of the contigs and their host, as text for the user.
+    pub place: String,
+    /// Whether this member sees the contigs, or their manifest, in its own output folder.
+    pub is_here: bool,
+}
+
+/// Remembers the files that have just been given their final names. The whole team must call this.
+pub(super) fn remember(context: &EpochContext, manifest: &Manifest) -> Result<()> {
+    let (team, config) = (&*context.team, context.config());
+    let look_at = |number: usize, name: &str| {
+        let path = config.out.join(name);
+        FileVersion::of(&path).map(|version| (number, path, version))
+    };
+    let (file_count, files) = if config.spec.parts {
+        // Every host of the team has just written the manifest, and each part counts for the members that hold it.
+        let parts: Vec<_> = manifest.values().flat_map(|document| &document.parts).collect();
+        let own_parts = parts.iter().zip(1..).filter_map(|(part, number)| {
+            look_at(number, &part.copies.iter().find(|copy| copy.holder == team.rank())?.file)
+        });
+        (1 + parts.len(), look_at(0, MANIFEST).into_iter().chain(own_parts).collect())
+    } else {
+        // Rank 0 has written the files. Other members see the same ones only if they share its output folder.
+        let names = [CONTIGS].into_iter().chain(manifest.keys().copied().filter(|&name| name != CONTIGS));
+        let written = names.zip(0..).filter(|_| team.rank() == 0);
+        let versions = written.filter_map(|(name, number)| Some((number, name.to_owned(), look_at(number, name)?.2)));
+        let versions = team.all_reduce(Vec::from_iter(versions), |a, b| [a, b].concat())?;
+        let files = versions.into_iter().map(|(number, name, version)| (number, config.out.join(name), version));
+        (manifest.len(), files.collect())
+    };
+    *context.node.publication.lock() = Some(Publication { epoch: context.view.epoch, file_count, files });
+    Ok(())
+}
+
+/// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this.
+pub(in crate::job) fn confirm(context: &EpochContext) -> Result<Option<Confirmed>> {
+    let own = context.node.publication.lock().clone();
+    let latest = context.team.all_reduce(own.as_ref().map(|own| (own.epoch, own.file_count)), Ord::max)?;
+    let Some((epoch, file_count)) = latest else { return Ok(None) };
+
+    let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
+    seen.retain(|(_, path, version)| FileVersion::of(path) == Some(*version));
+    let host = &context.config().location.host;
+    let own_place = seen.iter().find(|file| file.0 == 0).map(|(_, path, _)| format!("{} on {host}", path.display()));
+    let is_here = own_place.is_some();
+
+    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.0)), own_place);
+    let (seen, place) = context.team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1)))?;
+    let confirmed = place.filter(|_| seen.count_ones(..) == file_count).map(|place| Confirmed { place, is_here });
+    if confirmed.is_none() && context.team.rank() == 0 {
+        tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
+    }
+    Ok(confirmed)
+}

@@ -1,0 +1,105 @@
+//! Promise 6: a job succeeds, and deletes its saved reads, only if its contigs exist at that moment.
+
+use std::fs;
+
+use rustix::process::Signal;
+use thresh_cluster::{CONTIGS, MANIFEST, Phase, Role};
+
+use crate::harness::{Job, SAMPLE, Setup};
+use crate::rig::Event;
+
+/// Gives a job that has published on host 0, and serves lookups.
+fn serving(setup: Setup) -> Job {
+    let mut job = setup.with("--serve").run();
+    job.supply_stream();
+    job.await_status("it has published", |status| status.published);
+    job
+}
+
+fn on_separate_hosts(nodes: usize) -> Job {
+    serving(Setup { separate_outs: true, ..Setup::nodes(nodes) })
+}
+
+/// Every node that is left exits with 0 and names the reference's contigs, which are in this host's output folder.
+fn succeeds_on_host(mut job: Job, host: usize) {
+    job.ends_well();
+    let out = job.out(host);
+    SAMPLE.check(job.setup.assembly, |name: &str| fs::read(out.join(name)).unwrap());
+    let log = job.node(job.all().end - 1).output();
+    assert!(log.contains(&format!("its contigs are in {} on host-{host}", out.join(CONTIGS).display())), "{log}");
+}
+
+fn times_published(job: &Job, node: usize) -> usize {
+    let is_publishing = |event: &Event| matches!(event, Event::Entered(spot) if spot.phase == Phase::PUBLISH);
+    job.events().iter().filter(|(who, event)| *who == node && is_publishing(event)).count()
+}
+
+#[test]
+fn contigs_are_published_again_if_their_host_is_destroyed() {
+    let mut job = on_separate_hosts(4);
+    job.destroy(0);
+    fs::remove_dir_all(job.out(0)).unwrap();
+    job.await_role(0, Role::Absent);
+    job.await_status("it has published again", |status| status.published);
+    assert!(job.out(1).join(CONTIGS).exists());
+    job.stop();
+    succeeds_on_host(job, 1);
+}
+
+/// The host goes silent and closes no connection, so the leader still counts on it when the client stops the job.
+#[test]
+fn contigs_are_published_again_if_the_job_is_stopped_before_the_loss_is_noticed() {
+    let mut job = on_separate_hosts(4);
+    job.node(0).signal(Signal::STOP);
+    fs::remove_dir_all(job.out(0)).unwrap();
+    job.stop();
+    job.destroy(0);
+    succeeds_on_host(job, 1);
+}
+
+#[test]
+fn contigs_are_published_again_if_somebody_has_removed_them() {
+    let job = on_separate_hosts(3);
+    fs::remove_file(job.out(0).join(CONTIGS)).unwrap();
+    job.stop();
+    succeeds_on_host(job, 0);
+}
+
+#[test]
+fn contigs_in_a_shared_folder_are_not_published_again() {
+    let mut job = serving(Setup::nodes(4));
+    job.destroy(0);
+    job.stop();
+    job.succeeds();
+    assert_eq!(times_published(&job, 1), 1);
+}
+
+#[test]
+fn parts_are_published_again_once_both_copies_of_one_are_lost() {
+    let mut job = serving(Setup::nodes(4).with("--parts"));
+    let manifest = |job: &Job, host| fs::read_to_string(job.out(host).join(MANIFEST)).unwrap();
+    let parts: serde_json::Value = serde_json::from_str(&manifest(&job, 0)).unwrap();
+    let host_of = |copy: &serde_json::Value| copy["host"].as_str().unwrap()["host-".len()..].parse().unwrap();
+    let holders: Vec<usize> = parts[CONTIGS]["parts"][0]["copies"].as_array().unwrap().iter().map(host_of).collect();
+    let survivor = job.all().find(|host| !holders.contains(host)).unwrap();
+    for (&host, publications) in holders.iter().zip([1, 2]) {
+        job.await_whole_raft_group();
+        job.destroy(host);
+        fs::remove_dir_all(job.out(host)).unwrap();
+        job.await_role(host, Role::Absent);
+        job.await_status("it serves again", |status| status.published);
+        assert_eq!(times_published(&job, survivor), publications);
+    }
+    job.stop();
+    job.ends_well();
+    assert!(holders.iter().all(|host| !manifest(&job, survivor).contains(&format!("host-{host}"))));
+}
+
+#[test]
+fn a_job_that_cannot_publish_again_fails_and_keeps_its_reads() {
+    let mut job = serving(Setup { separate_outs: true, pause_limit: 10, ..Setup::nodes(2) });
+    job.destroy(0);
+    fs::remove_dir_all(job.out(0)).unwrap();
+    job.fails_saying(&[]);
+    assert!(SAMPLE.batches.iter().all(|batch| job.holders(batch.bytes()) == [1]));
+}
