@@ -1,24 +1,24 @@
-//! What a link carries. All numbers are little-endian.
+//! The frames that are sent over a link between two nodes. All numbers are little-endian.
 //!
 //! ```text
-//! frame   = length of the rest: u32, number on the link: u32, step: u32, kind: u8, body
+//! frame    = length of the rest: u32, number on the link: u32, step: u32, kind: u8, body
 //! messages = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
 //! ```
 
-/// The length prefix.
+/// The size of the length that begins a frame.
 pub(crate) const PREFIX: usize = 4;
-/// The prefix and the header.
+/// The size of a frame without its body.
 pub(crate) const OVERHEAD: usize = PREFIX + 9;
 pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Messages,
-    /// The link's last messages in this step, if any.
+    /// The end mark of an exchange step on this link. It also carries the link's last messages, if any are left.
     End,
-    /// A value on its way up or down the tree.
+    /// A value of a reduction or a light exchange, on its way up or down the tree of nodes.
     Value,
-    /// Shows that an idle link is alive.
+    /// An empty frame that shows that an idle link is alive.
     Ping,
 }
 
@@ -38,7 +38,7 @@ pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: 
     frame[OVERHEAD - 1] = kind as u8;
 }
 
-/// A frame that has been read, less its length prefix.
+/// A frame that has been received, without its length prefix.
 pub(crate) struct Frame<'a> {
     pub number: u32,
     pub step: u32,
@@ -56,7 +56,7 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// A message with its addresses.
+/// A message with the ranks of its sender and its receiver.
 #[derive(Clone, Copy)]
 pub(crate) struct Envelope<'a> {
     pub from: usize,
@@ -75,7 +75,7 @@ impl<'a> Envelope<'a> {
         frame.extend_from_slice(self.bytes);
     }
 
-    /// Writes all but the bytes.
+    /// Writes everything except the content of the message.
     pub fn write_head(&self, frame: &mut Vec<u8>) {
         frame.extend_from_slice(&(self.from as u16).to_le_bytes());
         frame.extend_from_slice(&(self.to as u16).to_le_bytes());

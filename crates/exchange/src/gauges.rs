@@ -1,8 +1,8 @@
-//! What a node's teams have done, readable from any thread.
+//! Measurements of a node's traffic with the other nodes, which any thread can read.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// Running totals. They outlive a team, so that one set can cover a whole job.
+/// Running totals of traffic. They outlive a team, so that one set can cover a whole job.
 #[derive(Debug, Default)]
 pub struct Gauges {
     frames: AtomicU64,
@@ -23,7 +23,7 @@ impl Gauges {
         self.peak_buffered.load(Relaxed)
     }
 
-    /// Whether the program is held up by other nodes right now.
+    /// Whether this node's program is waiting for other nodes right now.
     pub fn is_waiting(&self) -> bool {
         self.waiting.load(Relaxed) > 0
     }

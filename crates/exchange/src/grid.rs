@@ -1,32 +1,32 @@
-//! Who is linked to whom.
+//! Decides which nodes of a team are connected, and which way a message takes.
 //!
-//! Nodes fill a grid row by row. A message goes along its sender's row to its receiver's column, then along that
-//! column. With a single row this is direct sending; with a square, each node has about 2√n links. Senders in a short
-//! last row borrow a full row for the columns that theirs lacks.
+//! The nodes fill a grid row by row. A message goes along its sender's row to its receiver's column, and then along
+//! that column. With a single row, every message is sent directly. With a square grid, each of n nodes has only about
+//! 2√n links. If the last row is short, its nodes use a full row to reach the columns that theirs lacks.
 
 use serde::{Deserialize, Serialize};
 
 /// How messages travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
-    /// Whichever suits the size of the team.
+    /// Small teams send directly, and large ones in two hops.
     #[default]
     Auto,
     /// Every node is linked to every other.
     Direct,
-    /// Each byte moves twice, over far fewer links and in larger frames.
+    /// Messages are relayed once. Each byte moves twice, but over far fewer links and in larger frames.
     TwoHop,
 }
 
 /// The largest team that sends directly: see `journal/routing.md`.
 const MOST_DIRECT: usize = 100;
 
-/// The leg of a message's way that a link serves.
+/// Which of a message's two hops a link is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hop {
-    /// To the receiver's column, from where the message may be relayed.
+    /// The link leads to the receiver's column, where the message may have to be relayed.
     First,
-    /// Along that column, to the receiver.
+    /// The link leads along a column, to the receiver itself.
     Second,
 }
 
@@ -49,7 +49,7 @@ impl Grid {
         self.size
     }
 
-    /// The nodes that `rank` needs a connection to, ascending. The relation is symmetric.
+    /// The ranks that the node `rank` needs a connection to, in ascending order. The relation is symmetric.
     pub fn peers(&self, rank: usize) -> Vec<usize> {
         let sends_to = |from, to| self.next(from, to) == to || self.next(from, to % self.columns) == to;
         (0..self.size).filter(|&peer| peer != rank && (sends_to(rank, peer) || sends_to(peer, rank))).collect()
@@ -70,7 +70,8 @@ impl Grid {
         if from % self.columns == to % self.columns { Hop::Second } else { Hop::First }
     }
 
-    /// In the tree of reductions, a row reports to its first node, and those report to node 0.
+    /// The parent of a node in the tree along which reductions go. The nodes of a row report to the first node of that
+    /// row, and the first nodes report to node 0.
     pub(crate) fn parent(&self, rank: usize) -> Option<usize> {
         match rank % self.columns {
             0 => (rank > 0).then_some(0),
@@ -78,19 +79,21 @@ impl Grid {
         }
     }
 
-    /// Ascending, which makes a reduction merge its values in the order of ranks.
+    /// The children of a node in that tree. They ascend, which makes a reduction merge its values in the order of
+    /// ranks.
     pub(crate) fn children(&self, rank: usize) -> impl Iterator<Item = usize> {
         (rank + 1..self.size).filter(move |&child| self.parent(child) == Some(rank))
     }
 
-    /// The child of `from` that has `to` beneath it, or else its parent.
+    /// The next node on the way through the tree. It is the child of `from` that has `to` beneath it, or else the
+    /// parent of `from`.
     pub(crate) fn next_in_tree(&self, from: usize, to: usize) -> usize {
         let mut lineage = std::iter::successors(Some(to), |&node| self.parent(node));
         let child = lineage.find(|&node| self.parent(node) == Some(from));
         child.or(self.parent(from)).expect("every other node is beneath the root")
     }
 
-    /// About how many frames a full exchange takes if it carries nothing.
+    /// Roughly the number of frames that a full exchange takes even if it carries no message.
     pub(crate) fn end_marks(&self) -> usize {
         self.size * (self.columns + self.size / self.columns)
     }

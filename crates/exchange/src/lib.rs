@@ -1,28 +1,31 @@
-//! The one primitive by which the nodes of a team move data.
+//! The collective operations by which the nodes of a job move data, in the style of MPI.
 //!
-//! A [`Team`] is a fixed set of nodes that run the same blocking program, one *step* after another. In an
-//! [exchange](Team::exchange) step every node posts messages to any others, and the step ends as a barrier does. In an
-//! [all-reduce](Team::all_reduce) step one value from each is merged along a tree. A [light
-//! exchange](Team::exchange_light) sends its few messages along that tree too.
+//! A [`Team`] is a fixed set of nodes that run the same blocking program, like an MPI communicator. Each node has a
+//! *rank* in the team. The program takes one collective *step* after another, and there are three kinds.
 //!
-//! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and it is
-//! for the caller to form a new team from what the survivors hold.
+//! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier.
+//! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
+//! - A [light exchange](Team::exchange_light) sends a few small messages along that same tree, which takes fewer
+//!   frames.
+//!
+//! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and the
+//! caller has to form a new team from the nodes that are left.
 //!
 //! # Invariants
 //!
 //! - A step that returns has delivered every message for this node exactly once, and delivers none afterwards.
-//! - Messages that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
+//! - The messages that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
 //!   Those of a light exchange are bounded by its caller instead.
-//! - Nothing queues at a receiver: it holds one frame for each link, and stops reading a link whose sender has run
-//!   ahead to a later step. The stream's own flow control then holds the sender back.
+//! - Nothing queues at a receiver. It holds one frame for each link, and stops reading a link whose sender has run
+//!   ahead to a later step. The connection's own flow control then holds the sender back.
 //! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
-//!   wait only for a [`Sink`]; and on each link, all frames of a step precede those of the next.
+//!   wait only for a [`Sink`]. On each link, all frames of a step precede those of the next.
 //!
 //! # Modules
 //!
-//! A `team` posts messages to its `switch`, which gathers them into an `outgoing` `frame` for their next hop on the
-//! `grid`. Each `link` writes those with its `writer`, and puts the frames that it reads in `sequence`. `termination` says
-//! when a full exchange is over, and `tree` is the light one.
+//! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
+//! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
+//! frames that it reads. `termination` decides when a full exchange is over, and `tree` routes a light one.
 
 mod frame;
 mod gauges;
@@ -57,7 +60,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Connection for T {}
 pub struct Message {
     /// The sender's rank.
     pub from: usize,
-    /// Whatever the sender chose.
+    /// A number that the sender attached to the message, for instance to name a bucket.
     pub tag: u64,
     /// The content.
     pub bytes: Vec<u8>,
@@ -65,7 +68,7 @@ pub struct Message {
 
 /// Takes the messages of one step as they arrive, on several threads at once.
 pub trait Sink: Send + Sync {
-    /// A slow sink slows its senders. An error interrupts the team.
+    /// Takes one message from the node of rank `from`. A slow sink slows its senders, and an error interrupts the team.
     fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()>;
 }
 
@@ -75,12 +78,12 @@ pub enum Interrupted {
     /// The team has been replaced, or the job is over.
     #[error("the team was dissolved")]
     Dissolved,
-    /// A link broke, fell silent or carried nonsense.
+    /// A link broke, fell silent or carried a malformed frame.
     #[error("lost the link to member {peer}: {cause}")]
     Link {
         /// The rank at the other end.
         peer: usize,
-        /// What was seen.
+        /// What went wrong with the link.
         cause: String,
     },
     /// This node cannot do its part, for instance because its disk fails.

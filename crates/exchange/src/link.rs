@@ -1,4 +1,4 @@
-//! The two tasks that serve a connection.
+//! The two asynchronous tasks that serve the connection to one peer. One writes frames, and the other reads them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use crate::termination::Event;
 use crate::writer::Writer;
 use crate::{Interrupted, Result};
 
-/// An idle link is pinged this many times within the link_timeout of its reader.
+/// An idle link is pinged this many times within the time after which its reader would give it up.
 const PINGS_PER_TIMEOUT: u32 = 4;
-/// A reader's buffer grows by at most this much ahead of the bytes that fill it.
+/// A reader's buffer grows by at most this much at a time, so a damaged length cannot make it allocate gigabytes.
 const LARGEST_READ: usize = 1 << 20;
 
-/// One port of a switch, as its tasks see it.
+/// What the two tasks of one connection share: the node's switch, and the number of their port in it.
 #[derive(Clone)]
 pub(crate) struct Link {
     pub switch: Arc<Switch>,
@@ -75,7 +75,7 @@ impl Link {
         }
     }
 
-    /// Patience applies to each read, so a slow link is not taken for a dead one.
+    /// Reads `len` bytes. The time-out applies to each read separately, so a slow link is not taken for a dead one.
     async fn receive(&self, stream: &mut (impl AsyncRead + Unpin), len: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         while bytes.len() < len {
@@ -91,7 +91,7 @@ impl Link {
         Ok(bytes)
     }
 
-    /// `ended` is the last step whose end mark has come on this link.
+    /// Delivers or relays the content of one frame. `ended` is the last step whose end mark has come on this link.
     async fn handle(&self, bytes: &[u8], ended: &mut u32, values: &mpsc::Sender<Vec<u8>>) -> Result<()> {
         let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
         match kind {

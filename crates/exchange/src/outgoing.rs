@@ -7,12 +7,12 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::frame::{self, Kind};
 use crate::gauges::Gauges;
 
-/// A frame under construction, or on its way to a link's writer.
+/// A frame that is being filled, or that is waiting for a link's writer.
 pub(crate) struct Outgoing {
     pub frame: Vec<u8>,
     pub step: u32,
     pub kind: Kind,
-    /// The part of the send budget that it holds until it is dropped.
+    /// The part of the send budget that the frame holds until it is dropped.
     pub credit: Option<Credit>,
 }
 
@@ -22,7 +22,7 @@ impl Outgoing {
     }
 }
 
-/// A part of the send budget.
+/// Permission to have so many bytes waiting to be sent. Dropping it returns them to the node's send budget.
 pub(crate) struct Credit {
     permit: OwnedSemaphorePermit,
     pub gauges: Arc<Gauges>,

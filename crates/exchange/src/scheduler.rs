@@ -1,39 +1,40 @@
-//! How blocking programs share the machine with the asynchronous tasks that serve their links.
+//! Runs blocking programs beside the asynchronous tasks that serve their network connections.
 
 use std::pin::{Pin, pin};
 
-/// Runs blocking programs. A simulator supplies one that lets only one thing run at a time, in a seeded order.
+/// Decides how blocking programs are run. A simulator supplies one that runs one thing at a time, in a seeded order.
 pub trait Scheduler: Send + Sync {
-    /// Starts a program. It is called within a Tokio runtime, and the program runs within the same.
+    /// Starts a program. This must be called within a Tokio runtime, and the program runs within the same runtime.
     fn spawn(&self, program: Box<dyn FnOnce() + Send>);
 
-    /// Like [`Scheduler::spawn`], for a program that leaves much memory behind. An allocator may not take back what
-    /// others free of that while the thread that got it sits idle in a pool, so its thread ends with it.
+    /// Like [`Scheduler::spawn`], but on a thread that ends with the program. It is meant for programs that allocate
+    /// memory which others free later. The allocator cannot reuse such memory while the thread that allocated it sits
+    /// idle in a pool.
     fn spawn_apart(&self, program: Box<dyn FnOnce() + Send>) {
         self.spawn(program);
     }
 
-    /// Holds the calling program until the future is done.
+    /// Blocks the calling program until the future is done.
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>);
 
-    /// The calling program has stopped waiting for other nodes, and goes back to work.
+    /// Tells the scheduler that the calling program has stopped waiting for other nodes and goes back to work.
     fn carry_on(&self) {}
 
-    /// Does work that may block for long in the midst of a task, without holding up the other tasks.
+    /// Lets an asynchronous task do work that may block for a long time, without holding up the other tasks.
     fn step_aside(&self, work: &mut dyn FnMut()) {
         work();
     }
 }
 
 impl dyn Scheduler {
-    /// Holds the calling program until the future is done, and gives its value.
+    /// Blocks the calling program until the future is done, and gives its value.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         let mut value = None;
         self.park_until(pin!(async { value = Some(future.await) }));
         value.expect("the future is done")
     }
 
-    /// Starts blocking work at once, off the threads that serve connections. The future gives its value.
+    /// Starts blocking work at once, on another thread than those that serve connections. The future gives its result.
     pub fn offload<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
         &self,
         work: F,
@@ -41,7 +42,7 @@ impl dyn Scheduler {
         self.start(Self::spawn, work)
     }
 
-    /// The same by [`Scheduler::spawn_apart`].
+    /// Like `offload`, but it starts the work with [`Scheduler::spawn_apart`].
     pub fn offload_apart<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
         &self,
         work: F,

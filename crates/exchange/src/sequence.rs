@@ -1,19 +1,20 @@
-//! Puts the frames of one link back in order, each once.
+//! Puts the frames of one link back in order, and drops duplicates.
 //!
-//! A sound connection does this by itself. Checking it here keeps exact counts from resting on that.
+//! A healthy connection does this by itself. It is checked here as well, so that exact k-mer counts do not depend on
+//! the connection being healthy.
 
 use std::collections::BTreeMap;
 
-/// The most that early frames may hold before the link is given up.
+/// If the frames that have come early take more than this, the missing frame is taken to be lost.
 const MOST_HELD_BYTES: usize = 8 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Arrival {
-    /// It is the next frame: handle it, and then whatever [`Sequence::release`] gives.
+    /// The frame is the next in order. Handle it, and then every frame that [`Sequence::release`] gives.
     Due,
-    /// It is a duplicate, or has been put by until its turn.
+    /// The frame is a duplicate, or has come early and is kept until its turn.
     NotDue,
-    /// Too much has overtaken a frame for it to be merely late.
+    /// So many frames have overtaken an earlier one that it must have been lost.
     Lost,
 }
 

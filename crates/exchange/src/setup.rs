@@ -1,4 +1,4 @@
-//! What a team is formed with.
+//! The settings with which a node joins a team.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,17 +10,17 @@ use crate::{Gauges, Grid, Scheduler};
 /// What a node needs to take its place in a team.
 #[derive(Clone)]
 pub struct Setup {
-    /// Its place, from 0.
+    /// The node's place in the team, counted from 0.
     pub rank: usize,
     /// The team's links.
     pub grid: Grid,
-    /// The threads that its program may keep busy.
+    /// The number of threads that the node's program may keep busy.
     pub threads: usize,
     /// The bytes that may wait to be written, to all peers together.
     pub send_budget: usize,
-    /// How long a link may be silent.
+    /// How long a link may be silent before it is taken to be broken.
     pub link_timeout: Duration,
-    /// Holds the program while it waits.
+    /// What blocks the program while it waits for other nodes.
     pub scheduler: Arc<dyn Scheduler>,
     /// The memory of the node, in which the program keeps what it receives.
     pub pool: Arc<Pool>,

@@ -1,4 +1,7 @@
-//! One node's end of all its links: messages are delivered here, or staged into frames for their next hop.
+//! One node's end of all its links. A message is either delivered on this node, or added to a frame for its next hop.
+//!
+//! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then queues
+//! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -13,23 +16,25 @@ use crate::termination::{Effect, Event, Termination};
 use crate::writer::Writer;
 use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
-/// Larger frames save nothing, and fall out of the cache on their way through TLS.
+/// Larger frames than this save nothing, and fall out of the cache on their way through TLS.
 const LARGEST_FRAME: usize = 256 << 10;
-/// A frame that outgrows this is likely to be filled.
+/// A frame that outgrows this is likely to be filled, so it is given its full size at once.
 const SMALL_FRAME: usize = 4 << 10;
 
-/// The way to one peer.
+/// The sending side of the link to one peer.
 pub(crate) struct Port {
     pub peer: usize,
     pub hop: Hop,
     staged: Mutex<Option<Outgoing>>,
-    /// Bounded by the credits of the frames in it.
+    /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
+    /// credit.
     queue: mpsc::UnboundedSender<Outgoing>,
-    /// The frames that have entered the queue and are not yet written.
+    /// The number of frames that have entered the queue and are not yet written.
     unwritten: AtomicUsize,
-    /// It goes with the link's task, so that dropping a team closes its connections.
+    /// The link's task owns the writer, so that dropping a team closes its connections.
     writer: Weak<tokio::sync::Mutex<Writer>>,
-    /// Threads that write for themselves never wait for the peer, so they can afford to wait for each other.
+    /// Lets one thread at a time write directly. Such a thread never waits for the peer, so the others can afford to
+    /// wait for it.
     turn: Mutex<()>,
 }
 
@@ -48,8 +53,8 @@ impl Port {
         self.unwritten.fetch_sub(1, SeqCst);
     }
 
-    /// Writes a message on this thread. If a frame is waiting, which might be one of an earlier step, it writes nothing
-    /// and gives the credit back.
+    /// Writes a message directly, on the calling thread. If another frame is waiting, which might belong to an earlier
+    /// step, it writes nothing and gives the credit back.
     fn write(&self, step: u32, message: Envelope, credit: Credit) -> Option<Credit> {
         let _turn = self.turn.lock();
         let writer = self.writer.upgrade().and_then(|writer| writer.try_lock_owned().ok());
@@ -59,7 +64,7 @@ impl Port {
         credit.gauges.count_frame(frame::OVERHEAD + message.size());
         writer.begin(step, message, credit);
         if !writer.is_flushed() {
-            // Any frame makes the link's task finish the one before it.
+            // The link's task finishes a partly written frame before it writes the next, so a ping makes it do that.
             self.ping();
         }
         None
@@ -69,7 +74,7 @@ impl Port {
 pub(crate) struct Switch {
     pub rank: usize,
     pub grid: Grid,
-    /// Ascending by peer.
+    /// One port for each peer, in ascending order of their ranks.
     pub ports: Vec<Port>,
     pub gauges: Arc<Gauges>,
     /// The latest exchange step that the program has entered.
@@ -77,9 +82,10 @@ pub(crate) struct Switch {
     /// The latest exchange step that is over.
     pub finished: watch::Sender<u32>,
     pub interrupted: watch::Sender<Option<Interrupted>>,
-    /// The send budget of first and of second hops.
+    /// The send budget for first hops, and that for second hops.
     room: [Arc<Semaphore>; 2],
-    /// Half of a hop's budget. Staged frames take at most the other half, so a credit this large is always met.
+    /// The most credit that one message takes, which is half of a hop's budget. Staged frames hold at most the other
+    /// half, so such a request is always met in the end.
     largest_credit: usize,
     frame_size: usize,
     termination: Mutex<Termination>,
@@ -87,7 +93,7 @@ pub(crate) struct Switch {
 }
 
 impl Switch {
-    /// Also gives the queue that each port's writer must drain.
+    /// Makes the switch, and gives for each port the queue that its writer must drain.
     pub fn new(
         setup: &Setup,
         peers: &[usize],
@@ -176,7 +182,8 @@ impl Switch {
         }
         let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Messages, message.size()));
         if outgoing.frame.len() + message.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
-            // Growing by steps would copy it at each, and leave the allocator blocks of every size.
+            // Growing the frame step by step would copy it each time, and leave the allocator with blocks of every
+            // size.
             outgoing.frame.reserve_exact(self.frame_size.saturating_sub(outgoing.frame.len()));
         }
         message.write(&mut outgoing.frame);
@@ -191,7 +198,8 @@ impl Switch {
     }
 
     pub fn advance(&self, step: u32, event: Event) {
-        // The lock covers the effects, or a step could finish before another thread had queued its end marks.
+        // The lock is held while the effects are carried out. Otherwise a step could finish before another thread had
+        // queued its end marks.
         let mut termination = self.termination.lock();
         for effect in termination.on(event) {
             match effect {

@@ -1,4 +1,4 @@
-//! The steps that a program can take, and its own node's threads.
+//! The collective steps that a program can take with the other nodes, and the way it uses its own node's threads.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,13 +23,14 @@ use crate::tree::TreeRouter;
 use crate::writer::Writer;
 use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Sink};
 
-/// One node passes on about so many bytes in the time that each frame of an empty exchange costs the team.
+/// A full exchange costs the team one frame, its end mark, on every link. In the time that each such frame takes, the
+/// root of a light exchange can pass on about this many bytes.
 const LIGHT_BYTES_PER_END_MARK: u64 = 64;
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
     switch: Arc<Switch>,
-    /// The values of reductions, for each port.
+    /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
     pool: Arc<Pool>,
@@ -58,14 +59,14 @@ impl Sink for Buckets {
     }
 }
 
-/// Takes the messages of one step, from any of the node's threads.
+/// Sends the messages of one exchange step. Any of the node's threads may use it.
 pub struct Post<'a> {
     team: &'a Team,
     step: u32,
 }
 
 impl Post<'_> {
-    /// Puts a message on its way, waiting first if the send budget is used up.
+    /// Sends a message to the node of rank `to`. It first waits if the send budget is used up.
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
         let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
@@ -163,7 +164,8 @@ impl Team {
         Ok(std::mem::take(&mut inbox.lock()))
     }
 
-    /// Like [`Team::exchange`], but hands each message to `sink` as it arrives.
+    /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`] as the
+    /// sink, for any data that grows with the input.
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
         let step = self.begin_step()?;
         self.switch.open(step, sink);
@@ -177,15 +179,15 @@ impl Team {
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
     }
 
-    /// Whether so many bytes, from all nodes together, are better sent by [`Team::exchange_light`].
+    /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
     pub fn is_light(&self, bytes: u64) -> bool {
         bytes <= LIGHT_BYTES_PER_END_MARK * self.switch.grid.end_marks() as u64
     }
 
-    /// An all-to-all step that costs no more frames than a reduction, and is a barrier too. One node may have to hold
-    /// all of its messages, which are given with their receivers.
+    /// An all-to-all step that costs no more frames than a reduction, and is a barrier too. Each message is given with
+    /// the rank of its receiver. One node may have to hold the messages of the whole team, so they must be few.
     ///
-    /// Gives the messages sent to this node, and the number of bytes that the whole team has posted.
+    /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
     pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid, self.rank());
@@ -229,7 +231,8 @@ impl Team {
         })
     }
 
-    /// Runs tasks `0..count` on this node's threads, each of which has a state of its own, and gives those states.
+    /// Runs the tasks `0..count` on this node's threads. Each thread makes one `state` and passes it to all of its
+    /// tasks. The states are returned at the end.
     pub fn for_each<S: Send>(
         &self,
         count: usize,
@@ -274,14 +277,15 @@ impl Team {
         self.switch.interrupted.borrow().clone().map_or(Ok(()), Err)
     }
 
-    /// Holds the program until something that other nodes must do is done, or the team is interrupted.
+    /// Blocks the program until a future that depends on other nodes is done, or until the team is interrupted.
     pub fn wait<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let result = self.switch.gauges.while_waiting(|| self.wait_for_self(future));
         self.scheduler.carry_on();
         result
     }
 
-    /// Like [`Team::wait`], but for something that is this node's own doing, such as its disk.
+    /// Like [`Team::wait`], but for a future that depends only on this node, such as a write to its disk. The time is
+    /// not reported as waiting for others.
     pub fn wait_for_self<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let _within = self.enter_runtime();
         self.scheduler.block_on(async {
@@ -305,7 +309,8 @@ impl Team {
         self.runtime.spawn(task);
     }
 
-    /// For threads that the program has started. The program itself may be a coroutine, which must hold no such guard.
+    /// Enters the Tokio runtime on a thread that the program has started. The program's own thread is within it
+    /// already, and must hold no such guard, since in a simulator it is a coroutine.
     fn enter_runtime(&self) -> Option<EnterGuard<'_>> {
         Handle::try_current().is_err().then(|| self.runtime.enter())
     }
@@ -330,7 +335,7 @@ impl Team {
 
     fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {
         let mut values = self.values[self.switch.port_of(peer)].lock();
-        // A reader interrupts the team before it lets go of its channel.
+        // A link's reader interrupts the team before it closes its channel, so `check` has the cause.
         self.wait_at_barrier(values.recv())?.ok_or_else(|| self.check().err().unwrap_or(Interrupted::Dissolved))
     }
 }

@@ -1,22 +1,23 @@
-//! When an exchange step is over.
+//! Decides when an exchange step is over on this node.
 //!
-//! A node ends its first hops once it has posted everything. It ends its second hops once, besides, all first hops
-//! into it have ended, since nothing is then left to relay. When all second hops into it have ended too, every node
-//! has posted everything and all that was meant for this one has arrived.
+//! A message takes at most two hops, and each link serves either first or second hops. A node sends an end mark on its
+//! first-hop links once it has sent all its own messages. It sends one on its second-hop links once, in addition, all
+//! first-hop links into it have ended, since nothing is then left to relay. When all second-hop links into it have
+//! ended too, every node has sent everything, and every message for this node has arrived.
 
 use crate::grid::Hop;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    /// This node has posted its last message.
+    /// This node has sent its last message.
     Posted,
-    /// A link has brought its last frame.
+    /// The end mark has arrived on one link of this kind.
     Ended(Hop),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
-    /// Send what is staged on these links, and then their end marks.
+    /// Send the messages that are waiting on the links of this kind, and then their end marks.
     End(Hop),
     /// The step is over.
     Finish,

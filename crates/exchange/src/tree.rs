@@ -1,24 +1,27 @@
-//! A *light* exchange: messages climb the tree of reductions as far as they must, and come down it to their receivers.
+//! Routes the messages of a *light* exchange. They climb the tree that reductions use as far as they must, and then
+//! descend to their receivers.
 //!
-//! A full exchange costs a frame on every link even if nothing is sent. This one costs two for each node, but nearly
-//! all of its bytes pass through the root. A *bundle* is what crosses one edge of the tree, in one frame:
+//! A full exchange costs a frame on every link even if nothing is sent. A light one costs two frames for each node, but
+//! nearly all of its bytes pass through the root. All that crosses one edge of the tree in one direction is sent as one
+//! *bundle*:
 //!
 //! ```text
 //! bundle = bytes posted: u64, messages
 //! ```
 //!
-//! On the way up, the number is that of the sender's subtree, and on the way down that of the whole team.
+//! On the way up, the number of bytes is the total of the sender's subtree. On the way down it is that of the whole
+//! team.
 
 use std::collections::BTreeMap;
 
 use crate::frame::Envelope;
 use crate::{Grid, Message};
 
-/// One node's router of the messages that pass through it.
+/// Sorts the messages that pass through one node by where they go next.
 pub(crate) struct TreeRouter {
     grid: Grid,
     rank: usize,
-    /// As far as this node knows.
+    /// The bytes that the team has sent, as far as this node has heard.
     pub posted_bytes: u64,
     pub arrived: Vec<Message>,
     /// The messages for each neighbour in the tree.
@@ -37,7 +40,7 @@ impl TreeRouter {
         self.sort(Envelope { from: self.rank, to, tag: 0, bytes });
     }
 
-    /// Takes a neighbour's bundle, unless it is malformed.
+    /// Takes the bundle from a neighbour. It returns `None` if the bundle is malformed.
     pub fn unpack(&mut self, neighbour: usize, bundle: &[u8]) -> Option<()> {
         let (posted, mut messages) = bundle.split_first_chunk()?;
         let known = if self.grid.parent(self.rank) == Some(neighbour) { 0 } else { self.posted_bytes };

@@ -1,8 +1,8 @@
-//! The writing half of a connection, which a link's task shares with the threads that have large messages for it.
+//! The writing half of a connection, which the link's task shares with the threads that have large messages for it.
 //!
-//! Handing a message to the task takes a copy into a frame, and the task then has to fetch that frame from another core's
-//! cache. So a thread that finds the link idle writes for itself, but never waits: what the connection does not take at
-//! once is left to the task, which finishes it before any other frame.
+//! Handing a message to the task means copying it into a frame, which the task then has to fetch from another core's
+//! cache. So a thread that finds the link idle writes its message directly. It never waits, however. Whatever the
+//! connection does not accept at once is left to the task, which finishes it before it writes any other frame.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::{Pin, pin};
@@ -15,17 +15,17 @@ use crate::outgoing::{Credit, Outgoing};
 
 pub(crate) struct Writer {
     stream: Pin<Box<dyn AsyncWrite + Send>>,
-    /// Of the next frame.
+    /// The sequence number of the next frame.
     number: u32,
     progress: Progress,
 }
 
-/// How far the last frame has come.
+/// How far the last frame has been written.
 enum Progress {
     Flushed,
-    /// These bytes of it are yet to be written, and all to be flushed.
+    /// These bytes of the frame have yet to be written, and the connection has yet to be flushed.
     Begun(Vec<u8>, Credit),
-    /// It broke off, so anything written now would be read as its rest.
+    /// The frame broke off, so the peer would read anything that is written now as the rest of it.
     Broken(io::Error),
 }
 
@@ -34,7 +34,7 @@ impl Writer {
         Self { stream: Box::pin(stream), number: 0, progress: Progress::Flushed }
     }
 
-    /// Whether a frame may be begun.
+    /// Whether the last frame is complete, so that another may be begun.
     pub fn is_flushed(&self) -> bool {
         matches!(self.progress, Progress::Flushed)
     }
@@ -55,7 +55,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Writes a frame of one message, as far as that takes no waiting.
+    /// Writes a frame that holds one message, as far as that is possible without waiting.
     pub fn begin(&mut self, step: u32, message: Envelope, credit: Credit) {
         assert!(self.is_flushed(), "frames are written one after another");
         let mut head = frame::begin(frame::MESSAGE_OVERHEAD);
@@ -70,7 +70,7 @@ impl Writer {
         };
     }
 
-    /// If this is cancelled, `parts` is what remains.
+    /// Writes and flushes `parts`. If this is cancelled, `parts` is left as what remains to be written.
     async fn write_parts(&mut self, parts: &mut &mut [IoSlice<'_>]) -> io::Result<()> {
         while !parts.is_empty() {
             match self.stream.write_vectored(parts).await? {
@@ -110,7 +110,7 @@ mod tests {
         for pipe_bytes in 1..=SIZE {
             let ((near, mut far), room) = (tokio::io::duplex(pipe_bytes), Arc::new(Semaphore::new(1)));
             let (mut writer, mut bytes) = (Writer::new(near), [0; SIZE + frame::OVERHEAD]);
-            // A fresh turn, in which the runtime will not make the writer wait.
+            // Yielding renews the task's share of the runtime, which would otherwise make the writer wait.
             tokio::task::yield_now().await;
             writer.begin(5, MESSAGE, credit(&room));
             assert_eq!([writer.is_flushed(), room.available_permits() == 1], [pipe_bytes == SIZE; 2]);

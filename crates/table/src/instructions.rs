@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-/// An instruction set that this processor has. Only detection makes one, which is what lets it be used safely.
+/// An instruction set that this processor has. A value can be made only by detecting the set, so using it is safe.
 #[derive(Clone, Copy, Debug)]
 pub struct Instructions(Set);
 
@@ -16,7 +16,7 @@ enum Set {
 }
 
 impl Instructions {
-    /// From the slowest to the fastest.
+    /// The sets that this processor has, from the slowest to the fastest.
     pub fn available() -> Vec<Self> {
         #[cfg(target_arch = "x86_64")]
         {
@@ -39,7 +39,7 @@ impl Instructions {
         matches!(self.0, Set::Avx512)
     }
 
-    /// Runs `work`, compiled for this set as far as it is inlined.
+    /// Runs `work`. Whatever is inlined into it is compiled for this instruction set.
     #[inline(always)]
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
         match self.0 {

@@ -1,9 +1,10 @@
-//! Counts a partition's long k-mers without storing one, and without looking at most of their occurrences.
+//! Counts the k-mers of one partition for k above 32, without storing any k-mer and without hashing most occurrences.
 //!
-//! A *run* is a stretch of a record whose k-mers were all new when it was read, so each distinct k-mer lies on exactly
-//! one, and the hash table says only where. Records of one place in the genome overlap, nearly always on the same strand.
-//! So once a k-mer is found, comparing bases tells how many of the next ones follow it on its run, and one addition
-//! and one subtraction count them all.
+//! A *run* is a stretch of consecutive k-mers in one record that had all not been seen before. Each distinct k-mer
+//! therefore lies in exactly one run, and the hash table only has to say where. Records from the same place in the
+//! genome overlap, nearly always on the same strand. So once one k-mer has been found in a run, a comparison of the
+//! bases that follow tells how many of the next k-mers follow it there. Counts are stored as differences between
+//! neighbours, so one addition and one subtraction count the whole overlap.
 
 use thresh_dna::{Kmer, Solid, reverse_complement_word};
 use thresh_pool::Pages;
@@ -12,30 +13,30 @@ use crate::hash_table::STAGE;
 use crate::record::{CARRIED, Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 
-/// A run has at most as many k-mers as a word has bases, so that one word of each says how far two stretches agree.
+/// A run has at most as many k-mers as a word has bases, so that comparing one word tells how far two sequences agree.
 const RUN_KMERS: usize = 32;
-/// With no more k-mers than this, a slot can name any run and a place on it.
+/// With no more k-mers than this, the 32 bits of a slot can name any run and a position in it.
 const KMERS_MAX: usize = 1 << 25;
 const SLOTS_PER_KMER: usize = 3;
-/// Growing hashes every k-mer again, so it is done seldom. Even just afterwards, a k-mer takes no more than it would in
-/// a table of k-mers.
+/// The factor by which the table grows. It is large because growing hashes every k-mer again. Even just after growing,
+/// a k-mer takes no more memory than it would in a table that stored k-mers.
 const GROWTH: usize = 4;
 
 /// Consecutive k-mers of one record.
 #[derive(Clone, Copy)]
 struct KmerRun {
-    /// In the stream.
+    /// The position of the run's first base in the slice of records.
     first_base: u32,
-    /// The number of its first k-mer.
+    /// The number of the run's first k-mer among the k-mers of all runs.
     first_kmer: u32,
-    /// A bit for each k-mer.
+    /// One bit for each k-mer, which is set if the k-mer was carried over from the previous round.
     carried: u32,
     kmers: u8,
-    /// Whether its first and its last junction are another partition's.
+    /// Whether the first and the last junction of the run belong to another partition.
     foreign: [bool; 2],
 }
 
-/// Consecutive k-mers of one run.
+/// The k-mers that a record has in common with a run, given by their first position in the run and their number.
 #[derive(Clone, Copy)]
 struct Overlap {
     run: usize,
@@ -43,14 +44,15 @@ struct Overlap {
     kmers: usize,
 }
 
-/// The distinct k-mers of one stream of records, for a k above 32.
+/// The distinct k-mers of one slice of records, with their counts.
 pub struct KmerRuns<const W: usize> {
-    /// Each is zero, or one more than a k-mer's run and place, below as many bits of its hash as fit. Only
-    /// [`SLOTS_PER_KMER`] times the capacity are in use; the rest are zero.
+    /// The hash table. An empty slot is zero. The low bits of a filled slot give a k-mer's run and position, plus one,
+    /// and its other bits are taken from the k-mer's hash. Only [`SLOTS_PER_KMER`] times the capacity are in use.
     slots: Pages<u32>,
     capacity: usize,
     runs: Vec<KmerRun>,
-    /// By how much each k-mer's count exceeds that of the one before, modulo 2^64. There is one more than k-mers.
+    /// The amount by which each k-mer's count exceeds that of the k-mer before it, modulo 2^64. One further entry
+    /// follows the last k-mer.
     rises: Vec<u64>,
     /// The number of k-mers.
     pub len: usize,
@@ -63,7 +65,7 @@ impl<const W: usize> Default for KmerRuns<W> {
 }
 
 impl<const W: usize> KmerRuns<W> {
-    /// Makes room for so many k-mers. No slot may be filled. The table still grows if it must.
+    /// Makes room for so many k-mers. All slots must be empty. The table still grows later if it has to.
     pub fn expect(&mut self, kmers: usize) {
         self.capacity = kmers.max(STAGE);
         if self.slots.len() < SLOTS_PER_KMER * self.capacity {
@@ -72,7 +74,7 @@ impl<const W: usize> KmerRuns<W> {
         self.rises.resize(self.rises.len().max(self.capacity + 1), 0);
     }
 
-    /// Whether the numbers in slots and runs suffice for a record.
+    /// Whether the 32-bit numbers in slots and runs are still large enough to take this record.
     #[inline(always)]
     pub fn can_take(&self, entry: Entry) -> bool {
         self.len < KMERS_MAX && entry.end < u32::MAX as usize / 4
@@ -102,8 +104,8 @@ impl<const W: usize> KmerRuns<W> {
         }
     }
 
-    /// Files k-mers from the base `first` on as those of the next run, until one is known or `most` are filed. Gives
-    /// how many were new, and where the next ones lie.
+    /// Enters the k-mers from the base `first` on as those of a new run, until one is already known or `most` have been
+    /// entered. Returns how many were new, and the overlap that begins with the known one.
     #[inline(always)]
     fn lay(&mut self, records: RecordSlice, first: usize, most: usize) -> (usize, Option<Overlap>) {
         let (mut halves, tag_bits) = (Halves::<W>::at(records, first), self.tag_bits());
@@ -115,7 +117,8 @@ impl<const W: usize> KmerRuns<W> {
                 if slots[slot] & tag_bits == tag {
                     let filed = (slots[slot] - tag - 1) as usize;
                     let (run, place) = (filed / RUN_KMERS, filed % RUN_KMERS);
-                    // In a tandem repeat, it can be the run that is being laid.
+                    // In a tandem repeat, the k-mer may lie in the very run that is being entered, which is not listed
+                    // yet.
                     let extent = |run: &KmerRun| (run.first_base as usize, run.kmers.into());
                     let (start, len) = runs.get(run).map_or((first, laid), extent);
                     let shared = shared_kmers::<W>(records, first + laid, start + place);
@@ -142,7 +145,7 @@ impl<const W: usize> KmerRuns<W> {
         self.rises[first + kmers] = self.rises[first + kmers].wrapping_sub(weight);
     }
 
-    /// The bits of a slot that no run's number reaches.
+    /// The mask of the high bits of a slot, which no run number reaches and which therefore hold part of the hash.
     #[inline(always)]
     fn tag_bits(&self) -> u32 {
         u32::MAX.unbounded_shl((self.capacity * RUN_KMERS).ilog2() + 1)
@@ -166,7 +169,8 @@ impl<const W: usize> KmerRuns<W> {
         }
     }
 
-    /// Empties the table. Appends the k-mers that are carried or seen `min_count` times, and tallies the counts of all.
+    /// Empties the table. It adds every k-mer to the tally, and appends to `solids` those that are carried or were seen
+    /// at least `min_count` times.
     #[inline(always)]
     pub fn sift(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>, solids: &mut Vec<Solid<W>>) {
         let (counts, mut count) = (&mut self.rises[..=std::mem::take(&mut self.len)], 0u64);
@@ -194,8 +198,8 @@ impl<const W: usize> KmerRuns<W> {
 }
 
 impl KmerRun {
-    /// Whether its first and its last k-mer are another partition's, which they are if they begin, in canonical form,
-    /// with a foreign junction.
+    /// Whether the first and the last k-mer of the run are owned by another partition. That is so if the canonical form
+    /// of the k-mer begins with a foreign junction.
     #[inline(always)]
     fn disowned<const W: usize>(&self, records: RecordSlice) -> [bool; 2] {
         let (first, last) = (self.first_base as usize, self.first_base as usize + usize::from(self.kmers) - 1);
@@ -223,13 +227,14 @@ fn slot_after(slot: usize, slots: &[u32]) -> usize {
     if slot + 1 == slots.len() { 0 } else { slot + 1 }
 }
 
-/// The 32 bases from one on.
+/// The 32 bases that start at the position `first`.
 #[inline(always)]
 fn word_from(records: RecordSlice, first: usize) -> u64 {
     bases_at::<1>(records.padded, first, 32).0[0]
 }
 
-/// Whether the other strand of the k-mer at a base is the lesser. Their last 32 bases nearly always decide.
+/// Whether the k-mer at the position `first` is greater than its reverse complement. The last 32 bases of each strand
+/// nearly always decide that.
 #[inline(always)]
 fn is_flipped<const W: usize>(records: RecordSlice, first: usize) -> bool {
     let forward = word_from(records, first + records.k - 32);
@@ -242,8 +247,8 @@ fn is_flipped<const W: usize>(records: RecordSlice, first: usize) -> bool {
     reverse < forward
 }
 
-/// How many k-mers in a row, up to 33, are the same from two bases on, whether or not their records go so far. On
-/// opposite strands only the first is looked at.
+/// How many consecutive k-mers, up to 33, are equal at two positions. It ignores where the records end, which the
+/// caller must allow for. If the first k-mers match on opposite strands, the answer is 1.
 #[inline(always)]
 fn shared_kmers<const W: usize>(records: RecordSlice, one: usize, other: usize) -> usize {
     let RecordSlice { padded, k } = records;
@@ -255,11 +260,12 @@ fn shared_kmers<const W: usize>(records: RecordSlice, one: usize, other: usize) 
     1 + (word_from(records, one + k) ^ word_from(records, other + k)).trailing_zeros() as usize / 2
 }
 
-/// The first 32 or 64 bases of each strand of a k-mer, which between them hold all of its bases. It can advance 32 times.
+/// The state of a rolling hash. It holds the first 32 or 64 bases of each strand of a k-mer, which together cover the
+/// whole k-mer. It can be advanced to the next k-mer 32 times.
 struct Halves<const W: usize> {
-    /// With the bases that come next.
+    /// The first bases of the forward strand, followed by those that advancing will shift in.
     forward: [u64; 3],
-    /// After the bases that come next.
+    /// The first bases of the reverse strand, preceded by those that advancing will shift in.
     reverse: [u64; 3],
 }
 
@@ -271,7 +277,7 @@ impl<const W: usize> Halves<W> {
         Self { forward: bases_at(padded, first, 96).0, reverse: if W > 2 { [c, b, a] } else { [b, a, 0] } }
     }
 
-    /// The same for both strands.
+    /// The hash of the k-mer, which is the same for both strands.
     #[inline(always)]
     fn hash(&self) -> u64 {
         const SALT: u64 = 0x9e37_79b9_7f4a_7c15;

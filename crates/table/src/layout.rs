@@ -1,43 +1,48 @@
-//! The table's dimensions, and the hashes that take a junction to its *home* partition.
+//! The dimensions of the table, and the hash functions that assign each junction, or (k-1)-mer, to a partition.
 //!
-//! A home is a number whose high bits are the shard and whose low bits are the partition within it. Heat is sampled
-//! per *slot*, a prefix of the home, so that the sample stays small however many partitions there are.
+//! The *home* of a junction is the number of the partition that its minimizer hashes to. The high bits of a home are
+//! the shard, and the low bits are the partition within that shard. A *slot* is a group of homes that share their high
+//! bits. Hot minimizers are detected slot by slot, so that the sample stays small however many partitions there are.
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, reverse_complement_word};
 
 use crate::instructions::Instructions;
 
-/// K-mer occurrences in a partition whose table, at the usual coverage, stays in a core's own cache.
+/// The number of k-mer occurrences in a partition whose hash table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;
-/// Smaller ones are counted a little faster, but are not worth longer minimizers or more shards.
+/// Partitions of this size are counted a little faster. They are used if that needs neither longer minimizers nor more
+/// shards.
 const SMALL_PARTITION_KMERS: u64 = PARTITION_KMERS / 4;
-/// A small job on many nodes has smaller partitions, so that a hot minimizer stands out from the rest of its slot.
+/// A small job on many nodes gets about this many slots for each node, so that a hot minimizer stands out from the
+/// others in its slot.
 const SLOTS_PER_NODE: u64 = 256;
 const LEAST_PARTITION_KMERS: u64 = 4000;
-/// The number of slots, unless there are fewer partitions or very many shards.
+/// The logarithm of the number of slots, unless there are fewer partitions than that or very many shards.
 const SLOT_BITS: u32 = 14;
-/// The size of a shard's records, unless there would be too many shards for a sender's cache.
+/// The preferred size of a shard's records. Shards are larger if a sender's cache could not hold a buffer for each.
 const SHARD_BYTES: u64 = 8 << 20;
 const CACHED_SHARD_BITS: u32 = 10;
 const SHARDS_PER_NODE: u64 = 16;
-/// Beyond this, a finer balance does not repay what each further stream costs every sender.
+/// More shards than this would balance the nodes better, but each costs every sender a buffer, which outweighs the
+/// gain.
 const BALANCING_SHARD_BITS_MAX: u32 = 12;
 /// A message names a shard in two bytes.
 const SHARD_BITS_MAX: u32 = 16;
-/// A record names a partition in one byte, and half of the numbers are for junctions that were split off.
+/// A record names its partition in one byte, and half of the numbers are kept for the junctions of split minimizers.
 const PARTITION_BITS_MAX: u32 = 7;
 
-/// Longer k-mers gain nothing by grades, and would lose by the longer minimizers that an even length can mean.
+/// M-mers are graded, as [`Layout::mmer_hash`] describes, only up to this k. Longer k-mers gain nothing from it, and
+/// would lose because grading needs an even minimizer length.
 const GRADED_K_MAX: usize = 31;
 
 pub const MMER_HASH_SALT: u32 = 0x5bd1_e995;
 pub const MMER_HASH_FACTOR: u32 = 0x2c1b_3c6d << 1;
-/// The highest bits of a hash are its *grade*, which looks at three bases on each side of the middle.
+/// The number of high bits of an m-mer's hash that hold its grade.
 pub const GRADE_BITS: u32 = 6;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
-/// Dimensions, which follow from k, the size of the input and the number of nodes.
+/// The dimensions of the table, which follow from k, the size of the input and the number of nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub k: usize,
@@ -45,7 +50,7 @@ pub struct Layout {
     pub m: usize,
     pub shard_bits: u32,
     pub partition_bits: u32,
-    /// The low bits of a home that its slot leaves out.
+    /// The number of low bits that are dropped from a home to give its slot.
     pub slot_shift: u32,
 }
 
@@ -53,7 +58,7 @@ impl Layout {
     pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
         assert!(k % 2 == 1 && (15..=127).contains(&k), "k is odd, from 15 to 127");
         let bits_for = |count: u64| count.next_power_of_two().ilog2();
-        // Long k-mers take more room.
+        // K-mers of several words take more room in a hash table, so fewer of them fit in a partition.
         let load = total_kmers.saturating_mul(k.div_ceil(32) as u64);
         let telling_partitions = (SLOTS_PER_NODE * nodes as u64).min(load / LEAST_PARTITION_KMERS).min(1 << SLOT_BITS);
         let home_bits = bits_for((load / PARTITION_KMERS).max(telling_partitions));
@@ -64,8 +69,9 @@ impl Layout {
             .min(SHARD_BITS_MAX);
         let partition_bits = home_bits.saturating_sub(shard_bits).min(PARTITION_BITS_MAX);
         let home_bits = shard_bits + partition_bits;
-        // Short minimizers make long super-k-mers, but of the 4^m / 2 only about one in k - m is often chosen, and
-        // much fewer of those than partitions would make partitions outgrow the cache.
+        // Short minimizers make long super-k-mers, so m is the least length that gives enough different minimizers. Of
+        // the 4^m / 2 canonical m-mers only about one in k - m is often chosen, and if those were much fewer than the
+        // partitions, some partitions would outgrow the cache.
         let longest = (k - 3).min(16);
         let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1);
         let m = (8..longest).step_by(if k <= GRADED_K_MAX { 2 } else { 1 }).find(suffices).unwrap_or(longest);
@@ -83,7 +89,8 @@ impl Layout {
         self.shard_bits + self.partition_bits
     }
 
-    /// The home of a position at which no junction starts: one past the real ones, so that it has a slot to itself.
+    /// The home that is given to positions at which no junction starts. It is one more than the greatest real home, so
+    /// it has a slot to itself.
     pub fn nowhere(&self) -> u32 {
         1 << self.home_bits()
     }
@@ -125,7 +132,8 @@ impl Layout {
         ))
     }
 
-    /// The least of [`Layout::mmer_hashes`], sixteen at a time in a loop that vectorises. Rescue asks for one at every step.
+    /// The least of [`Layout::mmer_hashes`] for one junction. It takes sixteen m-mers at a time in a loop that the
+    /// compiler vectorises, because bridging gaps in coverage calls it at every step.
     #[inline(always)]
     fn least_hash<const W: usize>(&self, junction: Kmer<W>) -> u32 {
         let half = |at: usize| junction.0.get(at / 2).map_or(0, |word| (word >> (at % 2 * 32)) as u32);
@@ -144,7 +152,7 @@ impl Layout {
         least
     }
 
-    /// The hashes of the first m-mers of a sequence, without the bit that depends on the strand.
+    /// The hashes of the first `mmers` m-mers of a sequence, with the bit that depends on the strand always set.
     #[inline(always)]
     pub fn mmer_hashes(self, base_at: impl Fn(usize) -> u8, mmers: usize) -> impl Iterator<Item = u32> {
         let push = move |(forward, reverse): (u32, u32), base: u8| {
@@ -160,12 +168,14 @@ impl Layout {
         })
     }
 
-    /// The order of m-mers, given both strands of one. The least in a junction is its minimizer.
+    /// The hash by which m-mers are ordered, given both strands of one. The m-mer with the least hash in a junction is
+    /// its minimizer.
     ///
-    /// The grade counts the G and T among the bases that lead up to the middle on both strands, the nearer ones for more.
-    /// M-mers of a low grade can hardly overlap, so minimizers lie more evenly than under a random order, and runs are
-    /// fewer. A hash decides within a grade. The lowest bit says which strand is the lesser, and is the only one that
-    /// depends on the strand given.
+    /// The highest bits are the *grade*. It counts the G and T among the three bases before the middle of the m-mer on
+    /// each strand, giving more weight to the nearer ones. M-mers of a low grade can hardly overlap, so minimizers are
+    /// spaced more evenly than under a random order, and there are fewer super-k-mers. A multiplicative hash orders the
+    /// m-mers of one grade. The lowest bit says which strand is the lesser, and is the only bit that depends on the
+    /// strand given.
     #[inline(always)]
     pub fn mmer_hash(&self, forward: u32, reverse: u32) -> u32 {
         let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
@@ -173,31 +183,32 @@ impl Layout {
         (grade | hash | 1) - u32::from(forward <= reverse)
     }
 
-    /// The high bits of the last three bases in the first half of an m-mer, or none if all are of one grade.
+    /// The mask of the bits that make up the grade: the high bits of the last three bases in the first half of an
+    /// m-mer. It is zero if m-mers are not graded.
     #[inline(always)]
     pub fn graded_bits(&self) -> u32 {
         if self.k <= GRADED_K_MAX { 0b10_1010 << (self.m - 6) } else { 0 }
     }
 
-    /// Takes the sum of two sets of those to the top of a word.
+    /// The shift that moves the sum of both strands' graded bits to the top of a word.
     #[inline(always)]
     pub fn grade_shift(&self) -> u32 {
         31 - self.m as u32
     }
 
-    /// The least hash of a window is a small number, so it is hashed again.
+    /// The home of a minimizer. Its hash is the least of a window and hence a small number, so it is hashed again.
     #[inline(always)]
     pub fn home_of_hash(&self, hash: u32) -> u32 {
         (hash | 1).wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
     }
 }
 
-/// Roughly the size of one shard's records.
+/// An estimate of the size of one shard's records.
 pub fn shard_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
     wire_bytes(k, total_kmers) / Layout::new(k, total_kmers, nodes).shards() as u64
 }
 
-/// Roughly the size of all records, if reads have 150 bases.
+/// An estimate of the size of all records, if reads have 150 bases.
 pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
     let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);
     let records_per_read = 1.0 + read_kmers / run_junctions;
@@ -216,7 +227,7 @@ mod tests {
         assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
 
-    /// The scan marks the end of a read with that hash.
+    /// The scan uses the greatest hash to mark the end of a read, so no real m-mer may have it.
     #[test]
     fn no_mmer_has_the_greatest_hash() {
         for (k, scale) in (15..=127).step_by(2).flat_map(|k| (10..44).map(move |scale| (k, scale))) {

@@ -1,5 +1,7 @@
-//! What one batch holds for one destination: for each shard with any records, its number (two bytes), the length of its
-//! records (four bytes), and the records.
+//! The message that carries the super-k-mers of one batch of reads to one destination.
+//!
+//! For each shard that has any records, it holds the number of the shard in two bytes, the length of the records in
+//! four bytes, and then the records.
 
 use std::io;
 

@@ -1,4 +1,5 @@
-//! Where every junction and k-mer belongs. All nodes and clients of a job hold the same plan.
+//! The plan, which says which partition every junction and k-mer belongs to. All nodes and clients of a job hold the
+//! same plan.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,20 +23,20 @@ use crate::layout::Layout;
 )]
 #[repr(C)]
 pub struct Place {
-    /// Below [`Plan::shards`].
+    /// The number of the shard, which is less than [`Plan::shards`].
     pub shard: u32,
-    /// Within the shard.
+    /// The number of the partition within the shard.
     pub partition: u32,
 }
 
-/// What senders do with the super-k-mers of a slot.
+/// What senders do with the super-k-mers of a slot, which is a group of minimizers that the sample judges together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Heat {
-    /// Send each as it comes.
+    /// Each super-k-mer is sent as it comes.
     Cold,
-    /// Send each distinct one of a batch once, with its weight.
+    /// Each distinct super-k-mer of a batch is sent once, with the number of its occurrences.
     Combined,
-    /// Deal their junctions out over all shards, so many consecutive ones at a time. The number is odd.
+    /// The junctions are spread over all shards, in groups of so many consecutive ones. The number is odd.
     Split(u8),
 }
 
@@ -43,14 +44,14 @@ pub(crate) enum Heat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     pub(crate) layout: Layout,
-    /// By slot.
+    /// The treatment of each slot.
     pub(crate) heat: Vec<Heat>,
-    /// By shard.
+    /// The expected load of each shard.
     pub(crate) weights: Vec<u64>,
-    /// Whether split junctions are combined too.
+    /// Whether senders also combine the equal pieces of super-k-mers that they have split.
     pub(crate) combine: bool,
-    /// How many partitions of each shard take split junctions. They take nothing else, so a cold super-k-mer knows
-    /// that its neighbour is foreign without asking whether that was split.
+    /// How many partitions of each shard take the junctions of split minimizers. These partitions take nothing else, so
+    /// an ordinary super-k-mer knows that a junction with another home is foreign without asking whether it was split.
     pub(crate) split_partitions: u32,
     /// The expected size of a shard's records.
     pub(crate) shard_bytes: u64,
@@ -62,7 +63,7 @@ impl Plan {
         self.layout.k
     }
 
-    /// The number of shards, 16 or more for each node, or 4 in the largest teams.
+    /// The number of shards. There are 16 or more for each node, except in the largest teams, which have at least 4.
     pub fn shards(&self) -> usize {
         self.layout.shards()
     }
@@ -72,7 +73,7 @@ impl Plan {
         self.shard_bytes
     }
 
-    /// The expected load of a shard, in no particular unit, and never zero.
+    /// The expected load of a shard, relative to the others. It is never zero.
     pub fn weight(&self, shard: u32) -> u64 {
         self.weights[shard as usize]
     }

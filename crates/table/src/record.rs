@@ -1,4 +1,7 @@
-//! A super-k-mer, as it travels, is binned up and is compared.
+//! The *record* in which a super-k-mer is sent, stored and compared.
+//!
+//! A super-k-mer is a series of consecutive k-mers whose junctions belong to one partition. Its first and last junction
+//! may be *foreign*, which means that they belong to another partition.
 //!
 //! ```text
 //! byte 0   the number of k-mers (six bits, never 0); whether the first junction is foreign; whether the last is
@@ -6,21 +9,23 @@
 //! then     k - 1 + kmers bases, four to a byte; bits left over in the last byte mean nothing
 //! ```
 //!
-//! A record counts once, unless a weight comes before it: a byte that says "no k-mers", then one byte of weight, or
-//! seven if its next bit is set. A weight of zero marks sequence that is carried over from the previous round.
+//! A record counts once, unless it is preceded by a *weight*. That begins with a byte whose number of k-mers is 0. One
+//! byte of weight follows, or seven if the next bit of the first byte is set. A weight of zero marks sequence that is
+//! carried over from the previous round.
 
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::Kmer;
 
 use crate::prefetch::prefetch;
 
-/// Bytes that must be readable, or writable, from the start of any record, since records are moved whole.
+/// Records are loaded and stored in whole words, so this many bytes must be accessible from the start of any record.
 pub const SLACK: usize = 80;
 /// The weight of carried sequence.
 pub const CARRIED: u64 = 0;
-/// The header takes the room of this many bases.
+/// The two bytes of the header take as much room as this many bases.
 pub const HEADER_BASES: usize = 8;
-/// Bytes of a stream that are on their way to the cache. The hardware's own guess stops at every small page.
+/// How far ahead of the present record a reader prefetches. The hardware's own prefetching stops at every page
+/// boundary.
 const READ_AHEAD: usize = 1024;
 const LONG_WEIGHT: u64 = 64;
 
@@ -50,9 +55,10 @@ impl Header {
     }
 }
 
-/// The most k-mers in a record. Longer runs are chopped.
+/// The most k-mers that a record can hold. Longer super-k-mers are chopped into several records.
 ///
-/// The record must fit its words, the bases after its first k-mer those of a k-mer, and their number six bits.
+/// There are three limits. The record must fit in a [`Record`], the bases after its first k-mer must fit in the words
+/// of one k-mer, and the number of k-mers must fit in six bits.
 pub fn kmers_max(k: usize) -> usize {
     let words = k.div_ceil(32);
     (64 * words - HEADER_BASES - (k - 1)).min(32 * words).min(63)
@@ -91,7 +97,8 @@ pub fn bases_at<const W: usize>(packed: &[u8], first: usize, len: usize) -> Kmer
 /// Clears all but the first `len` bases.
 #[inline(always)]
 pub fn keep_bases(words: &mut [u64], len: usize) {
-    // Row `r` has set bits up to base `256 + r` and clear ones after, so a mask of any length is a slice of a row.
+    // Row `r` has its bits set for the first `256 + r` bases and clear after that, so a mask of any length is a slice
+    // of a row.
     static MASKS: [[u8; 136]; 4] = {
         let (mut masks, mut at) = ([[0; 136]; 4], 0);
         while at < 4 * 65 {
@@ -104,13 +111,14 @@ pub fn keep_bases(words: &mut [u64], len: usize) {
     words.iter_mut().enumerate().for_each(|(at, word)| *word &= word_at(mask, 8 * at));
 }
 
-/// A record's bytes in twice as many words as a k-mer has.
+/// The bytes of a record, held in twice as many words as a k-mer has.
 #[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Record<const W: usize>([[u64; W]; 2]);
 
 impl<const W: usize> Record<W> {
-    /// The record whose bases start at `first`, followed by whatever follows them. `first` is at least 8.
+    /// The record whose bases start at the position `first`, which must be at least 8. The words after its last base
+    /// hold whatever follows it in `packed`.
     #[inline(always)]
     pub fn untrimmed(packed: &[u8], first: usize, header: Header) -> Self {
         let mut record = Self::zeroed();
@@ -118,7 +126,7 @@ impl<const W: usize> Record<W> {
         record.with_header(header)
     }
 
-    /// The first bytes of a slice.
+    /// Loads the record at the start of a slice, without trimming it.
     #[inline(always)]
     pub fn load(bytes: &[u8]) -> Self {
         bytemuck::pod_read_unaligned::<Self>(&bytes[..size_of::<Self>()]).little_endian()
@@ -130,7 +138,7 @@ impl<const W: usize> Record<W> {
         self
     }
 
-    /// With zeros after the last base, so that equal records have equal words.
+    /// Clears everything after the last base, so that equal records have equal words.
     #[inline(always)]
     pub fn trimmed(mut self, k: usize) -> Self {
         let len = HEADER_BASES + k - 1 + self.header().kmers();
@@ -143,7 +151,8 @@ impl<const W: usize> Record<W> {
         Header(self.0[0][0] as u16)
     }
 
-    /// The record's bytes with room to load from any of them. The first base is number [`HEADER_BASES`].
+    /// The bytes of the record, followed by zeros so that a word can be loaded from any of them. The first base is at
+    /// the position [`HEADER_BASES`].
     #[inline(always)]
     pub fn bytes(&self) -> [u8; 2 * SLACK] {
         let mut bytes = [0; 2 * SLACK];
@@ -158,31 +167,31 @@ impl<const W: usize> Record<W> {
         self
     }
 
-    /// Appends the record to a stream, to be counted `weight` times.
+    /// Appends the record to a buffer, with a weight that says how many times it counts.
     #[inline(always)]
-    pub fn encode(&self, weight: u64, k: usize, stream: &mut Vec<u8>) {
+    pub fn encode(&self, weight: u64, k: usize, buffer: &mut Vec<u8>) {
         match weight {
             1 => (),
-            0 | 2..256 => stream.extend_from_slice(&[0, weight as u8]),
+            0 | 2..256 => buffer.extend_from_slice(&[0, weight as u8]),
             _ => {
                 assert!(weight >> 56 == 0, "a weight has seven bytes");
-                stream.extend_from_slice(&(weight << 8 | LONG_WEIGHT).to_le_bytes());
+                buffer.extend_from_slice(&(weight << 8 | LONG_WEIGHT).to_le_bytes());
             }
         }
-        stream.reserve(size_of::<Self>());
-        let (start, len) = (stream.len(), encoded_len(self.header().kmers(), k).min(size_of::<Self>()));
+        buffer.reserve(size_of::<Self>());
+        let (start, len) = (buffer.len(), encoded_len(self.header().kmers(), k).min(size_of::<Self>()));
         // A copy of fixed size costs far less than a copy of the right size.
-        // SAFETY: there is room for the whole record, and the stream grows by no more than was written.
+        // SAFETY: there is room for the whole record, and the buffer grows by no more than was written.
         unsafe {
-            let end = stream.as_mut_ptr().add(start);
+            let end = buffer.as_mut_ptr().add(start);
             end.cast::<Self>().write_unaligned(self.little_endian());
-            stream.set_len(start + len);
+            buffer.set_len(start + len);
             prefetch(end.wrapping_add(64 + size_of::<Self>()));
         }
     }
 }
 
-/// The records that a slice holds, followed by [`SLACK`] bytes that mean nothing.
+/// A series of records, followed by [`SLACK`] bytes of padding.
 #[derive(Clone, Copy)]
 pub struct RecordSlice<'a> {
     pub padded: &'a [u8],
@@ -207,7 +216,7 @@ impl RecordSlice<'_> {
         self.padded.len() - SLACK
     }
 
-    /// The record whose weight, or else whose header, is at `offset`.
+    /// The record that starts at `offset`. If it has a weight, the offset is that of the weight.
     #[inline(always)]
     pub fn entry(&self, offset: usize) -> Entry {
         let (mut start, mut weight, mut word) = (offset, 1, word_at(self.padded, offset));

@@ -1,12 +1,17 @@
-//! Guesses from a sample of the reads which minimizers are hot and what each shard will weigh.
+//! Estimates from a sample of the reads which minimizers are hot, and how much work each shard will be.
 //!
-//! A sample is four sums per slot, so merging is addition and its size does not grow with the input. Besides how many
-//! records a slot has, the sums tell how many would be left after combining: within a *window* of up to a batch's worth
-//! of bases, records seen once stand for as many again in the rest of a batch, and records seen twice do not.
+//! Minimizers are judged in groups called *slots*. A sample holds four sums for each slot, so samples merge by addition
+//! and their size does not grow with the input.
 //!
-//! They also tell which slots may hold far more *distinct* k-mers than their weight suggests. The usual cause is an
-//! adapter, which follows ever new sequence. The minimizers across its edge come in every weight, and a sparse sample
-//! cannot tell the lighter ones from ordinary sequence. So the likeliest are split on suspicion, at a bounded cost.
+//! The sums tell how many records (super-k-mers) a slot has, and how many would be left if senders combined the equal
+//! ones in each batch. For that, the sample is read in *windows* of up to a batch's worth of bases. A record that is
+//! seen only once in a window, which is called *lone*, stands for more such records in the rest of a batch. One that is
+//! seen twice does not.
+//!
+//! The sums also tell which slots may hold far more distinct k-mers than their weight suggests. The usual cause is an
+//! adapter, which follows different sequence in every read. The minimizers that span its edge come in every frequency,
+//! and a sparse sample cannot tell the rarer ones from ordinary sequence. So the likeliest of these *suspects* are
+//! split as a precaution, up to a bounded cost.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -21,36 +26,38 @@ use crate::plan::{Heat, Plan};
 use crate::record::kmers_max;
 use crate::scan::Block;
 
-/// The usual size of a batch, within which senders combine.
+/// The usual number of bases in a batch. Senders combine equal records only within one batch.
 const BATCH_BASES: u64 = 4_000_000;
-/// A slot with fewer sampled records is cold, whatever its share.
+/// A slot with fewer sampled records than this gets no special treatment, whatever its share of the sample.
 const EVIDENCE_MIN: f64 = 32.0;
 /// Combining must leave at most this share of a slot's records to repay its cost.
 const COMBINED_SHARE_MAX: f64 = 0.6;
-/// A slot that outweighs this share of a node's fair load is split, which leaves a margin for a wrong guess.
+/// A slot is split if it outweighs this share of a node's fair load. That leaves a margin for errors of the sample.
 const NODE_SHARE_MAX: f64 = 0.6;
-/// The same for records that were seen only once. If they really are all distinct, each costs four times the usual work.
+/// A slot is also split if its lone records outweigh this share of a node's fair load. The limit is lower because a
+/// record that is really distinct costs four times the usual work.
 const LONE_SHARE_MAX: f64 = 0.06;
-/// In a sparse sample all records are seen once, so they must also outweigh so many ordinary slots.
+/// In a sparse sample nearly all records are lone, so they must also outweigh so many ordinary slots.
 const LONE_SLOTS_MIN: f64 = 7.0;
-/// A slot that outweighs one part in so many of the job is split even if its node could take it, or one thread would
-/// be left counting it alone, far outside its cache.
+/// A slot that outweighs one part in so many of the job is split even if its node could take it. Otherwise one thread
+/// would be left counting it alone, in a table far larger than its cache.
 const PARTS_MIN: f64 = 1000.0;
-/// That does not matter with fewer k-mer occurrences than this.
+/// The rule of [`PARTS_MIN`] does not apply to slots with fewer k-mer occurrences than this.
 const GIANT_KMERS: f64 = 2e6;
-/// A slot is suspect only if its novelty is that of so many ordinary slots.
+/// A slot is a suspect only if its novelty is that of at least so many ordinary slots.
 const SUSPECT_SLOTS_MIN: f64 = 2.0;
-/// With so many distinct k-mers for each of their words, since long ones are dearer to split, a partition is worth
-/// splitting even if its node could take it.
+/// A suspect is worth splitting, even if its node could take it, if it may hold this many distinct k-mers. The number
+/// is multiplied by the words in a k-mer, since long k-mers cost more to split.
 const SUSPECT_KMERS_MIN: f64 = 1e6;
-/// The share of the job that may be split on suspicion. It then takes about four times the bytes.
+/// At most this share of the job is split as a precaution. What is split takes about four times as many bytes.
 const SUSPECT_SHARE_MAX: f64 = 0.003;
-/// A record that is seen again accounts for so many that are not: the mutated copies of a repeat.
+/// Each record that is seen twice explains so many lone ones, which are taken to be mutated copies of the same repeat.
 const VARIANTS_PER_REPEAT: i64 = 4;
 
-/// A slot is taken for distinct sequence, and not for a repeat, if its records are seen once nearly as often as usual.
+/// A slot is taken to hold distinct sequence, and not a repeat, if its share of lone records is at least this fraction
+/// of the usual share.
 const DISTINCT_SHARE_MIN: f64 = 0.9;
-/// With this share of the job, what a slot costs in bytes matters more than how evenly it is spread.
+/// Once a split slot has this share of the job, the bytes that it costs matter more than how evenly it is spread.
 const BULKY_SHARE: f64 = 0.01;
 
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
@@ -58,9 +65,9 @@ const BULKY_SHARE: f64 = 0.01;
 pub struct Remedies {
     /// Senders send the repeats of a hot super-k-mer in a batch as one, with a weight.
     pub combine: bool,
-    /// The junctions of a minimizer that is too heavy for one owner are dealt out over all shards.
+    /// The junctions of a minimizer that is too heavy for one owner are spread over all shards.
     pub split: bool,
-    /// Shards carry their sampled weights, and not equal ones.
+    /// Shards are placed on nodes by their sampled weights, instead of being taken as equal.
     pub weigh: bool,
 }
 
@@ -70,19 +77,19 @@ impl Default for Remedies {
     }
 }
 
-/// The sampled records of a slot.
+/// The numbers of sampled records in one slot.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct SlotCounts {
     all: u32,
-    /// Those that were the first of their kind in their window.
+    /// The records that were seen for the first time in their window.
     first: u32,
-    /// Those that were the second.
+    /// The records that were seen for the second time in their window.
     second: u32,
-    /// The k-mers of the records that were seen once, less those that repeats account for.
+    /// An estimate of distinct sequence: the k-mers of the lone records, less those that repeats explain.
     novelty: i64,
 }
 
-/// What some of the reads say about all of them.
+/// Statistics of some of the reads, from which the [`Plan`] for all of them is made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sample {
     layout: Layout,
@@ -95,7 +102,7 @@ pub struct Sample {
     window: Window,
 }
 
-/// The hashes of the records sampled lately on this thread.
+/// How often each record has been seen in the present window, by the hash of the record.
 #[derive(Clone, Default)]
 struct Window {
     seen: HashMap<u64, u8>,
@@ -115,7 +122,7 @@ impl Sample {
         (500_000 * nodes as u64).max(16_000_000).min((total_kmers / 8).max(100_000))
     }
 
-    /// Samples every span given.
+    /// Adds all the given sequence to the sample.
     pub fn add(&mut self, stretches: Stretches) {
         let mut block = Block::new(self.layout, Instructions::best());
         for spans in stretches.spans.chunks(1024) {
@@ -141,7 +148,7 @@ impl Sample {
         }
     }
 
-    /// Both samples as one. The order of merging does not matter.
+    /// Merges two samples. The order of merging does not matter.
     pub fn merge(mut self, other: Self) -> Self {
         assert_eq!(self.layout, other.layout, "samples of one job have one layout");
         self.slots.iter_mut().zip(other.slots).for_each(|(slot, other)| slot.add(other));
@@ -149,8 +156,8 @@ impl Sample {
         Self { bases, windows, window: Window::default(), ..self }
     }
 
-    /// The share of the records that senders spare by combining. It counts only what `other` would spare in the same
-    /// slots, since any small piece of sorted reads seems to be all repeats.
+    /// The share of the records that senders save by combining equal ones. A saving counts only as far as `other` shows
+    /// it in the same slot, since any small piece of a sorted input seems to consist of repeats.
     pub fn share_spared(&self, other: &Self) -> f64 {
         let shares = |sample: &Self| -> Vec<f64> {
             let total = sample.slots.iter().map(|slot| f64::from(slot.all)).sum::<f64>().max(1.0);
@@ -160,7 +167,7 @@ impl Sample {
         shares(self).into_iter().zip(shares(other)).map(|(own, other)| own.min(other)).sum()
     }
 
-    /// Decides the heat of every slot and the weight of every shard.
+    /// Makes the plan, by deciding how each slot is treated and estimating the weight of each shard.
     pub fn into_plan(self, remedies: Remedies) -> Plan {
         let layout = self.layout;
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
@@ -175,7 +182,8 @@ impl Sample {
             if to_split[slot] {
                 let run = self.slots[slot].split_run(usual_lone_share, total, is_mostly_spared);
                 heat[slot] = Heat::Split(run);
-                // A record has half a window of junctions, and one more piece than it has boundaries between their runs.
+                // A record has about half a window of junctions, and is cut into one more piece than there are
+                // boundaries between its groups of `run` junctions.
                 split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
             } else {
                 weights[layout.shard_of_slot(slot)] += load;
@@ -194,7 +202,8 @@ impl Sample {
         }
     }
 
-    /// Whether each slot is too heavy for one owner, or is among the likeliest to have too many distinct k-mers.
+    /// Says for each slot whether it is to be split, because it is too heavy for one owner or is among the likeliest
+    /// suspects.
     fn slots_to_split(&self, loads: &[f64]) -> Vec<bool> {
         let total: f64 = loads.iter().sum();
         let lone_share = (LONE_SHARE_MAX / self.nodes as f64).max(LONE_SLOTS_MIN / self.slots.len() as f64);
@@ -211,7 +220,8 @@ impl Sample {
         to_split
     }
 
-    /// The slots whose novelty stands out and would, if real, burden an owner or make a giant. The greatest comes first.
+    /// The slots whose novelty stands out, and would overload an owner or a thread if the estimate were right. They are
+    /// ordered from the greatest novelty down.
     fn suspects(&self) -> Vec<usize> {
         let kmers_min = SUSPECT_KMERS_MIN * self.layout.k.div_ceil(32) as f64;
         let harmful_share = (LONE_SHARE_MAX / self.nodes as f64).min(kmers_min / self.total_kmers.max(1) as f64);
@@ -223,7 +233,7 @@ impl Sample {
         suspects
     }
 
-    /// The share of the job that makes a giant partition.
+    /// The share of the job above which a slot is too large for one thread.
     fn giant_share(&self) -> f64 {
         (1.0 / PARTS_MIN).max(GIANT_KMERS / self.total_kmers.max(1) as f64)
     }
@@ -242,9 +252,10 @@ impl Sample {
 }
 
 impl SlotCounts {
-    /// One occurrence of a record that its window has had so many times before.
+    /// The counts for one occurrence of a record that has been seen `before` times in its window.
     fn of(kmers: usize, before: u8) -> Self {
-        // Later occurrences take no more away, or adapter dimers would hide the reads that run into the adapter.
+        // Only the second occurrence lowers the novelty. If later ones did too, adapter dimers would hide the reads
+        // that run into the adapter.
         let novelty = kmers as i64 * [1, -1 - VARIANTS_PER_REPEAT, 0][usize::from(before.min(2))];
         Self { all: 1, first: u32::from(before == 0), second: u32::from(before == 1), novelty }
     }
@@ -253,9 +264,9 @@ impl SlotCounts {
         f64::from(self.first) - f64::from(self.second)
     }
 
-    /// How many junctions stay together if the slot is split. Longer runs cost fewer bytes, but all the variants of a
-    /// repeat that share a core go one way. Even an adapter's are then a burden, if combining has spared most else, as
-    /// it does of sorted reads.
+    /// How many consecutive junctions stay together if the slot is split. Larger groups cost fewer bytes, but send all
+    /// variants of a repeat to the same place. Even the variants of an adapter then overload an owner if combining has
+    /// removed most other records, as it does with sorted reads.
     fn split_run(&self, usual_lone_share: f64, total_load: f64, is_mostly_spared: bool) -> u8 {
         match self.lone() {
             lone if lone < DISTINCT_SHARE_MIN * usual_lone_share * f64::from(self.all) => 1,
@@ -288,7 +299,7 @@ mod tests {
         sum
     }
 
-    /// The slots that are split, if the first few have these occurrences on top of the usual hundred.
+    /// The slots that are split if every slot has a hundred lone records, and the first few have these further ones.
     fn split(extras: impl Iterator<Item = SlotCounts>) -> Vec<usize> {
         let mut sample = Sample::new(31, 16_000_000_000, 1000);
         sample.slots.fill(occurrences(100, 1));

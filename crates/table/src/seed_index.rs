@@ -1,12 +1,13 @@
-//! Finds a junction in a partition's distinct super-k-mers, without a table of their k-mers.
+//! Looks up the counts around a junction in one partition's distinct super-k-mers, without a table of their k-mers.
 //!
-//! A *seed* is a junction less seven bases, and every eighth one of a record is indexed. Whichever junction of the
-//! record is sought, one of its eight seeds is in the index. An index by minimizer would be smaller, but all the
-//! copies of a repeat share their minimizers, and few share a seed.
+//! A junction is a (k-1)-mer, and a *seed* is a substring that is seven bases shorter. Every junction thus contains
+//! eight seeds. The index holds every eighth seed of each record, so whichever junction of a record is sought, exactly
+//! one of its seeds is in the index. An index by minimizer would be smaller, but all copies of a repeat share their
+//! minimizers, while few share a seed.
 //!
-//! In a satellite, though, thousands of records differ only by errors elsewhere and do share one. Such a *crowded*
-//! seed is scanned once for all the questions of a [`JunctionFinder`], which thus never cost more than unrolling the partition.
-//! The scan leaves its few [`Variant`]s, since a walk asks for each of its eight junctions in turn.
+//! In a satellite, however, thousands of records differ only by errors elsewhere and do share a seed. Such a seed is
+//! *crowded*. Its records are scanned only once for all the lookups of a [`JunctionFinder`], and are reduced to a few
+//! [`Variant`]s. The lookups therefore never cost more than counting the partition's k-mers would.
 
 use std::io;
 
@@ -19,12 +20,12 @@ use crate::prefetch::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
 
 const STRIDE: usize = 8;
-/// A seed whose bucket has this many entries is crowded.
+/// A seed is crowded if its bucket of the index has at least this many entries.
 const CROWD: usize = 64;
 
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
-/// A number below the high half of its hash, which is all of it that [`HashIndex`] use.
+/// A value together with the high half of its hash, which is the only part of the hash that a [`HashIndex`] uses.
 pub struct IndexEntry(u64);
 
 impl IndexEntry {
@@ -37,12 +38,12 @@ impl IndexEntry {
     }
 }
 
-/// Numbers filed by a hash, in buckets that lie end to end.
+/// A read-only map from hashes to numbers. The numbers are grouped in buckets that lie end to end in one array.
 pub struct HashIndex {
     starts: Vec<u32>,
     values: Vec<u32>,
-    /// A byte of each value's hash, which spares most looks at what the value points to. Eight more follow, since they
-    /// are read a word at a time.
+    /// One byte of each value's hash, which rules out most wrong candidates without following them. The array has eight
+    /// further bytes at its end, since it is read a word at a time.
     tags: Vec<u8>,
 }
 
@@ -68,7 +69,7 @@ impl HashIndex {
         4 * self.starts.len() + 5 * self.values.len()
     }
 
-    /// Starts the cache misses of several calls of [`HashIndex::candidates`] together.
+    /// Prefetches what [`HashIndex::candidates`] will read for these hashes, so that the cache misses overlap.
     pub fn prefetch(&self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| prefetch(&self.starts[self.bucket(hash)]));
         for &hash in hashes {
@@ -76,7 +77,7 @@ impl HashIndex {
         }
     }
 
-    /// Every value filed under a hash, and a few others.
+    /// Gives every value that was entered with this hash, and possibly a few others.
     #[inline(always)]
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = usize> {
         let bucket = self.bucket(hash);
@@ -116,7 +117,8 @@ fn tag(hash: u64) -> u8 {
     (hash >> 32) as u8
 }
 
-/// The top bit of each byte of a word that equals `byte`. Testing them in turn would mispredict at every bucket's end.
+/// Sets the top bit of each byte of `word` that equals `byte`. Testing the bytes one by one would cause a mispredicted
+/// branch at the end of every bucket.
 #[inline(always)]
 fn bytes_equal_to(byte: u8, word: u64) -> u64 {
     const LOW_BITS: u64 = u64::from_le_bytes([0x7f; 8]);
@@ -129,12 +131,13 @@ fn seed_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
     hash(&bases_at::<W>(packed, first, k - STRIDE))
 }
 
-/// Files each indexed seed as its record's offset and its number within the record.
+/// Indexes every eighth seed of each record. The value of an entry is eight times the record's offset, plus the number
+/// of the seed among the indexed ones of that record.
 pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
     if records.len() > u32::MAX as usize / STRIDE {
         return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
     }
-    // Enough for nearly any partition, since growing would take half as much again.
+    // This capacity is enough for nearly any partition. Growing the list would need half as much memory again.
     let mut entries = Vec::with_capacity(records.len() / 4);
     Instructions::best().run(
         #[inline(always)]
@@ -153,13 +156,13 @@ pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
     Ok(HashIndex::new(&entries))
 }
 
-/// Answers questions about the junctions of one partition.
+/// Looks up junctions in one partition.
 pub struct JunctionFinder<'a, const W: usize> {
     records: RecordSlice<'a>,
     index: &'a HashIndex,
-    /// Of crowded seeds, by hash.
+    /// The variants of each crowded seed that has been met, by the hash of the seed.
     variants: HashMap<u64, Vec<Variant>>,
-    /// What was found at crowded seeds, by the seed's hash and its place in the junction.
+    /// The junctions found at each crowded seed, by the hash of the seed and its offset within the junction.
     crowds: HashMap<(u64, usize), HashMap<Kmer<W>, JunctionCounts>>,
 }
 
@@ -168,7 +171,7 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
         Self { records, index, variants: HashMap::default(), crowds: HashMap::default() }
     }
 
-    /// The k-mers that touch a junction, on the strand given.
+    /// The counts of the eight k-mers that touch a junction, on the strand given.
     pub fn around(&mut self, junction: Kmer<W>) -> JunctionCounts {
         Instructions::best().run(
             #[inline(always)]
@@ -182,7 +185,7 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
         let hashes = [seed_hashes(junction, k), seed_hashes(other, k)];
         self.index.prefetch(hashes.as_flattened());
         let [forward, reverse] = [self.around_strand(junction, hashes[0]), self.around_strand(other, hashes[1])];
-        // What enters one strand leaves the other, with the complementary base.
+        // A k-mer that enters the junction on one strand leaves it on the other, with the complementary base.
         JunctionCounts {
             counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
             carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
@@ -225,11 +228,12 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     }
 }
 
-/// Stands for all the records that agree in the junctions of a seed, and in the k-mers that touch those.
+/// A group of records that share a seed, and also agree in all eight junctions that contain it and in the k-mers that
+/// touch those.
 struct Variant {
-    /// The seed in one of them.
+    /// The index value of the seed in one record of the group.
     filed: usize,
-    /// Of them all.
+    /// The total weight of the records in the group.
     weight: u64,
 }
 
@@ -258,16 +262,17 @@ fn seed_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
     )
 }
 
-/// A junction within one record.
+/// One occurrence of a junction in a record.
 struct Occurrence<const W: usize> {
     junction: Kmer<W>,
-    /// The record's k-mers that enter it and leave it, numbered as in [`JunctionCounts`].
+    /// The k-mers of the record that enter and leave the junction, as indices into [`JunctionCounts`].
     touching: [Option<usize>; 2],
     weight: u64,
 }
 
 impl<const W: usize> Occurrence<W> {
-    /// The junction that starts `skipped` bases before an indexed seed, if the record reaches that far.
+    /// The junction that starts `skipped` bases before an indexed seed, or `None` if the record ends before the
+    /// junction does.
     #[inline(always)]
     fn at(records: RecordSlice, filed: usize, skipped: usize) -> Option<Self> {
         let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);

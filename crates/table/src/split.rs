@@ -1,8 +1,10 @@
-//! Where the junctions of a split minimizer go: by the hash of their *core*, which is all but a few of their bases.
+//! Finds the partition of a junction, including those whose minimizer is so frequent that the plan splits it.
 //!
-//! The core starts at the minimizer's position modulo a small odd number, the *run*. So it stays put in a read while
-//! that many junctions slide over it, and they travel together. Positions are taken from the middle of the junction, and
-//! between the first and the last of equal minimizers, so both strands choose the same core.
+//! The junctions of a split minimizer are spread over all shards by the hash of their *core*, which is the junction
+//! less a few bases at its ends. The plan gives a small odd number, the *run*, and the core starts at the minimizer's
+//! position modulo that number. The core therefore stays at the same place in a read while that many consecutive
+//! junctions slide over it, and these junctions travel in one record. Positions are measured from the middle of the
+//! junction, and between the first and the last of equal minimizers, so that both strands choose the same core.
 
 use thresh_dna::{Kmer, mix};
 
@@ -28,7 +30,7 @@ impl Plan {
     }
 }
 
-/// The first and the last of the least m-mers of a junction.
+/// The least hash among the m-mers of a junction, and the positions of the first and the last m-mer that have it.
 #[derive(Clone, Copy, Default)]
 struct Minimizer {
     hash: u32,
@@ -46,7 +48,8 @@ impl Minimizer {
     }
 }
 
-/// The home and the place of each junction of a sequence, given the hashes of its m-mers.
+/// Gives for each junction of a sequence its home, which follows from its minimizer alone, and its actual place.
+/// `hashes` are those of the sequence's m-mers.
 #[inline(always)]
 pub fn locate_each<const W: usize>(
     plan: &Plan,
@@ -75,8 +78,8 @@ pub fn locate_each<const W: usize>(
     )
 }
 
-/// The bases before the core, if so many m-mers lie before and after the minimizer: `(before - after - 1) / 2`, modulo
-/// the run.
+/// The number of bases before the core, if so many m-mers lie before and after the minimizer. It is `(before - after -
+/// 1) / 2` in arithmetic modulo `run`.
 #[inline(always)]
 fn skipped(before: usize, after: usize, run: u32) -> usize {
     let (minus_one, half) = (run - 1, run.div_ceil(2));

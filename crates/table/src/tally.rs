@@ -1,4 +1,4 @@
-//! The totals of counting, which add up over shards and nodes in any order.
+//! The spectrum and the other totals of counting. They can be added up over shards and nodes in any order.
 
 use std::cmp::Reverse;
 
@@ -9,16 +9,17 @@ const HOTTEST: usize = 10;
 /// Counts below this are tallied in an array.
 const COMMON: usize = 256;
 
-/// What some shards hold. Each k-mer is in it once, for its owner.
+/// The totals of some shards. A k-mer that two partitions see is counted only by the one that owns it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
-    /// Of the k-mers in the reads.
+    /// The spectrum of the k-mers in the reads.
     pub spectrum: Spectrum,
     /// The number of k-mers that are solid or carried.
     pub solid: u64,
-    /// The wrapping sum of their digests.
+    /// The wrapping sum of the digests of the k-mers that are solid or carried.
     pub solid_checksum: u64,
-    /// The work done: super-k-mers and k-mers put into tables. Unlike the rest, it depends on the plan.
+    /// The number of super-k-mers and k-mers that were put into hash tables, as a measure of work. Unlike the other
+    /// fields, it depends on the plan.
     pub inserts: u64,
     /// The ten solid k-mers with the highest counts, highest first.
     pub hottest: Vec<(String, u64)>,
@@ -38,12 +39,12 @@ impl Tally {
     }
 }
 
-/// A tally in the making.
+/// Builds a [`Tally`] from one k-mer at a time.
 pub(crate) struct Tallier<const W: usize> {
     tally: Tally,
     common: [u64; COMMON],
     hottest: Vec<(Reverse<u64>, Kmer<W>)>,
-    /// No lower count can be among the hottest.
+    /// The least count that could still be among the ten highest.
     hot_min: u64,
 }
 
@@ -56,7 +57,7 @@ impl<const W: usize> Tallier<W> {
         self.tally.inserts += inserts as u64;
     }
 
-    /// Notes an occurrence of any k-mer, solid or not.
+    /// Adds a distinct k-mer with this count to the spectrum, if this partition owns it.
     #[inline(always)]
     pub fn add_count(&mut self, count: u64, owned: bool) {
         match self.common.get_mut(count as usize) {

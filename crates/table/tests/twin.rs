@@ -121,7 +121,7 @@ fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> 
                 Ok::<_, Infallible>(())
             });
             assert_eq!(emitted, [0, 1, 2]);
-            // The last bins is never condensed.
+            // The bins of the last destination are never merged early.
             all_bins[..2].iter().for_each(|bins| counter.condense(bins).unwrap());
         }
     }

@@ -84,7 +84,7 @@ pub fn count(plan: &Plan, all_bins: &[Bins], placed: &[Vec<u32>]) -> io::Result<
     Ok(tallies)
 }
 
-/// The greatest load over the mean.
+/// The ratio of the greatest load to the mean load.
 pub fn imbalance(loads: impl Iterator<Item = u64>) -> f64 {
     let loads: Vec<f64> = loads.map(|load| load as f64).collect();
     loads.iter().fold(0.0, |most, &load| load.max(most)) * loads.len() as f64 / loads.iter().sum::<f64>()

@@ -1,7 +1,8 @@
-//! The sender's remedies for hot minimizers: combining equal records, and splitting a record by its junctions.
+//! What a sender does with the super-k-mers of very frequent minimizers, so that they do not overload their owners.
 //!
-//! Records are combined first, so that only distinct ones pay for being split, and their pieces are combined again,
-//! since the variants of a repeat share most of their junctions.
+//! It *combines* the equal records of a batch into one with a weight. If the plan says so, it also *splits* each record
+//! into pieces that go to different shards. Records are combined first, so that only distinct ones have to be split.
+//! The pieces are then combined again, since the variants of a repeat share most of their junctions.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -10,10 +11,10 @@ use crate::plan::{Heat, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
 use crate::split::locate_each;
 
-/// Distinct records held back at most. It bounds a sender's memory whatever the batch.
+/// The most distinct records that are held back. This bounds a sender's memory for any batch.
 const HELD_MAX: usize = 30_000;
 
-/// A record and its home or shard.
+/// A record, with the number of the partition or the shard that it is bound for.
 #[derive(Clone, Copy, PartialEq, Eq, Zeroable)]
 #[repr(C)]
 struct Addressed<const W: usize>(Record<W>, u64);
@@ -21,7 +22,7 @@ struct Addressed<const W: usize>(Record<W>, u64);
 // SAFETY: both fields are plain words, so there is no padding and every bit pattern is valid.
 unsafe impl<const W: usize> Pod for Addressed<W> {}
 
-/// Holds back the hot records of one batch.
+/// Holds back the hot records of one batch in order to combine the equal ones.
 #[derive(Default)]
 pub struct Combiner<const W: usize> {
     by_home: Counts<Addressed<W>>,
@@ -29,7 +30,7 @@ pub struct Combiner<const W: usize> {
 }
 
 impl<const W: usize> Combiner<W> {
-    /// Takes a trimmed record.
+    /// Adds a trimmed record whose minimizer hashes to the partition `home`.
     #[inline(always)]
     pub fn add(&mut self, home: u32, record: Record<W>) {
         self.by_home.add(Addressed(record, home.into()), 1 << FLAG_BITS);
@@ -41,8 +42,9 @@ impl<const W: usize> Combiner<W> {
         self.by_home.len_bound() > held_max(plan)
     }
 
-    /// Gives what is held back to `send(shard, record, times)`. Pieces stay until the batch ends, if they have room:
-    /// sorted reads need several flushes, and each would send an adapter's commonest pieces to the same owner again.
+    /// Passes the records that were held back to `send(shard, record, times)`. The pieces of split records are kept
+    /// until the batch ends, if there is room. Sorted reads need several flushes for each batch, and each flush would
+    /// otherwise send the commonest pieces of an adapter to the same owner again.
     #[inline(never)]
     pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, u64)) {
         let (pieces, mut hashes) = (&mut self.pieces_by_shard, Vec::new());
@@ -68,7 +70,8 @@ fn held_max(plan: &Plan) -> usize {
     if plan.combine { HELD_MAX } else { 0 }
 }
 
-/// Cuts a record whose home is split wherever the place of its junctions changes.
+/// Cuts a record of a split minimizer wherever the next junction belongs to another partition, and visits each piece
+/// with its shard.
 fn split<const W: usize>(
     plan: &Plan,
     (home, usual_run): (u32, usize),
@@ -81,7 +84,7 @@ fn split<const W: usize>(
     let base_at = |at: usize| bytes[(HEADER_BASES + at) / 4] >> (at % 4 * 2) & 3;
     hashes.clear();
     hashes.extend(plan.layout.mmer_hashes(base_at, header.kmers() + plan.layout.window()));
-    // `None` is a junction that the neighbouring run answers for.
+    // A place of `None` marks a junction that is sent with the neighbouring super-k-mer of the read.
     let (mut homes, mut places) = ([0; 64], [None; 64]);
     for (at, (home, place)) in locate_each(plan, hashes, junction).enumerate() {
         (homes[at], places[at]) = (home, Some(place));
@@ -94,8 +97,9 @@ fn split<const W: usize>(
         if places[flank] != places[inner] {
             places[flank] = None;
         } else if homes[flank] < home {
-            // The neighbouring run is split too, and the k-mer that both hold lies within one partition after all.
-            // It must arrive there once, so it is left to the run with the lesser home.
+            // The neighbouring super-k-mer is split too, and both junctions of the k-mer that the two share have landed
+            // in the same partition. That k-mer must arrive there only once, so it is left to the super-k-mer with the
+            // lesser home.
             (first, last) = if side == 0 { (inner, last) } else { (first, inner) };
         }
     }
@@ -103,7 +107,8 @@ fn split<const W: usize>(
     for run in places[first..=last].chunk_by(|a, b| a == b) {
         let foreign = [start > first, start + run.len() <= last];
         let kmers = run.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]);
-        // A longer run is a tandem repeat, which would send its few junctions a record of every length.
+        // More junctions than usual in one place mean a tandem repeat. It is cut into short pieces, or its few
+        // junctions would receive a distinct record of every length.
         let step = if run.len() > usual_run { 2 } else { usual_run + 1 };
         for done in (0..kmers).step_by(step) {
             let Some(place) = run[0] else { break };

@@ -1,4 +1,5 @@
-//! The sender's side: cuts a batch into super-k-mers and sorts them into one message for each destination.
+//! The sender's side of counting. It cuts a batch of reads into super-k-mers, sorts them by shard, and packs the shards
+//! of each destination into one message.
 
 mod hot;
 
@@ -12,12 +13,12 @@ use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
 use crate::scan::{BLOCK, Block};
 
-/// What a batch holds.
+/// What kind of sequence a batch holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     /// Reads, each of which counts once.
     Reads,
-    /// Reads, each of which counts this many times: at least 1, and below 2^56 over all of a k-mer's occurrences.
+    /// Reads, each of which counts this many times. The number is at least 1, and no k-mer's total may reach 2^56.
     Repeated(u64),
     /// Contigs of the previous round, whose k-mers are flagged and not counted.
     Carried,
@@ -34,19 +35,20 @@ impl Origin {
     }
 }
 
-/// A stream starts with this many times the room that its shard is expected to take.
+/// A shard's buffer starts with this many times the room that it is expected to need.
 const ROOM_FACTOR: f64 = 1.5;
 
 const SKIPPED: u8 = 0;
 const COLD: u8 = 1;
 const HOT: u8 = 2;
 
-/// Which shards are wanted, and in which destination each travels.
+/// Says which shards are wanted, and which destination each of them is sent to.
 #[derive(Clone, Debug)]
 pub struct Routes {
     shards_of_destination: Vec<Vec<u32>>,
     routed: Vec<bool>,
-    /// [`SKIPPED`], [`COLD`] or [`HOT`] for each slot, and for `nowhere`.
+    /// What to do with the super-k-mers of each slot of the plan: [`SKIPPED`], [`COLD`] (send them at once) or [`HOT`]
+    /// (combine them first). The last entry is for the gaps between reads.
     fates: Vec<u8>,
 }
 
@@ -68,7 +70,8 @@ impl Routes {
         Self { shards_of_destination, routed, fates }
     }
 
-    /// Lists the cold and the hot runs of a block. It does not branch, and is all that a skipped run costs.
+    /// Lists the numbers of the cold and of the hot super-k-mers of a block. The loop has no branches, and is all that
+    /// a skipped super-k-mer costs.
     fn select<'a>(&self, block: &Block, lists: &'a mut [[u16; BLOCK]; 2]) -> [&'a [u16]; 2] {
         let ([cold, hot], fates, mut lens) = (lists, &*self.fates, [0; 2]);
         for (number, home) in block.homes().enumerate() {
@@ -87,7 +90,7 @@ pub struct Cutter {
 }
 
 impl Cutter {
-    /// Buffers grow with the first batch, to two or three times the size of its messages.
+    /// The buffers grow with the first batch, to two or three times the size of its messages.
     pub fn new(plan: &Plan) -> Self {
         Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), message: Vec::new() }
     }
@@ -100,11 +103,11 @@ impl Cutter {
         routes: &Routes,
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let streams = self.sorter.sort(stretches, origin.weight(), routes);
+        let buffers = self.sorter.sort(stretches, origin.weight(), routes);
         for (destination, shards) in (0..).zip(&routes.shards_of_destination) {
             self.message.clear();
             for &shard in shards {
-                message::append(&mut self.message, shard, &streams[shard as usize]);
+                message::append(&mut self.message, shard, &buffers[shard as usize]);
             }
             emit(destination, &self.message)?;
         }
@@ -114,68 +117,70 @@ impl Cutter {
 
 /// Hides the width of a k-mer from the callers of a [`Cutter`].
 trait Sort: Send {
-    /// The records of a batch, by shard.
+    /// Cuts a batch, and gives the records of each shard.
     fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>];
 }
 
 struct Sorter<const W: usize> {
     block: Box<Block>,
-    /// The numbers of a block's runs that are wanted: the cold ones, and the others.
+    /// The numbers of the present block's super-k-mers that are wanted: first the cold ones, then the hot ones.
     wanted: [[u16; BLOCK]; 2],
-    buffers: ShardBuffers<W>,
+    output: ShardBuffers<W>,
 }
 
-/// Where runs go.
+/// The records of the present batch, in one buffer for each shard.
 struct ShardBuffers<const W: usize> {
     plan: Plan,
     combiner: Combiner<W>,
-    streams: Vec<Vec<u8>>,
+    buffers: Vec<Vec<u8>>,
     batch_bytes_max: usize,
 }
 
 impl<const W: usize> Sorter<W> {
     fn new(plan: &Plan) -> Self {
-        let streams = vec![Vec::new(); plan.shards()];
-        let buffers = ShardBuffers { plan: plan.clone(), combiner: Combiner::default(), streams, batch_bytes_max: 0 };
-        Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], buffers }
+        let buffers = vec![Vec::new(); plan.shards()];
+        let output = ShardBuffers { plan: plan.clone(), combiner: Combiner::default(), buffers, batch_bytes_max: 0 };
+        Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], output }
     }
 }
 
 impl<const W: usize> Sort for Sorter<W> {
     fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
-        let Self { block, wanted, buffers } = self;
-        buffers.clear();
-        buffers.make_room(stretches, routes);
+        let Self { block, wanted, output } = self;
+        output.clear();
+        output.make_room(stretches, routes);
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
                 #[inline(always)]
-                || buffers.send_cold(block, cold, weight),
+                || output.send_cold(block, cold, weight),
             );
             block.instructions.run(
                 #[inline(always)]
-                || buffers.send_hot(block, hot, weight, routes),
+                || output.send_hot(block, hot, weight, routes),
             );
         });
-        buffers.flush(weight, routes, true);
-        &buffers.streams
+        output.flush(weight, routes, true);
+        &output.buffers
     }
 }
 
 impl<const W: usize> ShardBuffers<W> {
-    /// If reads are sorted, every shard in turn has a batch in which it is heavy. The room for that is not kept.
+    /// Empties the buffers, and shrinks them if they have grown too large. With sorted reads every shard is in turn the
+    /// heavy one of some batch, and would otherwise keep the room for that.
     fn clear(&mut self) {
-        let room: usize = self.streams.iter().map(Vec::capacity).sum();
-        self.batch_bytes_max = self.batch_bytes_max.max(self.streams.iter().map(Vec::len).sum());
-        for stream in &mut self.streams {
+        let room: usize = self.buffers.iter().map(Vec::capacity).sum();
+        self.batch_bytes_max = self.batch_bytes_max.max(self.buffers.iter().map(Vec::len).sum());
+        for buffer in &mut self.buffers {
             if room > 3 * self.batch_bytes_max {
-                stream.shrink_to_fit();
+                buffer.shrink_to_fit();
             }
-            stream.clear();
+            buffer.clear();
         }
     }
 
-    /// Sizes the streams for the first batch. With thousands of shards, growing them costs as much as filling them.
+    /// Sizes the buffers for the first batch. With thousands of shards, growing them would cost as much as filling
+    /// them.
     fn make_room(&mut self, stretches: Stretches, routes: &Routes) {
         if self.batch_bytes_max > 0 {
             return;
@@ -183,22 +188,22 @@ impl<const W: usize> ShardBuffers<W> {
         let (k, weights) = (self.plan.k(), &self.plan.weights);
         let kmers: usize = stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(k)).sum();
         let bytes_per_weight = ROOM_FACTOR * wire_bytes(k, kmers as u64) as f64 / weights.iter().sum::<u64>() as f64;
-        for (shard, stream) in self.streams.iter_mut().enumerate().filter(|&(shard, _)| routes.routed[shard]) {
-            stream.reserve_exact((bytes_per_weight * weights[shard] as f64) as usize);
+        for (shard, buffer) in self.buffers.iter_mut().enumerate().filter(|&(shard, _)| routes.routed[shard]) {
+            buffer.reserve_exact((bytes_per_weight * weights[shard] as f64) as usize);
         }
     }
 
     #[inline(always)]
     fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64) {
-        let (layout, streams) = (block.layout, &mut *self.streams);
+        let (layout, buffers) = (block.layout, &mut *self.buffers);
         let kmers_max = kmers_max(layout.k);
         for &number in numbers {
             let run = block.run(number.into());
-            let stream = &mut streams[layout.shard_of(run.home) as usize];
+            let buffer = &mut buffers[layout.shard_of(run.home) as usize];
             if run.kmers <= kmers_max {
-                block.record::<W>(run).encode(weight, layout.k, stream);
+                block.record::<W>(run).encode(weight, layout.k, buffer);
             } else {
-                send_chopped::<W>(block, number.into(), weight, stream);
+                send_chopped::<W>(block, number.into(), weight, buffer);
             }
         }
     }
@@ -218,14 +223,14 @@ impl<const W: usize> ShardBuffers<W> {
     fn flush(&mut self, weight: u64, routes: &Routes, is_last: bool) {
         self.combiner.flush(&self.plan, is_last, |shard, record, times| {
             if routes.routed[shard as usize] {
-                record.encode(times * weight, self.plan.k(), &mut self.streams[shard as usize]);
+                record.encode(times * weight, self.plan.k(), &mut self.buffers[shard as usize]);
             }
         });
     }
 }
 
 #[cold]
-fn send_chopped<const W: usize>(block: &Block, number: usize, weight: u64, stream: &mut Vec<u8>) {
+fn send_chopped<const W: usize>(block: &Block, number: usize, weight: u64, buffer: &mut Vec<u8>) {
     let k = block.layout.k;
-    block.run(number).chopped(kmers_max(k)).for_each(|run| block.record::<W>(run).encode(weight, k, stream));
+    block.run(number).chopped(kmers_max(k)).for_each(|run| block.record::<W>(run).encode(weight, k, buffer));
 }

@@ -1,6 +1,8 @@
-//! Long keys lie end to end in the order of their first occurrence, and a sparse table holds only their numbers.
+//! The layout for long keys. Entries lie end to end in the order in which their keys were first seen, and the slots of
+//! the hash table hold only the numbers of entries.
 //!
-//! An empty slot then costs four bytes instead of up to 72, growing moves no key out of order, and draining is one pass.
+//! An empty slot thus costs four bytes instead of up to 72, growing leaves the entries in order, and draining is one
+//! sequential pass.
 
 use bytemuck::Pod;
 use thresh_pool::Pages;
@@ -9,15 +11,15 @@ use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
 use crate::prefetch::prefetch;
 
 const NUMBERS_PER_KEY: usize = 4;
-/// Entries that take more than this are asked for ahead of their turn, since they cannot all be in the cache.
+/// Once the entries take more than this, they cannot all be in the cache, and are prefetched.
 const CACHED_BYTES: usize = 512 << 10;
 
 pub struct Dense<K> {
-    /// The complement of each entry's number, so that an empty slot, which is zero, stands for the greatest. Only the
-    /// first `1 << bits` are in use; the rest are empty.
+    /// The slots. Each holds the complement of an entry's number, so that an empty slot, which is zero, reads as the
+    /// greatest number. Only the first `1 << bits` are in use, and the rest are empty.
     numbers: Pages<u32>,
     bits: u32,
-    /// Has room for a key to every [`NUMBERS_PER_KEY`] numbers.
+    /// The entries. There is room for one entry for every [`NUMBERS_PER_KEY`] slots.
     entries: Pages<Slot<K>>,
     pub len: usize,
 }
@@ -28,7 +30,7 @@ impl<K: Pod> Dense<K> {
         Self { numbers, bits: NUMBERS_PER_KEY.ilog2(), entries: Pages::zeroed(1), len: 0 }
     }
 
-    /// Makes room for so many keys, and keeps the entries. No number may be filed.
+    /// Makes room for so many keys, and keeps the entries. All slots must be empty.
     pub fn expect(&mut self, keys: usize) {
         let keys = keys.max(8).next_power_of_two();
         assert!(keys <= 1 << 31, "a table has fewer than 2^31 keys");
@@ -40,7 +42,7 @@ impl<K: Pod> Dense<K> {
         }
     }
 
-    /// Asks for the slot of a hash.
+    /// Gives a function that prefetches the slot of a hash.
     #[inline(always)]
     pub fn prefetcher(&self) -> impl Fn(u64) + use<K> {
         let (numbers, shift) = (self.numbers.as_ptr(), 64 - self.bits);
@@ -85,7 +87,7 @@ impl<K: Pod> Dense<K> {
     }
 }
 
-/// Adds to entries of which `len` are filled, and returns how many are then.
+/// Inserts the staged keys into a table that has `len` entries, and returns the new number of entries.
 #[inline(always)]
 fn insert<K: Pod>(numbers: &mut [u32], entries: &mut [Slot<K>], mut len: usize, staged: &[Staged<K>]) -> usize {
     assert!(numbers.len() > 1 && numbers.len().is_power_of_two() && len + staged.len() <= entries.len());
@@ -95,7 +97,8 @@ fn insert<K: Pod>(numbers: &mut [u32], entries: &mut [Slot<K>], mut len: usize, 
         // SAFETY: the shift and the mask both keep `at` below the number of slots, a power of two. No `number` exceeds
         // `len`, which grows by at most one for each staged key, for which there is room.
         unsafe {
-            // Every key is appended as if it were new, so one that comes to an empty slot finds itself.
+            // Every key is first written after the last entry, as if it were new. A key that comes to an empty slot
+            // then finds itself there, so new and known keys need no separate branches.
             *entries.get_unchecked_mut(len) = Slot(*key, 0);
             let mut number = len.min(!*numbers.get_unchecked(at) as usize);
             while difference(&entries.get_unchecked(number).0, key) != 0 {

@@ -1,6 +1,6 @@
-//! Short keys lie in the slots themselves, so that an occurrence touches one cache line.
+//! The layout for short keys. Keys and counts lie in the slots themselves, so an insert touches one cache line.
 //!
-//! A list of the filled slots makes draining cost only what was put in.
+//! The table keeps a list of its filled slots, so that draining it costs time only for those.
 
 use bytemuck::Pod;
 use thresh_pool::Pages;
@@ -8,10 +8,10 @@ use thresh_pool::Pages;
 use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
 
 pub struct Inline<K> {
-    /// Only the first `1 << bits` are in use; the rest are empty. At most half of those are filled.
+    /// Only the first `1 << bits` slots are in use, and at most half of those are filled. The rest are empty.
     slots: Pages<Slot<K>>,
     bits: u32,
-    /// Has room for every slot that may be filled, and one more.
+    /// The indices of the filled slots. It has room for as many as may be filled, and one more.
     filled: Vec<u32>,
     pub len: usize,
 }
@@ -32,7 +32,7 @@ impl<K: Pod> Inline<K> {
         }
     }
 
-    /// Asks for the slot of a hash.
+    /// Gives a function that prefetches the slot of a hash.
     #[inline(always)]
     pub fn prefetcher(&self) -> impl Fn(u64) + use<K> {
         let (slots, shift) = (self.slots.as_ptr(), 64 - self.bits);
@@ -68,7 +68,7 @@ impl<K: Pod> Inline<K> {
     }
 }
 
-/// Puts entries, each with its hash, into slots of which `len` are filled, and returns how many are then.
+/// Inserts entries into a table that has `len` filled slots, and returns the new number of filled slots.
 #[inline(always)]
 fn insert<K: Pod>(slots: &mut [Slot<K>], filled: &mut [u32], mut len: usize, entries: &[Staged<K>]) -> usize {
     assert!(slots.len() > 1 && slots.len().is_power_of_two() && len + entries.len() < filled.len());
@@ -88,7 +88,8 @@ fn insert<K: Pod>(slots: &mut [Slot<K>], filled: &mut [u32], mut len: usize, ent
     len
 }
 
-/// Whether a slot is empty or holds the key, as one test: which of the two it is cannot be predicted.
+/// Whether a slot is empty or holds the key. It is a single test, because the processor could not predict which of the
+/// two is the case.
 #[inline(always)]
 fn takes<K: Pod>(slot: &Slot<K>, key: &K) -> bool {
     (u128::from(difference(&slot.0, key)) * u128::from(slot.1)) == 0

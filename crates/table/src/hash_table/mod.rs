@@ -1,8 +1,10 @@
-//! The hash table that counts super-k-mers and k-mers alike: open addressing, linear probing, reused while it is hot.
+//! The hash table that counts both super-k-mers and k-mers. It uses open addressing with linear probing, and is reused
+//! from one partition to the next so that it stays in the cache.
 //!
-//! A hit and a first occurrence take the same path through [`Counts::add`], so only a collision can be mispredicted, and
-//! the table is kept sparse enough for those to be rare. Draining gives the keys back in the order of their first
-//! occurrence. Short keys are kept `inline`, and long ones `dense`.
+//! New and known keys take the same path through [`Counts::add`], so only a collision causes a mispredicted branch, and
+//! the table is kept sparse enough for collisions to be rare. Keys are *staged* in groups: their slots are prefetched
+//! first and inserted later. Draining gives the keys back in the order in which they were first seen. The modules
+//! `inline` and `dense` hold the layouts for short and for long keys.
 
 mod dense;
 mod inline;
@@ -13,14 +15,15 @@ use self::dense::Dense;
 use self::inline::Inline;
 use crate::prefetch::prefetch;
 
-/// A count, shifted up by [`FLAG_BITS`], and flags below it. Zero is an empty slot.
+/// The value of a key: its count, shifted up by [`FLAG_BITS`], and flags in the bits below. Zero marks an empty slot.
 pub type State = u64;
 pub const FLAG_BITS: u32 = 3;
-/// The two lowest flags say which junctions of a k-mer are foreign.
+/// The flag of sequence that is carried over from the previous round. The two flags below it say whether the first and
+/// the last junction of a k-mer belong to another partition.
 pub const CARRIED_FLAG: State = 4;
 const FLAGS: State = (1 << FLAG_BITS) - 1;
 
-/// The state that stands for a record's weight.
+/// The state for one record of this weight.
 #[inline(always)]
 pub fn state_of(weight: u64) -> State {
     if weight == crate::record::CARRIED { CARRIED_FLAG } else { weight << FLAG_BITS }
@@ -38,7 +41,7 @@ pub fn hash<K: Pod>(key: &K) -> u64 {
     words(key).iter().enumerate().fold(0, |hash: u64, (at, word)| hash.wrapping_add(word.wrapping_mul(factor(at))))
 }
 
-/// An odd number for each word of the longest key.
+/// The multipliers of [`hash`]: an odd number for each word of the longest key.
 const fn factors() -> [u64; 9] {
     let (mut factors, mut at) = ([0x9e37_79b9_7f4a_7c15_u64; 9], 1);
     while at < factors.len() {
@@ -56,23 +59,23 @@ pub struct Slot<K>(K, State);
 // SAFETY: both fields are `Pod`, and `Counts::default` asserts that there is no padding before any slot is cast.
 unsafe impl<K: Pod> Pod for Slot<K> {}
 
-/// Entries that wait for their slots to reach the cache.
+/// The most entries that are staged, which means that they wait for their slots to reach the cache.
 pub const STAGE: usize = 128;
 
-/// Longer keys are kept [`Dense`].
+/// Keys longer than this use the [`Dense`] layout.
 const INLINE_BYTES_MAX: usize = 16;
 
 /// An entry and the hash of its key.
 type Staged<K> = (Slot<K>, u64);
 
-/// What a key costs, with the room that a table needs while it grows and when it is drained.
+/// The memory that a table needs for each key of its capacity, including what it needs while it grows or is drained.
 pub const fn bytes_per_key<K>() -> usize {
     size_of::<Slot<K>>() * if size_of::<K>() > INLINE_BYTES_MAX { 3 } else { 4 }
 }
 
-/// States by key.
+/// A map from keys to their counts and flags.
 pub struct Counts<K> {
-    /// Only one of the two is ever used, and the compiler knows which.
+    /// Only one of `inline` and `dense` is ever used. The size of the key decides which, at compile time.
     inline: Inline<K>,
     dense: Dense<K>,
     staged: [Staged<K>; STAGE],
@@ -89,7 +92,7 @@ impl<K: Pod> Default for Counts<K> {
 impl<K: Pod> Counts<K> {
     const IS_DENSE: bool = size_of::<K>() > INLINE_BYTES_MAX;
 
-    /// At least the number of keys.
+    /// An upper bound on the number of distinct keys. Staged keys are counted even if they repeat.
     pub fn len_bound(&self) -> usize {
         self.staged_len + if Self::IS_DENSE { self.dense.len } else { self.inline.len }
     }
@@ -100,13 +103,13 @@ impl<K: Pod> Counts<K> {
         if Self::IS_DENSE { self.dense.expect(keys) } else { self.inline.expect(keys) }
     }
 
-    /// Adds the count of `state`, which is not zero, and sets its flags.
+    /// Adds the count in `state` to the key's count, and sets the flags in `state`. The state must not be zero.
     #[inline(always)]
     pub fn add(&mut self, key: K, state: State) {
         self.add_from(1, std::iter::once((key, state)));
     }
 
-    /// Adds entries until they run out or `most` are added, at most [`STAGE`]. Returns how many.
+    /// Adds up to `most` entries, which may not exceed [`STAGE`], and returns how many it added.
     #[inline(always)]
     pub fn add_from(&mut self, most: usize, entries: impl Iterator<Item = (K, State)>) -> usize {
         if self.staged_len + most > STAGE {
@@ -126,7 +129,8 @@ impl<K: Pod> Counts<K> {
         added
     }
 
-    /// Sets flags on the entry that was added `back` before the last one, in the last call.
+    /// Sets flags on an entry of the last call to [`Counts::add_from`]. `back` is 0 for its last entry, 1 for the one
+    /// before, and so on.
     #[inline(always)]
     pub fn flag(&mut self, back: usize, flags: State) {
         self.staged[(self.staged_len - 1 - back) % STAGE].0.1 |= flags;
@@ -138,7 +142,7 @@ impl<K: Pod> Counts<K> {
         if Self::IS_DENSE { self.dense.insert(staged) } else { self.inline.insert(staged) }
     }
 
-    /// Empties the table.
+    /// Visits every key with its state, and leaves the table empty.
     #[inline(always)]
     pub fn drain(&mut self, visit: impl FnMut(K, State)) {
         self.commit();
@@ -146,7 +150,7 @@ impl<K: Pod> Counts<K> {
     }
 }
 
-/// Zero if the keys are equal.
+/// Gives zero if and only if the keys are equal, without a branch.
 #[inline(always)]
 fn difference<K: Pod>(held: &K, sought: &K) -> u64 {
     words(held).iter().zip(words(sought)).fold(0, |bits, (held, sought)| bits | held ^ sought)

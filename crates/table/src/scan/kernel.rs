@@ -1,13 +1,15 @@
-//! Finds where the home changes along a block of bases.
+//! Finds the positions in a block of bases at which the junction's minimizer, and with it the partition, changes.
 //!
-//! The block is laid out as a grid, with sixteen consecutive positions in each column. A vector is part of a row, so the
-//! next position is in the same lane of the next vector, and no step moves anything between lanes. The steps hash every
-//! m-mer, take the least hash of every window, list the positions at which that changes, and turn only those into
-//! homes. They are plain loops, which the compiler vectorises for any processor. Only the minimizer's value matters and
-//! never its position, so ties need no care.
+//! There are four steps: hash every m-mer, take the least hash of every window, list the positions at which that
+//! changes, and turn only those into partition numbers, which are called homes. Only the value of a minimizer matters
+//! and never its position, so ties need no care.
 //!
-//! AVX-512 can move lanes cheaply, and has a kernel of its own. Both must agree with [`Layout::home`] bit for bit, since
-//! the hosts of one job may differ.
+//! The block is laid out as a grid with sixteen consecutive positions in each column. A SIMD vector holds part of a
+//! row, so the next position is in the same lane of the next vector, and no step has to move data between lanes. The
+//! steps are therefore plain loops, which the compiler vectorises for any processor.
+//!
+//! AVX-512 can move data between lanes cheaply, and has a kernel of its own. Both kernels must agree with
+//! [`Layout::home`] bit for bit, since the hosts of one job may have different processors.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
@@ -18,18 +20,18 @@ use super::strands::{BLOCK, Strands};
 use crate::instructions::Instructions;
 use crate::layout::Layout;
 
-/// Columns that are taken at a time: a few vectors' worth, so that finding them costs little.
+/// The number of columns that are handled at a time. They fill a few vectors, which spreads the cost of indexing.
 const LANES: usize = 32;
 const ROWS: usize = 16;
 const COLUMNS: usize = BLOCK / ROWS;
-/// A row has room after the block for the windows that start in it.
+/// The length of a row, which has room beyond the block for the windows that start in it.
 const ROW: usize = COLUMNS + 16;
-/// Stands for the hash where a read's junctions end. No grade is so high.
+/// The hash that marks the position after a read's last junction. No m-mer has so high a hash.
 const NO_HASH: u32 = u32::MAX;
 
 type Lanes = [u32; LANES];
 
-/// A number for each position of a block.
+/// One number for each position of a block, stored row by row.
 #[repr(align(64))]
 struct Grid([u32; ROWS * ROW]);
 
@@ -39,7 +41,7 @@ impl Grid {
         position % ROWS * ROW + position / ROWS
     }
 
-    /// The numbers of a position and of those beside it in the next columns.
+    /// The numbers in one row of [`LANES`] consecutive columns.
     #[inline(always)]
     fn lanes(&self, column: usize, row: usize) -> &Lanes {
         self.0[column + Self::index(row)..].first_chunk().expect("a row has room")
@@ -51,15 +53,17 @@ impl Grid {
     }
 }
 
-/// The runs of a block, in order. The first and the last are `nowhere`.
+/// The runs of a block in order, where a run is a series of consecutive junctions with one home. The first and the last
+/// run have the home [`Layout::nowhere`].
 pub struct Runs {
     pub starts: [u32; BLOCK + 2 * LANES],
-    /// The home, shifted up by one bit that says on which strand the run's first minimizer is the lesser.
+    /// The home of each run, shifted up by one bit. The lowest bit says on which strand the run's first minimizer is
+    /// the lesser.
     pub marks: [u32; BLOCK + 2 * LANES],
     pub len: usize,
 }
 
-/// One thread's arrays.
+/// One thread's working arrays.
 pub struct Kernel {
     hashes: Grid,
     /// The least hash of the window that starts at each position.
@@ -72,7 +76,8 @@ impl Kernel {
         Self { hashes: Grid([0; _]), least: Grid([0; _]), runs: Runs { starts: [0; _], marks: [0; _], len: 0 } }
     }
 
-    /// `junctions` has a bit for each position of the block: whether a junction starts there. The last one is clear.
+    /// Fills in `runs`. `junctions` has a bit for each position of the block, which is set if a junction starts there.
+    /// The last bit must be clear.
     #[inline(never)]
     pub fn find_runs(&mut self, instructions: Instructions, layout: Layout, strands: &Strands, junctions: &[u64]) {
         self.runs.marks[0] = layout.nowhere() << 1;
@@ -102,7 +107,7 @@ impl Kernel {
         );
     }
 
-    /// Starts a run wherever a read's junctions begin or end, and at each change between.
+    /// Starts a run wherever a read's junctions begin or end, and wherever the minimizer changes in between.
     #[inline(always)]
     fn list_changes(&mut self, changes: &[u64], junctions: &[u64]) {
         let (mut len, mut carried) = (1, 0);
@@ -116,7 +121,8 @@ impl Kernel {
             let mut starts = changes & junctions | junctions ^ preceded;
             let mut next = len;
             (len, carried) = (len + starts.count_ones() as usize, junctions >> 63);
-            // Writing too many costs less than a loop whose length cannot be predicted.
+            // Starts are written eight at a time. Writing too many costs less than a loop whose length cannot be
+            // predicted.
             while next < len {
                 for start in &mut self.runs.starts[next..][..8] {
                     *start = first + starts.trailing_zeros();
@@ -166,7 +172,9 @@ fn hash_mmers(layout: Layout, strands: &Strands, column: usize, hashes: &mut Gri
     }
 }
 
-/// Takes the rows `N` at a time, for windows of at least `N`: each is then the last few of those and the first of the rest.
+/// Finds the least hash of each window, for windows of at least `N` m-mers. It takes `N` rows at a time. Every window
+/// that starts in those rows consists of a suffix of them and a prefix of the rows that follow, so running minima of
+/// both give the answer.
 #[inline(always)]
 fn take_least<const N: usize>(hashes: &Grid, column: usize, window: usize, least: &mut Grid) {
     for first in (0..ROWS).step_by(N) {
@@ -194,13 +202,14 @@ fn lesser(mut lanes: Lanes, others: &Lanes) -> Lanes {
     lanes
 }
 
-/// A bit for each position of some columns: whether it differs from the one before. That of position 0 means nothing.
+/// Gives a bit for each position of [`LANES`] columns, which is set if its least hash differs from that of the position
+/// before. The bit of position 0 means nothing.
 #[inline(always)]
 fn find_changes(least: &Grid, column: usize) -> [u64; LANES / 4] {
     let last_of_previous = least.0[column + (ROWS - 1) * ROW - 1..].first_chunk().expect("a row has room");
     let (mut same, mut before): (Lanes, &Lanes) = ([0; LANES], last_of_previous);
     for row in 0..ROWS {
-        // Given a constant, the compiler narrows the lanes for every row.
+        // `black_box` hides the constant. Otherwise the compiler would narrow the lanes separately for every row.
         let (own, bit) = (least.lanes(column, row), black_box(1 << row));
         for (lane, same) in same.iter_mut().enumerate() {
             *same |= if own[lane] == before[lane] { bit } else { 0 };

@@ -1,10 +1,13 @@
-//! Finds the *runs* of a batch: maximal series of consecutive junctions with one home.
+//! Finds the super-k-mers of a batch of reads.
 //!
-//! Reads are scanned a block at a time, as if the block were one sequence, so that short reads fill the vectors. The
-//! positions at which no junction starts are then given the home `nowhere`, and runs are what lies between changes.
+//! The *home* of a junction, or (k-1)-mer, is the partition that its minimizer hashes to. A *run* is a maximal series
+//! of consecutive junctions with one home, and the k-mers that touch them make up a super-k-mer.
 //!
-//! A run is spelt on the strand on which its minimizer is the lesser, so that reads from both strands give equal
-//! records. Where a tie leaves two spellings, that costs time and changes no count.
+//! Reads are scanned a block at a time, as if the block were one long sequence, so that short reads still fill the SIMD
+//! vectors. Positions at which no junction starts are then given the special home [`Layout::nowhere`].
+//!
+//! A run is written on the strand on which its minimizer is the lesser, so that reads from both strands give equal
+//! records. If a tie allows both strands, the two records are not merged, which costs time and changes no count.
 
 mod kernel;
 mod strands;
@@ -20,22 +23,22 @@ use crate::instructions::Instructions;
 use crate::layout::Layout;
 use crate::record::{HEADER_BASES, Header, Record};
 
-/// A new block is cheaper than scanning this many bases that are in no span.
+/// A new block is begun rather than scanning a gap of this many bases between two sequences.
 const GAP_MAX: usize = 256;
 
-/// The k-mers that touch a run.
+/// A super-k-mer, which is the k-mers that touch one run of junctions.
 #[derive(Clone, Copy)]
 pub struct Run {
     pub home: u32,
     pub kmers: usize,
     /// The place of the first k-mer in the [`Strands`].
     first: usize,
-    /// The header, but for the number of k-mers.
+    /// The header of its record, without the number of k-mers.
     tag: u16,
 }
 
 impl Run {
-    /// Pieces of at most `kmers_max` k-mers, which between them hold each k-mer once.
+    /// Divides the super-k-mer into pieces of at most `kmers_max` k-mers, which together hold each k-mer once.
     pub fn chopped(self, kmers_max: usize) -> impl Iterator<Item = Run> {
         let mut done = 0;
         std::iter::from_fn(move || {
@@ -47,13 +50,13 @@ impl Run {
     }
 }
 
-/// One thread's arrays for scanning, which describe the block last scanned.
+/// One thread's arrays for scanning. After a scan they describe the runs of the block that was scanned last.
 pub struct Block {
     pub layout: Layout,
     pub instructions: Instructions,
     strands: Strands,
     kernel: Kernel,
-    /// The fields of each [`Run`].
+    /// This array and the next two hold the fields of each [`Run`].
     kmers: [u32; BLOCK],
     firsts: [u32; BLOCK],
     tags: [u32; BLOCK],
@@ -65,13 +68,13 @@ impl Block {
         Box::new(Self { layout, instructions, strands, kernel, kmers: [0; _], firsts: [0; _], tags: [0; _] })
     }
 
-    /// Visits blocks that between them hold every k-mer of the stretches once.
+    /// Scans the sequences block by block, and calls `visit` after each. Every k-mer is in exactly one block.
     pub fn scan(&mut self, stretches: Stretches, mut visit: impl FnMut(&Self)) {
         let k = self.layout.k;
         let mut pieces = stretches.spans.iter().flat_map(|span| pieces(span, k)).peekable();
         while let Some(first) = pieces.next() {
             let (origin, mut end) = (first.start / 4 * 4, first.end);
-            // A bit is flipped where a piece's junctions begin and where they end.
+            // A bit is set at each position where a piece's junctions begin or end.
             let mut flips = [0u64; BLOCK / 64];
             let mut next = Some(first);
             while let Some(piece) = next {
@@ -98,14 +101,15 @@ impl Block {
     fn find_runs(&mut self, flips: &[u64]) {
         let (mut junctions, mut inside) = ([0; BLOCK / 64], 0);
         for (junctions, &flips) in junctions.iter_mut().zip(flips) {
-            // A running exclusive or turns the flips into the stretches between them.
+            // A running exclusive or sets all bits between each beginning and its end.
             *junctions = [1, 2, 4, 8, 16, 32].iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ inside;
             inside = (*junctions as i64 >> 63) as u64;
         }
         self.kernel.find_runs(self.instructions, self.layout, &self.strands, &junctions[..flips.len()]);
     }
 
-    /// Describes all runs in one loop that vectorises. What it says of those that are `nowhere` is never read.
+    /// Works out the fields of all runs in one loop that the compiler vectorises. The values for the gaps between reads
+    /// are meaningless, and are never read.
     #[inline(always)]
     fn describe_runs(&mut self) {
         let (layout, runs) = (self.layout, &self.kernel.runs);
@@ -123,13 +127,13 @@ impl Block {
         }
     }
 
-    /// The home of each run. Those between reads are `nowhere`.
+    /// The home of each run. The gaps between reads count as runs with the home [`Layout::nowhere`].
     #[inline(always)]
     pub fn homes(&self) -> impl Iterator<Item = u32> {
         self.kernel.runs.marks[1..self.kernel.runs.len].iter().map(|mark| mark >> 1)
     }
 
-    /// A run whose home is not `nowhere`.
+    /// The run of this number, which must not be a gap between reads.
     #[inline(always)]
     pub fn run(&self, number: usize) -> Run {
         let at = number % BLOCK;

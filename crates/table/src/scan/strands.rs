@@ -1,10 +1,11 @@
-//! Both strands of a block of bases, copied so that any base of either can be had at the start of a byte.
+//! Holds both strands of a block of bases in four copies, each shifted by one more base. Any subsequence of either
+//! strand then starts on a byte boundary in one of them, and can be loaded without shifting.
 
 use thresh_dna::reverse_complement_word;
 
 use crate::record::{SLACK, word_at};
 
-/// Bases in a block at most.
+/// The most bases that a block can have.
 pub const BLOCK: usize = 2048;
 
 /// Where the two strands start in a copy, in bytes.
@@ -12,9 +13,10 @@ const FORWARD: usize = 8;
 const REVERSE: usize = FORWARD + BLOCK / 4 + 8;
 const COPY: usize = REVERSE + BLOCK / 4 + SLACK;
 
-/// A *place* counts the bases of a copy. What lies around the strands means nothing.
+/// The four copies. A *place* is an offset in bases into the unshifted copy, which holds the forward strand and then
+/// the reverse strand. The bytes around the strands mean nothing.
 pub struct Strands {
-    /// Copy `c` starts at place `c`.
+    /// Copy number `c` is shifted so that it starts at the place `c`.
     copies: [[u8; COPY]; 4],
     len: usize,
 }
@@ -24,7 +26,7 @@ impl Strands {
         Self { copies: [[0; _]; _], len: 0 }
     }
 
-    /// Takes a whole number of words.
+    /// Fills the copies from packed bases, which must be a whole number of words.
     #[inline(always)]
     pub fn load(&mut self, packed: &[u8]) {
         self.len = 4 * packed.len();
@@ -52,7 +54,7 @@ impl Strands {
         4 * REVERSE + self.len - end
     }
 
-    /// The bases from a place on.
+    /// The packed bases that start at a place.
     #[inline(always)]
     pub fn from(&self, place: usize) -> &[u8] {
         &self.copies[place % 4][place / 4..]

@@ -1,4 +1,4 @@
-//! The kernel for AVX-512, in which a vector holds sixteen consecutive positions.
+//! Finds the runs of junctions with one minimizer by using AVX-512. A vector holds sixteen consecutive positions.
 
 use std::arch::x86_64::*;
 
@@ -8,12 +8,12 @@ use super::{Kernel, Strands};
 use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
 
 pub const LANES: usize = 16;
-/// The positions from a vector's first on that its windows may reach.
+/// The windows that start in one vector reach at most this many positions from its first.
 const OVERHANG: usize = 128 + LANES;
 
 type Lanes = [u32; LANES];
 
-/// For windows of at least [`LANES`] m-mers.
+/// Does the work of [`Kernel::find_runs`], for windows of at least [`LANES`] m-mers.
 #[target_feature(enable = "popcnt,avx512vbmi2")]
 pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctions: &[u16]) {
     let (hashes, runs) = (&mut kernel.hashes.0, &mut kernel.runs);
@@ -43,8 +43,8 @@ pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctio
     runs.len = len;
 }
 
-/// Gives each position the least hash of the sixteen m-mers from there on. It goes backwards, so that the lanes that
-/// follow are still in registers.
+/// Gives each position the least hash of the sixteen m-mers that start there. It goes through the block backwards, so
+/// that the results for the following positions are still in registers.
 #[target_feature(enable = "avx512vbmi2")]
 fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
     // The sixteen bases beyond the block are not each other's reverse complement, but no junction reaches them.
