@@ -1,4 +1,4 @@
-//! Loads a job that serves 31-mers with lookups, and prints their rate and latency. `bench/speed lookups` runs it.
+//! Loads a job that serves 31-mers with lookups, and prints their rate and latency. `bench/run lookups` runs it.
 //!
 //! Usage: `lookups STATE_DIR READS solid|rare [PID]`. The keys are k-mers of the reads, either seen at least twice or
 //! seen once. Half are drawn evenly from those occurrences, so repeats are hot, and half by Zipf's law. Every answer

@@ -11,28 +11,35 @@ OURS, THEIRS = "#b8741a", "#8a94a0"
 @dataclass
 class Table:
     title: str
-    # The timings of each tool's runs.
+    # The runs of each tool.
     rows: dict
     notes: list = field(default_factory=list)
 
 
-def middle(timings, quantity):
-    return median(getattr(timing, quantity) for timing in timings)
+def middle(runs, quantity):
+    return median(getattr(run, quantity) for run in runs)
+
+
+def row(cells, with_header):
+    """Formats one row of single runs, so that it can be printed as soon as it is measured."""
+    rounded = lambda it: f"{it:.{0 if it >= 100 else 1 if it >= 10 else 2}f}" if isinstance(it, float) else str(it)
+    line = "  ".join(rounded(value).rjust(len(name)) for name, value in cells.items())
+    return "  ".join(cells) + "\n" + line if with_header else line
 
 
 def text(table):
-    """Medians, but for the worst wall time. Ratios are to the first row, whose phases follow."""
+    """Shows medians, and the worst wall time. Ratios are to the first row, whose phases are listed last."""
     if not table.rows:
         return "\n".join([table.title, *table.notes])
     first, width = next(iter(table.rows.values())), max(map(len, table.rows))
     lines = [table.title, f"{'':{width}} wall s  worst  ratio  CPU s  ratio    GB"]
-    for name, timings in table.rows.items():
-        wall, cpu, worst = middle(timings, "wall"), middle(timings, "cpu"), max(timing.wall for timing in timings)
+    for name, runs in table.rows.items():
+        wall, cpu, worst = middle(runs, "wall"), middle(runs, "cpu"), max(run.wall for run in runs)
         lines.append(
             f"{name:{width}} {wall:6.2f} {worst:6.2f} {wall / middle(first, 'wall'):6.2f} {cpu:6.0f} "
-            f"{cpu / middle(first, 'cpu'):6.2f} {middle(timings, 'memory') / 1e9:5.1f}"
+            f"{cpu / middle(first, 'cpu'):6.2f} {middle(runs, 'memory') / 1e9:5.1f}"
         )
-    phases = (f"{phase} {median(timing.phases[phase] for timing in first):.2f}" for phase in first[0].phases)
+    phases = (f"{phase} {median(run.phases[phase] for run in first):.2f}" for phase in first[0].phases)
     return "\n".join([*lines, ", ".join(phases), *table.notes])
 
 
@@ -43,11 +50,11 @@ def plot(tables):
     for table in (table for table in tables if table.rows):
         y += LINE + 8
         label(10, table.title, 'font-weight="bold"')
-        scale = BARS / max(timing.wall for timings in table.rows.values() for timing in timings)
-        for name, timings in table.rows.items():
+        scale = BARS / max(run.wall for runs in table.rows.values() for run in runs)
+        for name, runs in table.rows.items():
             y += LINE
-            wall, end = middle(timings, "wall"), LABELS + scale * max(timing.wall for timing in timings)
-            colour = OURS if timings[0].phases else THEIRS
+            wall, end = middle(runs, "wall"), LABELS + scale * max(run.wall for run in runs)
+            colour = OURS if runs[0].report else THEIRS
             label(LABELS - 8, name, 'text-anchor="end"')
             shapes.append(f'<rect x="{LABELS}" y="{y - 13}" width="{scale * wall:.1f}" height="16" fill="{colour}"/>')
             shapes.append(f'<path d="M{LABELS} {y - 5}H{end:.1f}m0 -4v8" stroke="{colour}"/>')

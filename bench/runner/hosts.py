@@ -1,21 +1,56 @@
-#!/usr/bin/env python3
-"""Checks and files the results of benchmarks on separate machines.
+"""Runs, checks and files a benchmark on separate machines. Usage: bench/run hosts COMMAND...
 
-  results keep RUN.json NAME SECONDS COMMIT   file a run under bench/results/, with its per-node detail summarised
-  results truth RUN.json TRUTH.json [COUNTS]  compare with `simulate --sum-truth`, and with `query` of the probes
-  results parts OUT HOST                      check the parts that this host holds against the manifest
-  results table                               print the filed runs
-  results plot                                draw docs/scaling.svg from the runs named weak-* and slow-host-*
+On every host, each with its own RANK (the variable THRESH names the executable):
+  make RANK HOSTS READS_DIR [SIMULATE OPTIONS...]
+      simulate this host's 1.6 Gbases, drawn from the whole of a genome that has 40 Mb for each host
+  run RANK PEERS SECRET_FILE READS_DIR WORK_DIR START_AT [ASSEMBLE OPTIONS...]
+      empty the page cache, wait for the Unix time START_AT so that all hosts start together, and assemble into
+      WORK_DIR/out; then print the exit code and the seconds since START_AT
+  parts OUT HOST                      check the parts that this host holds against the manifest
+
+Afterwards:
+  truth RUN.json TRUTH.json [COUNTS]  compare with `simulate --sum-truth`, and with `query` of the probes
+  keep RUN.json NAME SECONDS COMMIT   file a run under bench/results/, with the figures of its nodes summarised
+  table                               print the filed runs
+  plot                                draw docs/scaling.svg from the runs named weak-* and slow-host-*
 """
+
 import json
+import os
+import shutil
 import statistics
+import subprocess
 import sys
+import time
 import zlib
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from .runs import ROOT, call
+
+THRESH = os.environ.get("THRESH", "thresh")
 RESULTS = ROOT / "bench/results"
 PHASES = ["ingest", "scatter", "count", "link", "join", "clean", "publish"]
+
+
+def make(rank, hosts, reads, *options):
+    shutil.rmtree(reads, ignore_errors=True)
+    call(THRESH, "simulate", "--genome-size", f"{40 * int(hosts)}M", "--shard", f"{rank}/{hosts}", "-o", reads, *options)
+    os.sync()
+
+
+def run(rank, peers, secret, reads, work, start_at, *options):
+    out, state, since_start = Path(work, "out"), Path(work, "state"), lambda: time.time() - float(start_at)
+    call("rm", "-rf", out, state)
+    os.sync()
+    try:
+        Path("/proc/sys/vm/drop_caches").write_text("3")
+    except OSError:
+        print("the reads may be in the page cache", file=sys.stderr)
+    time.sleep(max(0, -since_start()))
+    late, job = since_start(), ["--peers", peers, "--rank", rank, "--secret-file", secret, "--state-dir", state]
+    status = subprocess.call([THRESH, "assemble", *job, "-o", out, *options, *sorted(Path(reads).glob("*.fq*"))])
+    print(f"exit={status} late={late:.2f} seconds={since_start():.2f}")
+    sys.exit(status)
 
 
 def load(path):
@@ -108,8 +143,6 @@ def plot():
     figure.savefig(ROOT / "docs/scaling.svg", metadata={"Date": None})
 
 
-if __name__ == "__main__":
-    commands = {command.__name__: command for command in (keep, truth, parts, table, plot)}
-    if len(sys.argv) < 2 or sys.argv[1] not in commands:
-        sys.exit(__doc__)
-    commands[sys.argv[1]](*sys.argv[2:])
+def main(name=None, *arguments):
+    commands = {command.__name__: command for command in (make, run, parts, truth, keep, table, plot)}
+    commands[name](*arguments) if name in commands else sys.exit(__doc__)
