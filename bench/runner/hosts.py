@@ -34,7 +34,8 @@ PHASES = ["ingest", "scatter", "count", "link", "join", "clean", "publish"]
 
 def make(rank, hosts, reads, *options):
     shutil.rmtree(reads, ignore_errors=True)
-    call(THRESH, "simulate", "--genome-size", f"{40 * int(hosts)}M", "--shard", f"{rank}/{hosts}", "-o", reads, *options)
+    share = ["--genome-size", f"{40 * int(hosts)}M", "--shard", f"{rank}/{hosts}"]
+    call(THRESH, "simulate", *share, "-o", reads, *options)
     os.sync()
 
 

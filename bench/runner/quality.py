@@ -36,7 +36,7 @@ def polyploid(bench):
         for tool in bench.args.tools or ["thresh", "thresh-95", "abyss-95", "minia-95", "megahit-95", "megahit"]:
             with bench.job() as job:
                 seconds, contigs = assemble(job, tool, files)
-                score = subprocess.check_output([job.thresh, "score", files[0].parent / "genome.fa", contigs], text=True)
+                score = subprocess.check_output([job.thresh, "score", files[0].parent / "genome.fa", contigs]).decode()
             yield {**dict(it.split("=") for it in score.split()), "seconds": seconds, "input": profile, "tool": tool}
 
 
@@ -57,11 +57,11 @@ def bacteria(bench):
                 seconds, contigs = assemble(job, tool, sorted(folder.glob("*.fq")))
                 job.time("quast.py", "--fast", "-t", CORES, "-r", folder / "genome.fa", "-o", "quast", contigs)
                 report = dict(line.split("\t") for line in (job.folder / "quast/report.tsv").read_text().splitlines())
-            yield {**{name: report[name] for name in QUAST_FIGURES}, "seconds": seconds, "genome": species, "tool": tool}
+            yield dict({name: report[name] for name in QUAST_FIGURES}, seconds=seconds, genome=species, tool=tool)
 
 
 def rescue(bench):
-    """how many of the 31-mers that were seen once end up in contigs, and how many are true; try --megabases 2"""
+    """how many of the 31-mers that were seen once end up in contigs, and how many are true; give --reads of 8x"""
 
     def assembled(options):
         with bench.job() as job:
@@ -72,7 +72,8 @@ def rescue(bench):
         files = bench.inputs.plain(profile).files
         once = assembled("--unitigs --min-count 1") - assembled("--unitigs --min-count 2")
         added, true = assembled("--min-count 2 --min-contig-len 0") & once, kmers(files[0].parent / "genome.fa") & once
-        shares = {"recovered_%": 100 * len(added & true) / len(true), "true_%": 100 * len(added & true) / len(added)}
+        percent = lambda whole: 100 * len(added & true) / max(1, len(whole))
+        shares = {"recovered_%": percent(true), "true_%": percent(added)}
         yield {"input": profile, "true_seen_once": len(true), "added": len(added), **shares}
 
 

@@ -1,6 +1,7 @@
 //! The history of a job: what its clients sent and got back, which faults were injected, and how its nodes ended.
 //!
-//! The file holds one JSON value on each line: first what is [`Expected`], then each [`Event`] with its time in seconds.
+//! The file holds one JSON value on each line: first what is [`Expected`], then each [`Event`] with its time in
+//! seconds.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

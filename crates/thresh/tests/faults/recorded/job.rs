@@ -287,8 +287,8 @@ impl Nodes {
     }
 }
 
-/// Records nodes that end by themselves, and all results that appear, since even results that are replaced later must be
-/// right. Large contigs are read again only when their file has changed.
+/// Records nodes that end by themselves, and all results that appear, since even results that are replaced later must
+/// be right. Large contigs are read again only when their file has changed.
 fn watch(nodes: &Mutex<Nodes>, clients: &Clients) {
     let (mut versions, mut digests) = (BTreeSet::new(), BTreeSet::new());
     let mut is_worth_reading = |out: &Path| {

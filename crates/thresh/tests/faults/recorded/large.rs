@@ -315,8 +315,8 @@ fn other_jobs(run: &mut Run) -> Waited {
     Ok(())
 }
 
-/// All reads are in one gzip file, whose reader is lost near the end. The node that takes over is slowed, so that on any
-/// machine it takes long to get past the part that is saved. Then it is lost too. No other node may be evicted.
+/// All reads are in one gzip file, whose reader is lost near the end. The node that takes over is slowed, so that on
+/// any machine it takes long to get past the part that is saved. Then it is lost too. No other node may be evicted.
 fn lost_gzip_reader(run: &mut Run) -> Waited {
     run.await_status("most of the file", |it| {
         it.phase.to_string() == "ingest" && it.total > 0 && it.done * 5 > it.total * 4
@@ -334,8 +334,8 @@ fn lost_gzip_reader(run: &mut Run) -> Waited {
     Ok(())
 }
 
-/// Voters return on old disks. First all but one do, with disks from before the streams were closed, and the streams are
-/// submitted again. Then all do, with disks from before the last epoch, and nothing is submitted.
+/// Voters return on old disks. First all but one do, with disks from before the streams were closed, and the streams
+/// are submitted again. Then all do, with disks from before the last epoch, and nothing is submitted.
 fn old_voter_disks(run: &mut Run) -> Waited {
     let mut voters = run.await_status("voters", |status| status.epoch > 0 && status.is_raft_group_whole)?.voters;
     for spared in [1, 0] {

@@ -74,7 +74,7 @@ struct Run {
 }
 
 /// What undoes a fault.
-enum Remedy {
+enum Undo {
     None,
     Restart(Vec<usize>),
     Resume(Vec<usize>),
@@ -86,14 +86,14 @@ impl Run {
         for step in &schedule.steps {
             self.reach(step.moment)?;
             sleep(step.delay);
-            let mut remedies = Vec::new();
+            let mut undos = Vec::new();
             for fault in &step.faults {
-                remedies.push(self.inject(fault));
+                undos.push(self.inject(fault));
                 sleep(fault.seconds);
             }
-            self.job.rng.shuffle(&mut remedies);
-            for remedy in remedies {
-                self.apply(remedy);
+            self.job.rng.shuffle(&mut undos);
+            for undo in undos {
+                self.apply(undo);
                 self.job.linger(0.3);
             }
             if step.moment >= Moment::LastStreamClosed && !schedule.serves {
@@ -146,10 +146,10 @@ impl Run {
         Ok(())
     }
 
-    fn inject(&mut self, fault: &Fault) -> Remedy {
+    fn inject(&mut self, fault: &Fault) -> Undo {
         let (free, job) = (&except(self.job.running(), &self.paused), &mut self.job);
         if free.is_empty() {
-            return Remedy::None;
+            return Undo::None;
         }
         let target =
             if fault.hits_leader && free.contains(&self.leader) { self.leader } else { choose(&mut job.rng, free) };
@@ -166,7 +166,7 @@ impl Run {
                 let others = except(job.all(), &victims);
                 let number = if job.rng.f64() < 0.3 { job.rng.usize(1..=others.len()) } else { others.len() };
                 let others = sample(&mut job.rng, others, number);
-                return Remedy::Heal(job.partition([&victims, &others], fault.kind == Kind::Partition));
+                return Undo::Heal(job.partition([&victims, &others], fault.kind == Kind::Partition));
             }
             Kind::KillClients => {
                 job.record_fault("kill clients", &[]);
@@ -178,30 +178,30 @@ impl Run {
                 self.streams.iter().for_each(|stream| stream.resubmit(&mut job.rng, alters));
             }
         }
-        Remedy::None
+        Undo::None
     }
 
-    fn kill(&mut self, kind: &str, victims: Vec<usize>, disk: Disk) -> Remedy {
+    fn kill(&mut self, kind: &str, victims: Vec<usize>, disk: Disk) -> Undo {
         self.job.kill(kind, &victims, disk);
-        if disk == Disk::Gone { Remedy::None } else { Remedy::Restart(victims) }
+        if disk == Disk::Gone { Undo::None } else { Undo::Restart(victims) }
     }
 
-    fn pause(&mut self, kind: &str, victims: Vec<usize>) -> Remedy {
+    fn pause(&mut self, kind: &str, victims: Vec<usize>) -> Undo {
         self.job.record_fault(kind, &victims);
         self.job.pause(&victims);
         self.paused.extend(&victims);
-        Remedy::Resume(victims)
+        Undo::Resume(victims)
     }
 
-    fn apply(&mut self, remedy: Remedy) {
-        match remedy {
-            Remedy::None => {}
-            Remedy::Restart(nodes) => self.job.restart(&nodes),
-            Remedy::Resume(nodes) => {
+    fn apply(&mut self, undo: Undo) {
+        match undo {
+            Undo::None => {}
+            Undo::Restart(nodes) => self.job.restart(&nodes),
+            Undo::Resume(nodes) => {
                 self.paused.retain(|node| !nodes.contains(node));
                 self.job.resume(&nodes);
             }
-            Remedy::Heal(partitions) => self.job.heal(partitions),
+            Undo::Heal(partitions) => self.job.heal(partitions),
         }
     }
 
@@ -225,9 +225,9 @@ impl Run {
         // The voters are the first nodes, so the loss of the last hosts tests the batches alone.
         let lost = if rng.bool() { hosts[hosts.len() - number..].to_vec() } else { sample(rng, hosts.clone(), number) };
         let disk = choose(rng, &[Disk::Empty, Disk::Old, Disk::Gone][..if number < hosts.len() { 3 } else { 2 }]);
-        let remedy = self.kill("kill many hosts", self.job.on_hosts(&lost), disk);
+        let undo = self.kill("kill many hosts", self.job.on_hosts(&lost), disk);
         self.job.linger(4.0);
-        self.apply(remedy);
+        self.apply(undo);
         self.streams.last().unwrap().hurry();
         self.await_report_of_contigs()?;
         if self.job.clients.look_up_everything() {

@@ -1,8 +1,8 @@
 //! Draws a small job, and what goes wrong in it, as a pure function of a seed.
 //!
 //! A schedule is a series of steps. Each waits for a moment in the job's life, injects overlapping faults, heals them,
-//! and lets the job recover. At most one fault in a step costs disks, so the promises demand that the job finish, unless
-//! the schedule ends with a [`Disaster`].
+//! and lets the job recover. At most one fault in a step costs disks, so the promises demand that the job finish,
+//! unless the schedule ends with a [`Disaster`].
 
 use fastrand::Rng;
 

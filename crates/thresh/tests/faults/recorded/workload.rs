@@ -153,8 +153,9 @@ pub fn answers_for_streams(thresh: &str, options: &[String], streams: &[Vec<Stri
     Expected { digest: digest(&out).unwrap(), counts, totals, streams, ..Expected::default() }
 }
 
-/// Finds the right answers for large FASTQ files, each of which may become a stream. Only a sample of k-mers is counted:
-/// rare ones from the start of the first file, and the same with one base changed. The spectrum covers the frequent ones.
+/// Finds the right answers for large FASTQ files, each of which may become a stream. Only a sample of k-mers is
+/// counted: rare ones from the start of the first file, and the same with one base changed. The spectrum covers the
+/// frequent ones.
 pub fn answers_for_files(
     thresh: &str,
     options: &[String],
