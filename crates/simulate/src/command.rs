@@ -1,4 +1,4 @@
-//! `thresh simulate`.
+//! The options of `thresh simulate`, and the steps of that command.
 
 use std::fs;
 use std::num::NonZero;
@@ -10,7 +10,7 @@ use clap::value_parser;
 use thresh_files::SimulatedFiles;
 
 use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_reads};
-use crate::truth::Tally;
+use crate::truth::TruthCounter;
 use crate::{Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
 
 const PROBES: &str = "probes.fa";
@@ -142,8 +142,8 @@ struct Checks {
     /// Make no reads: add up the truth files of all shards, and print the sum
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs"])]
     sum_truth: Vec<PathBuf>,
-    /// Make no reads: look for a sample of these contigs in the genome, and print the verdict. With --shard, search
-    /// only that part of the genome
+    /// Make no reads: look for a sample of these contigs in the genome, and print how many were found. With --shard,
+    /// search only that part of the genome
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "out")]
     verify_contigs: Vec<PathBuf>,
     /// Contigs to look for
@@ -193,8 +193,8 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     if with_genome {
         write_genome(simulation.genome(), &mut folder, threads)?;
     }
-    let tally = Tally::new(simulation, &args.checks.k, args.checks.probes);
-    let truth = write_reads(simulation, layout, &tally, &mut folder, threads)?;
+    let counter = TruthCounter::new(simulation, &args.checks.k, args.checks.probes);
+    let truth = write_reads(simulation, layout, &counter, &mut folder, threads)?;
     if !truth.probes.is_empty() {
         let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));
         write_file(&mut folder, PROBES, records.collect::<String>().as_bytes())?;
@@ -208,9 +208,9 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
 fn verify(simulation: &Simulation, args: &Args, threads: usize) -> Result<()> {
     let Checks { verify_contigs: ref files, sample, min_len, min_found, .. } = args.checks;
     let shard = args.shard.unwrap_or(Shard::WHOLE);
-    let verdict = verify_contigs(simulation.genome(), files, sample, min_len, shard, threads)?;
-    println!("{}", serde_json::to_string_pretty(&verdict)?);
-    let (found, sampled) = (verdict.found, verdict.sampled);
+    let verification = verify_contigs(simulation.genome(), files, sample, min_len, shard, threads)?;
+    println!("{}", serde_json::to_string_pretty(&verification)?);
+    let (found, sampled) = (verification.found, verification.sampled);
     ensure!(sampled > 0, "no contig has {min_len} bases or more: lower --min-len");
     ensure!(
         shard != Shard::WHOLE || found as f64 >= min_found * sampled as f64,

@@ -1,4 +1,4 @@
-//! A genome that is computed where it is read.
+//! A simulated genome that is never stored: any stretch of it is computed from its position when it is needed.
 //!
 //! A chromosome is a row of equal *tiles*, each of whole 32-base words. A tile begins with the ancestor's unique
 //! sequence and ends with one repeat: a window of a transposon family, or an array of a satellite monomer. A word is
@@ -9,9 +9,10 @@
 //! chr2  |ancestor--|satellite 2 ::::::::::|ancestor------|family 31 >>>>>>>>|
 //! ```
 //!
-//! A few families have most of the copies. If that skew ran over all families, the largest would outgrow its supply of
-//! distinct variants, and statistics per megabase would drift with size. So families come in *pools*, one for each
-//! 100 Mb, and the skew is within a pool. The copies of every pool are spread over the whole genome.
+//! A few transposon families have most of the copies. If the largest family grew with the genome, its copies would
+//! come to repeat each other's substitutions, and the number of distinct k-mers per megabase would fall with size. So
+//! the families are divided into groups, one for each 100 Mb, and their sizes are skewed only within a group. The
+//! copies of every group are spread over the whole genome.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -19,34 +20,35 @@ use std::ops::Range;
 use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 use crate::Recipe;
-use crate::chance::{Binomial, Dice};
+use crate::random::{Binomial, Rng};
 
 const WORD_BASES: u64 = 32;
-const POOL_BASES: u64 = 100_000_000;
+const GROUP_BASES: u64 = 100_000_000;
 const SATELLITE_AGE: f64 = 0.003;
 
-/// Chromosomes of equal length, with random access.
+/// A set of chromosomes of equal length, any part of which can be read at the same cost.
 pub struct Genome {
     recipe: Recipe,
     tile_words: u64,
-    pools: u64,
-    families_per_pool: u64,
-    /// For each satellite, one period of its array, in words.
+    groups: u64,
+    families_per_group: u64,
+    /// One period of each satellite's tandem array, packed into words.
     arrays: Vec<Vec<u64>>,
     motif: u64,
+    /// The number of substitutions in a word since the chromosomes descended from their ancestor.
     drift: Binomial,
-    ancestor: Dice,
-    families: Dice,
-    tiles: Dice,
-    chromosomes: Dice,
+    ancestor: Rng,
+    families: Rng,
+    tiles: Rng,
+    chromosomes: Rng,
 }
 
 /// One tile of one chromosome.
 struct Tile {
-    /// Words of unique sequence, before the repeat.
+    /// The number of words of unique sequence, which come before the repeat.
     unique_words: u64,
     repeat: Repeat,
-    /// Whether the repeat was in the ancestor, and so has drifted with the chromosome.
+    /// Whether the repeat was in the ancestor, and so has gained substitutions along with the chromosome.
     inherited: bool,
 }
 
@@ -59,27 +61,27 @@ struct Repeat {
     reversed: bool,
     age: f64,
     substitutions: Binomial,
-    dice: Dice,
+    rng: Rng,
 }
 
 impl Genome {
     pub(crate) fn new(recipe: &Recipe) -> Self {
-        let pools = ((recipe.genome_size + POOL_BASES / 2) / POOL_BASES).max(1);
-        let families_per_pool = ((recipe.genome_size / pools) as f64 / 1e6 * recipe.families_per_mb) as u64;
-        let satellites = Dice::new(recipe.seed, "satellites");
+        let groups = ((recipe.genome_size + GROUP_BASES / 2) / GROUP_BASES).max(1);
+        let families_per_group = ((recipe.genome_size / groups) as f64 / 1e6 * recipe.families_per_mb) as u64;
+        let satellites = Rng::new(recipe.seed, "satellites");
         Self {
             recipe: recipe.clone(),
             // Tiles shrink for the tiny genomes of tests, so that those have repeats too.
             tile_words: (recipe.genome_size / recipe.ploidy / WORD_BASES / 16).clamp(16, 256),
-            pools,
-            families_per_pool: families_per_pool.max(4),
+            groups,
+            families_per_group: families_per_group.max(4),
             arrays: (0..recipe.satellite_families).map(|family| satellite_array(family, satellites)).collect(),
             motif: Kmer::<1>::from_letters(recipe.motif.as_bytes()).expect("the recipe was checked").0[0],
             drift: Binomial::new(WORD_BASES as usize, recipe.divergence / 2.0),
-            ancestor: Dice::new(recipe.seed, "ancestor"),
-            families: Dice::new(recipe.seed, "families"),
-            tiles: Dice::new(recipe.seed, "tiles"),
-            chromosomes: Dice::new(recipe.seed, "chromosomes"),
+            ancestor: Rng::new(recipe.seed, "ancestor"),
+            families: Rng::new(recipe.seed, "families"),
+            tiles: Rng::new(recipe.seed, "tiles"),
+            chromosomes: Rng::new(recipe.seed, "chromosomes"),
         }
     }
 
@@ -88,23 +90,23 @@ impl Genome {
         self.recipe.ploidy
     }
 
-    /// The length of each.
+    /// The length of each chromosome.
     pub fn chromosome_len(&self) -> u64 {
         self.recipe.genome_size / self.recipe.ploidy
     }
 
-    /// The whole genome, in memory.
+    /// Computes the whole genome in memory.
     pub fn chromosomes(&self) -> Vec<Vec<u8>> {
         (0..self.ploidy()).map(|chromosome| self.letters(chromosome, 0..self.chromosome_len())).collect()
     }
 
-    /// A stretch of a chromosome.
+    /// Computes a stretch of a chromosome.
     pub fn letters(&self, chromosome: u64, range: Range<u64>) -> Vec<u8> {
-        self.spell(chromosome, range, &mut Vec::new()).to_vec()
+        self.letters_into(chromosome, range, &mut Vec::new()).to_vec()
     }
 
-    /// A stretch of a chromosome, in a buffer that is reused.
-    pub(crate) fn spell<'a>(&self, chromosome: u64, range: Range<u64>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    /// Computes a stretch of a chromosome into a buffer that the caller can reuse.
+    pub(crate) fn letters_into<'a>(&self, chromosome: u64, range: Range<u64>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
         let own = self.chromosomes.child(chromosome);
         let words = range.start / WORD_BASES..range.end.div_ceil(WORD_BASES);
@@ -118,7 +120,7 @@ impl Genome {
         &buffer[(range.start % WORD_BASES) as usize..][..(range.end - range.start) as usize]
     }
 
-    /// The first `len` letters of each satellite's perfect array.
+    /// Gives the first `len` letters of each satellite's array, without substitutions.
     pub(crate) fn satellites(&self, len: usize) -> impl Iterator<Item = Vec<u8>> {
         let letters = |&word| Kmer([word]).letters(WORD_BASES as usize);
         self.arrays.iter().map(move |array| array.iter().cycle().flat_map(letters).take(len).collect())
@@ -147,32 +149,33 @@ impl Genome {
         let mut shared = self.tiles.child(number);
         let mut own = shared.child(chromosome);
         let repeat_share = self.recipe.transposons + self.recipe.satellites;
-        let leeway = 0.7 * repeat_share.min(1.0 - repeat_share);
-        let share = repeat_share + leeway * (2.0 * shared.unit() - 1.0);
+        let spread = 0.7 * repeat_share.min(1.0 - repeat_share);
+        let share = repeat_share + spread * (2.0 * shared.unit() - 1.0);
         let repeat_words = (share * self.tile_words as f64 + shared.unit()) as u64;
-        let inherited = !own.chance(self.recipe.private_repeats);
+        let inherited = !own.bernoulli(self.recipe.private_repeats);
         let repeat = self.repeat(repeat_words, if inherited { shared } else { own });
         Tile { unique_words: self.tile_words - repeat_words, repeat, inherited }
     }
 
-    fn repeat(&self, words: u64, mut dice: Dice) -> Repeat {
+    fn repeat(&self, words: u64, mut rng: Rng) -> Repeat {
         let Recipe { transposons, satellites, satellite_families, transposon_age, .. } = self.recipe;
-        let is_satellite = dice.unit() * (transposons + satellites) < satellites;
+        let is_satellite = rng.unit() * (transposons + satellites) < satellites;
         let (family, age) = if is_satellite {
-            (dice.below(satellite_families), SATELLITE_AGE)
+            (rng.below(satellite_families), SATELLITE_AGE)
         } else {
-            let (rarity, oldness) = (dice.unit(), dice.unit());
-            let in_pool = (rarity * rarity * rarity * self.families_per_pool as f64) as u64;
-            (in_pool * self.pools + dice.below(self.pools), transposon_age * (0.04 + 0.96 * oldness * oldness))
+            let (rarity, oldness) = (rng.unit(), rng.unit());
+            let in_group = (rarity * rarity * rarity * self.families_per_group as f64) as u64;
+            (in_group * self.groups + rng.below(self.groups), transposon_age * (0.04 + 0.96 * oldness * oldness))
         };
-        let (first_word, reversed) = (dice.below(self.tile_words - words + 1), dice.chance(0.5));
+        let (first_word, reversed) = (rng.below(self.tile_words - words + 1), rng.bernoulli(0.5));
         let substitutions = Binomial::new(WORD_BASES as usize, age);
-        Repeat { is_satellite, family, first_word, reversed, age, substitutions, dice }
+        Repeat { is_satellite, family, first_word, reversed, age, substitutions, rng }
     }
 
-    /// Word `at` of a chromosome, which is word `in_tile` of `tile`. No other word has the dice `own`.
+    /// Computes word `at` of a chromosome, which is word `in_tile` of `tile`. The generator `own` is for this word
+    /// alone.
     #[inline]
-    fn word(&self, tile: &Tile, at: u64, in_tile: u64, mut own: Dice) -> u64 {
+    fn word(&self, tile: &Tile, at: u64, in_tile: u64, mut own: Rng) -> u64 {
         let word = match in_tile.checked_sub(tile.unique_words) {
             None => substitute(self.ancestor.child(at).word(), &self.drift, &mut own),
             Some(in_repeat) => {
@@ -180,7 +183,7 @@ impl Genome {
                 if tile.inherited { substitute(word, &self.drift, &mut own) } else { word }
             }
         };
-        if self.recipe.motif_rate > 0.0 && own.chance(self.recipe.motif_rate) {
+        if self.recipe.motif_rate > 0.0 && own.bernoulli(self.recipe.motif_rate) {
             word & !(u64::MAX >> (64 - 2 * self.recipe.motif.len())) | self.motif
         } else {
             word
@@ -196,25 +199,26 @@ impl Genome {
         } else {
             self.families.child(repeat.family).child(in_family).word()
         };
-        let word = substitute(word, &repeat.substitutions, &mut repeat.dice.child(at));
+        let word = substitute(word, &repeat.substitutions, &mut repeat.rng.child(at));
         if repeat.reversed { reverse_complement_word(word) } else { word }
     }
 }
 
 #[inline]
-fn substitute(word: u64, substitutions: &Binomial, dice: &mut Dice) -> u64 {
-    (0..substitutions.draw(dice)).fold(word, |word, _| {
-        let choice = dice.below(3 * WORD_BASES);
+fn substitute(word: u64, substitutions: &Binomial, rng: &mut Rng) -> u64 {
+    (0..substitutions.draw(rng)).fold(word, |word, _| {
+        let choice = rng.below(3 * WORD_BASES);
         word ^ (1 + choice / WORD_BASES) << (choice % WORD_BASES * 2)
     })
 }
 
-/// Thirty-two copies of a monomer, which fill whole words. The first satellite is wheat's GAA, whatever the seed.
-fn satellite_array(family: u64, satellites: Dice) -> Vec<u64> {
-    let mut dice = satellites.child(family);
+/// Packs 32 copies of a monomer, since that many always fill whole words. The first satellite is wheat's GAA repeat,
+/// whatever the seed.
+fn satellite_array(family: u64, satellites: Rng) -> Vec<u64> {
+    let mut rng = satellites.child(family);
     let monomer: Vec<u64> = match family {
         0 => vec![2, 0, 0],
-        _ => (0..[120, 340, 500][(family as usize - 1) % 3]).map(|_| dice.below(4)).collect(),
+        _ => (0..[120, 340, 500][(family as usize - 1) % 3]).map(|_| rng.below(4)).collect(),
     };
     let bases = monomer.repeat(WORD_BASES as usize);
     bases.chunks(WORD_BASES as usize).map(|bases| bases.iter().rfold(0, |word, base| word << 2 | base)).collect()

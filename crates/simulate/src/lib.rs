@@ -1,8 +1,11 @@
-//! Synthetic genomes with known repeats, and their reads.
+//! Simulates genomes with known repeats, and their reads, and checks assemblies against the truth.
 //!
 //! Everything is a pure function of a [`Recipe`]: any stretch of the [`Genome`] follows from its position, and any pair
 //! of reads from its number. Nothing is held in memory, so a host can make its [`Shard`] of the reads of a 16 Gb genome
 //! as cheaply as those of a small one, and no result depends on threads or on how the work is divided.
+//!
+//! There are two checks of contigs. [`Score`] measures a whole assembly against any genome that fits in memory.
+//! [`verify_contigs`] looks for a sample of the contigs in a simulated genome of any size.
 //!
 //! ```
 //! use thresh_simulate::{Profile, Recipe, Simulation};
@@ -14,14 +17,15 @@
 //! # anyhow::Ok(())
 //! ```
 
-mod chance;
 mod command;
 mod genome;
-mod needles;
 mod ordered;
 mod output;
+mod pattern_set;
 mod probes;
+mod random;
 mod recipe;
+mod score;
 mod sequencer;
 mod shard;
 mod strand;
@@ -32,7 +36,8 @@ pub use command::{Args, run};
 pub use genome::Genome;
 pub use probes::{Probe, ProbeKind};
 pub use recipe::{Profile, Recipe};
+pub use score::{Score, ScoreArgs, run_score};
 pub use sequencer::Simulation;
 pub use shard::Shard;
 pub use truth::Truth;
-pub use verify::{Verdict, verify_contigs};
+pub use verify::{Verification, verify_contigs};

@@ -1,4 +1,4 @@
-//! Work done in parallel and consumed in order.
+//! A parallel map whose results are consumed in order, so that the output does not depend on the number of threads.
 
 use std::sync::mpsc::sync_channel;
 use std::thread;

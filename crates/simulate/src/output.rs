@@ -1,6 +1,7 @@
-//! The files: reads as FASTQ, the genome as FASTA and its repeats as BED.
+//! Writes the reads as FASTQ, the genome as FASTA and its repeats as BED.
 //!
-//! Threads make blocks of a fixed number of pairs, and the blocks are written in order. With gzip each is one member.
+//! Threads make blocks of a fixed number of pairs, and the blocks are written in order. With gzip, each block
+//! is compressed as a member of its own.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -11,11 +12,11 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use thresh_files::SimulatedFiles;
 
-use crate::chance::Dice;
 use crate::ordered::map_in_order;
+use crate::random::Rng;
 use crate::sequencer::Read;
 use crate::shard::pieces;
-use crate::truth::Tally;
+use crate::truth::TruthCounter;
 use crate::{Genome, Shard, Simulation, Truth};
 
 /// The names of the files that [`write_genome`] writes.
@@ -31,19 +32,19 @@ pub struct Layout {
     pub shard: Shard,
     /// If even, each lane is a file of first mates and one of second mates. If odd, each is one interleaved file.
     pub files: u64,
-    /// The size of the first lane over that of each other one.
+    /// How many times larger the first lane is than each of the others.
     pub file_ratio: u64,
     /// Whether to compress.
     pub gzip: bool,
 }
 
 impl Layout {
-    /// The ends of the names of a lane's files.
+    /// Gives the suffix in the name of each file of a lane.
     fn mates(&self) -> &'static [&'static str] {
         if self.files.is_multiple_of(2) { &["_R1", "_R2"] } else { &[""] }
     }
 
-    /// The pairs of each lane.
+    /// Gives the numbers of the read pairs in each lane.
     fn lanes(&self, pairs: u64) -> impl Iterator<Item = Range<u64>> {
         let (lanes, pairs, ratio) = (self.files / self.mates().len() as u64, self.shard.of(pairs), self.file_ratio);
         let end = move |lane| {
@@ -52,7 +53,7 @@ impl Layout {
         (0..lanes).map(move |lane| if lane == 0 { pairs.start } else { end(lane - 1) }..end(lane))
     }
 
-    /// What the names of files begin with, so that different shards can share a folder.
+    /// Gives the prefix of all file names. It names the shard, so that different shards can share a folder.
     pub(crate) fn prefix(&self) -> String {
         if self.shard == Shard::WHOLE { String::new() } else { format!("S{}_", self.shard.index) }
     }
@@ -72,7 +73,7 @@ impl Layout {
 pub fn write_reads(
     simulation: &Simulation,
     layout: Layout,
-    tally: &Tally,
+    counter: &TruthCounter,
     folder: &mut SimulatedFiles,
     threads: usize,
 ) -> Result<Truth> {
@@ -81,19 +82,19 @@ pub fn write_reads(
         let files = layout.mates().len();
         let capacity = (pairs.end - pairs.start) as usize * (2 * simulation.recipe().read_length + 24) * 2 / files;
         let mut texts: Vec<_> = (0..files).map(|_| Vec::with_capacity(capacity)).collect();
-        let mut totals = tally.blank_totals();
+        let mut totals = counter.empty_totals();
         simulation.sequence(pairs, |pair, mates| {
             for (mate, read) in mates.iter().enumerate() {
-                tally.count(read, &mut totals);
+                counter.count(read, &mut totals);
                 qualities.write_record(pair, mate, read, &mut texts[mate % files]);
             }
         });
         (if layout.gzip { texts.iter().map(|text| gzip(text)).collect() } else { texts }, totals)
     };
-    let mut truth = tally.blank_truth(layout.shard);
+    let mut truth = counter.empty_truth(layout.shard);
     for (lane, pairs) in layout.lanes(simulation.pairs()).enumerate() {
         let names = layout.names_in_lane(lane);
-        let mut files = names.iter().map(|name| Sink::create(folder, name)).collect::<Result<Vec<_>>>()?;
+        let mut files = names.iter().map(|name| OutputFile::create(folder, name)).collect::<Result<Vec<_>>>()?;
         // An empty lane still gets a block, since a gzip file needs a member.
         let blocks = pieces(pairs.clone(), BLOCK_PAIRS).chain(pairs.is_empty().then_some(pairs));
         map_in_order(blocks, threads, make_block, |(texts, totals)| {
@@ -107,7 +108,7 @@ pub fn write_reads(
 
 /// Writes `genome.fa` and `repeats.bed`.
 pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize) -> Result<()> {
-    let mut fasta = Sink::create(folder, GENOME_FILES[0])?;
+    let mut fasta = OutputFile::create(folder, GENOME_FILES[0])?;
     for chromosome in 0..genome.ploidy() {
         fasta.append(format!(">chr{}\n", chromosome + 1).as_bytes())?;
         let make_lines = |range| {
@@ -122,7 +123,7 @@ pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize
         map_in_order(blocks, threads, make_lines, |lines| fasta.append(&lines))?;
     }
     fasta.finish(folder)?;
-    let mut bed = Sink::create(folder, GENOME_FILES[1])?;
+    let mut bed = OutputFile::create(folder, GENOME_FILES[1])?;
     let mut buffered = BufWriter::new(&mut bed);
     genome.write_repeats(&mut buffered).and_then(|()| buffered.flush()).context(cannot_write(GENOME_FILES[1]))?;
     drop(buffered);
@@ -131,20 +132,20 @@ pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize
 
 /// Writes a whole file.
 pub fn write_file(folder: &mut SimulatedFiles, name: &str, content: &[u8]) -> Result<()> {
-    let mut file = Sink::create(folder, name)?;
+    let mut file = OutputFile::create(folder, name)?;
     file.append(content)?;
     file.finish(folder)
 }
 
 /// A file that is being written. It names itself in its errors, and keeps the checksum by which a later simulation
 /// will recognise it.
-struct Sink {
+struct OutputFile {
     file: File,
     name: String,
     crc32: crc32fast::Hasher,
 }
 
-impl Sink {
+impl OutputFile {
     fn create(folder: &SimulatedFiles, name: &str) -> Result<Self> {
         let file = folder.create(name).with_context(|| cannot_write(name))?;
         Ok(Self { file, name: name.to_owned(), crc32: crc32fast::Hasher::new() })
@@ -159,7 +160,7 @@ impl Sink {
     }
 }
 
-impl Write for Sink {
+impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes).inspect(|&written| self.crc32.update(&bytes[..written]))
     }
@@ -178,21 +179,22 @@ fn gzip(text: &[u8]) -> Vec<u8> {
     encoder.write_all(text).and_then(|()| encoder.finish()).expect("writing to memory cannot fail")
 }
 
-/// Binned quality scores like a NovaSeq's, cut from a tape that is too long for gzip to notice the reuse.
+/// Binned quality scores like a NovaSeq's. For speed, each read copies its scores from a random place in one long
+/// string, which is too long for gzip to gain from the reuse.
 struct Qualities {
-    tape: Vec<u8>,
-    dice: Dice,
+    scores: Vec<u8>,
+    rng: Rng,
 }
 
 impl Qualities {
     fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed, "qualities");
-        let score = |_| match dice.below(100) {
+        let mut rng = Rng::new(seed, "qualities");
+        let score = |_| match rng.below(100) {
             0 => b',',
             1..6 => b':',
             _ => b'F',
         };
-        Self { tape: (0..1 << 19).map(score).collect(), dice }
+        Self { scores: (0..1 << 19).map(score).collect(), rng }
     }
 
     fn write_record(&self, pair: u64, mate: usize, Read { letters, miscalls }: &Read, out: &mut Vec<u8>) {
@@ -201,10 +203,10 @@ impl Qualities {
         out.extend_from_slice([b"/1\n", b"/2\n"][mate]);
         out.extend_from_slice(letters);
         out.extend_from_slice(b"\n+\n");
-        let (start, mut dice) = (out.len(), self.dice.child(2 * pair + mate as u64));
-        out.extend_from_slice(&self.tape[dice.index(self.tape.len() - letters.len())..][..letters.len()]);
+        let (start, mut rng) = (out.len(), self.rng.child(2 * pair + mate as u64));
+        out.extend_from_slice(&self.scores[rng.index(self.scores.len() - letters.len())..][..letters.len()]);
         for &at in miscalls {
-            out[start + at] = if letters[at] == b'N' { b'#' } else { b",,:F"[dice.index(4)] };
+            out[start + at] = if letters[at] == b'N' { b'#' } else { b",,:F"[rng.index(4)] };
         }
         out.push(b'\n');
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::LETTERS;
 
 use crate::Simulation;
-use crate::chance::Dice;
+use crate::random::Rng;
 use crate::sequencer::ADAPTER;
 use crate::strand::reverse_complement;
 
@@ -16,42 +16,43 @@ use crate::strand::reverse_complement;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProbeKind {
-    /// Of a satellite, the adapter or poly-G.
+    /// It comes from a satellite, the adapter or poly-G, and so is very frequent.
     Hot,
-    /// From a random place in the genome, so nearly always solid.
+    /// It comes from a random place in the genome, and so is nearly always solid.
     Genomic,
-    /// Over a miscall in some read, so usually a singleton.
+    /// It covers a wrong base call in some read, and so usually occurs once.
     Miscalled,
-    /// Random letters, so nearly always absent.
+    /// It consists of random letters, and so is nearly always absent.
     Random,
 }
 
 /// A k-mer and its count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
-    /// The alphabetically lesser strand.
+    /// The canonical k-mer, which is the strand that sorts first.
     pub kmer: String,
     /// Why it was chosen.
     pub kind: ProbeKind,
-    /// Its occurrences, on either strand.
+    /// The number of its occurrences on either strand.
     pub count: u64,
 }
 
-/// The hot k-mers, and up to `each` of every other kind. All are distinct, and their counts are zero.
+/// Chooses the very frequent k-mers, and up to `each` of every other kind. All are distinct, and start with a count of
+/// 0.
 pub fn choose(simulation: &Simulation, k: usize, each: u64) -> Vec<Probe> {
     if each == 0 {
         return Vec::new();
     }
     let genome = simulation.genome();
-    let mut dice = Dice::new(simulation.recipe().seed, "probes");
+    let mut rng = Rng::new(simulation.recipe().seed, "probes");
     let read_through = ADAPTER.iter().chain(&[b'G'; 128]).take(k).copied().collect();
     let hot = genome.satellites(k).chain([read_through, vec![b'G'; k]]);
     let mut kmers: Vec<_> = hot.map(|kmer| (ProbeKind::Hot, kmer)).collect();
     for _ in 0..each {
-        let start = dice.below(genome.chromosome_len().saturating_sub(k as u64));
-        kmers.push((ProbeKind::Genomic, genome.letters(dice.below(genome.ploidy()), start..start + k as u64)));
-        kmers.extend(miscalled(simulation, k, &mut dice).map(|kmer| (ProbeKind::Miscalled, kmer)));
-        kmers.push((ProbeKind::Random, (0..k).map(|_| LETTERS[dice.index(4)]).collect()));
+        let start = rng.below(genome.chromosome_len().saturating_sub(k as u64));
+        kmers.push((ProbeKind::Genomic, genome.letters(rng.below(genome.ploidy()), start..start + k as u64)));
+        kmers.extend(miscalled(simulation, k, &mut rng).map(|kmer| (ProbeKind::Miscalled, kmer)));
+        kmers.push((ProbeKind::Random, (0..k).map(|_| LETTERS[rng.index(4)]).collect()));
     }
     let mut seen = BTreeSet::new();
     let probes = kmers.into_iter().map(|(kind, kmer)| {
@@ -61,9 +62,9 @@ pub fn choose(simulation: &Simulation, k: usize, each: u64) -> Vec<Probe> {
     probes.filter(|probe| seen.insert(probe.kmer.clone())).collect()
 }
 
-/// A k-mer over a miscall, if a few pairs from a random place have one.
-fn miscalled(simulation: &Simulation, k: usize, dice: &mut Dice) -> Option<Vec<u8>> {
-    let first = dice.below(simulation.pairs());
+/// Looks through 16 read pairs, from a random one on, for a k-mer that covers a wrong base call.
+fn miscalled(simulation: &Simulation, k: usize, rng: &mut Rng) -> Option<Vec<u8>> {
+    let first = rng.below(simulation.pairs());
     let mut found = None;
     simulation.sequence(first..simulation.pairs().min(first + 16), |_, [read, _]| {
         let over_miscall = read.miscalls.first().and_then(|at| read.letters.windows(k).nth(at.saturating_sub(k / 2)));

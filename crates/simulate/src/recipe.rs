@@ -1,11 +1,12 @@
-//! Everything that the genome and the multiset of reads depend on.
+//! The parameters of a simulation. The genome and the reads depend on nothing else.
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Holds, for every usual m, an m-mer that the table ranks before nearly all others. It was found by trying random
-/// sequences. Under another ranking it would be the minimizer of fewer of the k-mers that hold it.
-const WINNING_MOTIF: &str = "AAACCAGTTCCATTGCGGCT";
+/// For every usual minimizer length m, this sequence contains an m-mer whose hash in the k-mer table is smaller than
+/// nearly all others. That m-mer is therefore the minimizer of nearly every k-mer that contains it, which overloads one
+/// partition. The sequence was found by trying random ones, and must be replaced if the table's hash changes.
+const LOW_HASH_MOTIF: &str = "AAACCAGTTCCATTGCGGCT";
 
 /// A named starting point for a [`Recipe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -67,7 +68,7 @@ pub struct Recipe {
     pub read_length: usize,
     /// The mean length of a normal fragment.
     pub insert_size: u64,
-    /// Miscalls per base. One in a hundred is an N.
+    /// The rate of wrong base calls. One in a hundred of them is an N.
     pub error_rate: f64,
     /// The share of fragments that are shorter than a read, which then runs into the adapter and poly-G.
     pub short_inserts: f64,
@@ -78,7 +79,7 @@ pub struct Recipe {
 }
 
 impl Recipe {
-    /// The profile's recipe, at 40x.
+    /// Gives the profile's recipe, with a coverage of 40x.
     pub fn new(profile: Profile, genome_size: u64, seed: u64) -> Self {
         let wheat = Self::wheat(genome_size, seed);
         let simple = Self { ploidy: 1, satellites: 0.0, private_repeats: 0.0, ..wheat.clone() };
@@ -118,7 +119,7 @@ impl Recipe {
             satellites: 0.02,
             satellite_families: 4,
             private_repeats: 1.0,
-            motif: WINNING_MOTIF.into(),
+            motif: LOW_HASH_MOTIF.into(),
             motif_rate: 0.0,
             coverage: 40.0,
             unevenness: 0.2,

@@ -1,4 +1,4 @@
-//! One host's part of the work.
+//! Divides the reads or the genome into equal parts, so that each host of a cluster can handle its own.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Part `index` of `count` equal parts, numbered from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shard {
-    /// Less than `count`.
+    /// The number of this part, which is less than `count`.
     pub index: u64,
     /// The number of parts.
     pub count: u64,
@@ -18,7 +18,7 @@ impl Shard {
     /// All of the work.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
-    /// This shard's part of `0..total`.
+    /// Gives this shard's part of `0..total`.
     pub fn of(self, total: u64) -> Range<u64> {
         let bound = |index| (u128::from(total) * u128::from(index) / u128::from(self.count)) as u64;
         bound(self.index)..bound(self.index + 1)

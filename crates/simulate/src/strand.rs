@@ -1,8 +1,8 @@
-//! The other strand of a sequence of letters.
+//! The reverse complement of a sequence of ASCII letters.
 
-/// The letters of the other strand. The input must be upper-case ACGT.
+/// Gives the letters of the other strand. The input must be upper-case ACGT.
 #[inline]
 pub fn reverse_complement(letters: &[u8]) -> impl Iterator<Item = u8> {
-    // Bit 1 tells C and G from A and T. Unlike a table, this vectorises.
+    // Bit 1 is set in C and G, and clear in A and T. Unlike a lookup in a table, this can be vectorised.
     letters.iter().rev().map(|&letter| letter ^ if letter & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' })
 }

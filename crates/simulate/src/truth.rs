@@ -5,29 +5,29 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::needles::Needles;
+use crate::pattern_set::PatternSet;
 use crate::sequencer::Read;
 use crate::{Probe, Recipe, Shard, Simulation, probes};
 
 /// Exact totals for one shard. Those of all shards add up to the totals of the whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Truth {
-    /// What was simulated.
+    /// The parameters of the simulation.
     pub recipe: Recipe,
-    /// The part of it that the totals cover.
+    /// The part of the reads that the totals cover.
     pub shard: Shard,
-    /// Reads, counting both mates.
+    /// The number of reads, in which a pair counts as two.
     pub reads: u64,
-    /// Letters in those reads, N included.
+    /// The number of letters in those reads, including Ns.
     pub bases: u64,
-    /// K-mer occurrences, for each k.
+    /// The number of k-mer occurrences for each k.
     pub kmers_total: BTreeMap<usize, u64>,
-    /// Counts of a sample of k-mers.
+    /// The exact counts of a sample of k-mers.
     pub probes: Vec<Probe>,
 }
 
 impl Truth {
-    /// The truth of the whole, from that of each of its shards.
+    /// Adds up the totals of all shards, and fails if one is missing or was made with other options.
     pub fn sum(mut shards: Vec<Truth>) -> Result<Truth> {
         shards.sort_by_key(|truth| truth.shard);
         let count = shards.first().context("no truth was given")?.shard.count;
@@ -38,13 +38,17 @@ impl Truth {
         ensure!(shards.len() as u64 == count, "{} files were given for {count} shards", shards.len());
         let mut whole = Truth { shard: Shard::WHOLE, ..shards.remove(0) };
         for part in shards {
-            ensure!(whole.is_like(&part), "shard {} was made with other options than shard 0", part.shard.index);
+            ensure!(
+                whole.has_same_options(&part),
+                "shard {} was made with other options than shard 0",
+                part.shard.index
+            );
             whole.add(&part.totals());
         }
         Ok(whole)
     }
 
-    fn is_like(&self, other: &Truth) -> bool {
+    fn has_same_options(&self, other: &Truth) -> bool {
         self.recipe == other.recipe
             && self.kmers_total.keys().eq(other.kmers_total.keys())
             && self.probes.iter().map(|probe| &probe.kmer).eq(other.probes.iter().map(|probe| &probe.kmer))
@@ -63,7 +67,7 @@ impl Truth {
     }
 }
 
-/// The numbers of a [`Truth`] without their names, in the same order.
+/// The totals for one block of reads. The lists are in the same order as those of the [`Truth`] that they are added to.
 pub(crate) struct Totals {
     reads: u64,
     bases: u64,
@@ -71,37 +75,37 @@ pub(crate) struct Totals {
     probes: Vec<u64>,
 }
 
-/// What to count in the reads as they are made.
-pub struct Tally {
-    blank: Truth,
-    needles: Needles,
+/// Counts reads, bases, k-mers and probes in the reads as they are made.
+pub struct TruthCounter {
+    empty: Truth,
+    patterns: PatternSet,
 }
 
-impl Tally {
-    /// Counts occurrences for each of `ks` and, for the first of them, `probes` k-mers of each kind.
+impl TruthCounter {
+    /// Prepares to total the k-mers for each of `ks`. For the first k, it also chooses `probes` k-mers of each kind.
     pub fn new(simulation: &Simulation, ks: &[usize], probes: u64) -> Self {
         let probes = ks.first().map_or(Vec::new(), |&k| probes::choose(simulation, k, probes));
-        let needles = Needles::new(probes.iter().map(|probe| probe.kmer.as_bytes()));
+        let patterns = PatternSet::new(probes.iter().map(|probe| probe.kmer.as_bytes()));
         let (recipe, kmers_total) = (simulation.recipe().clone(), ks.iter().map(|&k| (k, 0)).collect());
-        Self { blank: Truth { recipe, shard: Shard::WHOLE, reads: 0, bases: 0, kmers_total, probes }, needles }
+        Self { empty: Truth { recipe, shard: Shard::WHOLE, reads: 0, bases: 0, kmers_total, probes }, patterns }
     }
 
-    pub(crate) fn blank_truth(&self, shard: Shard) -> Truth {
-        Truth { shard, ..self.blank.clone() }
+    pub(crate) fn empty_truth(&self, shard: Shard) -> Truth {
+        Truth { shard, ..self.empty.clone() }
     }
 
-    pub(crate) fn blank_totals(&self) -> Totals {
-        self.blank.totals()
+    pub(crate) fn empty_totals(&self) -> Totals {
+        self.empty.totals()
     }
 
     pub(crate) fn count(&self, Read { letters, miscalls }: &Read, totals: &mut Totals) {
         totals.reads += 1;
         totals.bases += letters.len() as u64;
         let is_split = miscalls.iter().any(|&at| letters[at] == b'N');
-        for (k, total) in self.blank.kmers_total.keys().zip(&mut totals.kmers) {
+        for (k, total) in self.empty.kmers_total.keys().zip(&mut totals.kmers) {
             let kmers = |stretch: &[u8]| (stretch.len() + 1).saturating_sub(*k) as u64;
             *total += if is_split { letters.split(|&letter| letter == b'N').map(kmers).sum() } else { kmers(letters) };
         }
-        self.needles.search(letters, |probe| totals.probes[probe] += 1);
+        self.patterns.search(letters, |probe| totals.probes[probe] += 1);
     }
 }

@@ -1,4 +1,5 @@
-//! Checks a sample of contigs against the genome, which is streamed past them and never held.
+//! Checks that a sample of contigs occurs in a simulated genome. The sample is indexed and the genome is computed block
+//! by block, so the memory that is needed does not grow with the genome.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -7,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::needles::Needles;
 use crate::ordered::map_in_order;
+use crate::pattern_set::PatternSet;
 use crate::shard::pieces;
 use crate::{Genome, Shard};
 
@@ -16,10 +17,10 @@ const BLOCK_BASES: u64 = 1 << 22;
 
 /// Which of the sampled contigs occur in the genome, whole and letter for letter, on either strand.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Verdict {
+pub struct Verification {
     /// The part of the genome that was searched. A contig is wrong only if every shard misses it.
     pub shard: Shard,
-    /// Contigs that were looked for.
+    /// The number of contigs that were looked for.
     pub sampled: usize,
     /// Their total length.
     pub sampled_bases: usize,
@@ -42,7 +43,7 @@ pub fn verify_contigs(
     min_len: usize,
     shard: Shard,
     threads: usize,
-) -> Result<Verdict> {
+) -> Result<Verification> {
     let mut chosen = BTreeMap::new();
     for file in files {
         sample_file(file, sample, min_len, &mut chosen).with_context(|| format!("cannot read {}", file.display()))?;
@@ -52,10 +53,10 @@ pub fn verify_contigs(
     let missing = contigs.iter().zip(is_found).filter(|(_, is_found)| !is_found);
     let missing: Vec<_> = missing.map(|(contig, _)| contig.header.clone()).collect();
     let sampled_bases = contigs.iter().map(|contig| contig.letters.len()).sum();
-    Ok(Verdict { shard, sampled: contigs.len(), sampled_bases, found: contigs.len() - missing.len(), missing })
+    Ok(Verification { shard, sampled: contigs.len(), sampled_bases, found: contigs.len() - missing.len(), missing })
 }
 
-/// Keeps the contigs of least hash, so that the sample does not depend on their order or their division into files.
+/// Keeps the contigs with the smallest hashes, so that the sample does not depend on their order or on their files.
 fn sample_file(file: &Path, sample: usize, min_len: usize, chosen: &mut BTreeMap<u64, Contig>) -> Result<()> {
     if file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0) {
         return Ok(());
@@ -78,7 +79,7 @@ fn sample_file(file: &Path, sample: usize, min_len: usize, chosen: &mut BTreeMap
 }
 
 fn search(genome: &Genome, contigs: &[Contig], shard: Shard, threads: usize) -> Result<Vec<bool>> {
-    let needles = Needles::new(contigs.iter().map(|contig| &contig.letters[..]));
+    let patterns = PatternSet::new(contigs.iter().map(|contig| &contig.letters[..]));
     // Blocks overlap by the longest contig, so each contig lies whole in the block where it starts.
     let longest = contigs.iter().map(|contig| contig.letters.len() as u64).max().unwrap_or(0);
     let starts = pieces(shard.of(genome.chromosome_len()), BLOCK_BASES.max(longest));
@@ -87,7 +88,7 @@ fn search(genome: &Genome, contigs: &[Contig], shard: Shard, threads: usize) -> 
     });
     let search_block = |(chromosome, range)| {
         let mut found = Vec::new();
-        needles.search(genome.spell(chromosome, range, &mut Vec::new()), |contig| found.push(contig));
+        patterns.search(genome.letters_into(chromosome, range, &mut Vec::new()), |contig| found.push(contig));
         found
     };
     let mut is_found = vec![false; contigs.len()];

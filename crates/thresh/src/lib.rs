@@ -81,6 +81,8 @@ enum Command {
     Reference(args::Reference),
     /// Make a synthetic genome with known repeats and errors, and its reads
     Simulate(thresh_simulate::Args),
+    /// Score contigs against a known genome: how much they cover, how long they are, and how often they are wrong
+    Score(thresh_simulate::ScoreArgs),
     /// Run one node, for people who start nodes themselves
     #[command(mut_arg("peers", |peers| peers.required(true)))]
     Node(args::Job),
@@ -125,6 +127,7 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
         Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
+        Command::Score(args) => thresh_simulate::run_score(&args),
         Command::Submit(args) => client::submit::run(&args),
         Command::Query(args) => client::query::run(&args),
         Command::Status(args) => client::status::run(&args),
