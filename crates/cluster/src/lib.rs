@@ -8,7 +8,7 @@
 //! | `epochs` | Forms each team, and runs the program on it |
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
-//! | `store` | Saved batches, on this node and on a second, and the pledges of their digests |
+//! | `store` | Saved batches, on this node and on a second |
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
@@ -34,5 +34,5 @@ pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::job_state::{Command, JobState, Outcome};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use source::{Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
+pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
 pub use thresh_assembly::{Phase, Workload, mebibytes};

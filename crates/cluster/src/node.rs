@@ -29,10 +29,11 @@ use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::GATHERING;
 use crate::protocol::{Durability, Purpose, Request, Response};
 use crate::rpc::{self, RpcClient};
-use crate::source::{BatchId, Pledge};
-use crate::store::{Stamp, Store};
+use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
+use crate::store::Store;
+use crate::store::submit::SubmitHandler;
 
-/// A batch that comes while the team is forming waits this long for the desk to open, and again for trust.
+/// A batch that comes while the team is forming waits this long for the team to be ready.
 const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 /// After the end, members of the council stay this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
@@ -172,15 +173,14 @@ impl Node {
             Request::Stop => self.direct(self.leader.stop().await),
             Request::Close { source, checksum } => self.direct(self.leader.close(source, checksum).await),
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
-            Request::Copy { epoch, id, batch, durability } => {
-                self.hold_copy(Stamp { id, epoch, first: false }, batch, durability).await
+            Request::PrepareClose { epoch, source, digests } => self.prepare_close(epoch, source, digests).await,
+            Request::Replicate { epoch, version, batch, durability } => {
+                self.store_replica(epoch, version, batch, durability).await
             }
-            Request::Witness(pledge) => self.witness(pledge).await,
             Request::Steal { scan, batch, rank } => match &*context.backlog.lock() {
                 Some(backlog) if backlog.grant(scan, batch, rank) => Response::Done,
                 _ => Response::Refused("the batch is taken".to_owned()),
             },
-            Request::Reach(source) => Response::Reach(context.store.reach(source)),
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
@@ -219,57 +219,53 @@ impl Node {
         }
     }
 
-    async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
+    /// Finds the stream that a client names, and the handler of the client's epoch or of a later one.
+    async fn stream_handler(&self, epoch: u64, id: SourceId) -> Result<(Arc<SubmitHandler>, Source), Response> {
         let mut handlers = self.context.submit_handler.subscribe();
         let opened =
             handlers.wait_for(|handler| handler.as_ref().is_some_and(|handler| handler.replicator.epoch >= epoch));
         let Ok(Some(handler)) = timeout(SUBMIT_WAIT, async { opened.await.ok()?.clone() }).await else {
-            return Response::Later("the team is not ready".to_owned());
+            return Err(Response::Later("the team is not ready".to_owned()));
         };
-        let is_trusted = self.await_trust(handler.replicator.epoch).await;
-        let sources = self.context.sources();
-        match (sources.iter().find(|source| source.id == id.source && source.is_stream()), Batch::decode(batch)) {
-            (None, _) => Response::Refused("the job has no such stream".to_owned()),
+        let stream = self.context.sources().iter().find(|source| source.id == id && source.is_stream()).cloned();
+        Ok((handler, stream.ok_or_else(|| Response::Refused("the job has no such stream".to_owned()))?))
+    }
+
+    async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
+        match (self.stream_handler(epoch, id.source).await, Batch::decode(batch)) {
+            (Err(answer), _) => answer,
             (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
             _ if id.ordinal >= MOST_BATCHES => {
                 Response::Refused("too many batches; use a larger --batch-size".to_owned())
             }
-            (Some(source), Ok(batch)) => handler.submit(source, id.ordinal, batch, is_trusted).await,
+            (Ok((handler, stream)), Ok(batch)) => handler.submit(&stream, id.ordinal, batch).await,
         }
     }
 
-    async fn await_trust(&self, epoch: u64) -> bool {
-        let mut job_updates = self.context.job_update.clone();
-        let news = job_updates.wait_for(|it| it.view.trusted == epoch || it.view.epoch > epoch);
-        matches!(timeout(SUBMIT_WAIT, news).await, Ok(Ok(latest)) if latest.view.trusted == epoch)
+    async fn prepare_close(&self, epoch: u64, source: SourceId, digests: BatchDigests) -> Response {
+        match self.stream_handler(epoch, source).await {
+            Ok((handler, stream)) if handler.replicator.epoch == epoch => handler.prepare_close(&stream, digests).await,
+            Ok(_) => Response::Later("the epoch is over".to_owned()),
+            Err(answer) => answer,
+        }
     }
 
-    async fn hold_copy(&self, stamp: Stamp, batch: Bytes, durability: Durability) -> Response {
-        let Ok(batch) = Batch::decode(batch) else {
-            return Response::Later("a copy was damaged on its way".to_owned());
+    /// Stores a replica for a fellow member of the present team.
+    async fn store_replica(&self, epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability) -> Response {
+        let Some(batch) = Batch::decode(batch).ok().filter(|batch| batch.digest() == version.digest) else {
+            return Response::Later("a replica was damaged on its way".to_owned());
         };
-        self.keep(stamp.epoch, |limit| self.context.store.take(stamp, batch, durability, limit)).await
-    }
-
-    async fn witness(&self, pledge: Pledge) -> Response {
-        self.keep(pledge.epoch, |limit| self.context.store.write(move |store| store.pledge(pledge), true, limit)).await
-    }
-
-    /// Writes for a fellow member. The store's fence is not enough, since that of a new process may be behind.
-    async fn keep<F: Future<Output = io::Result<bool>>>(
-        &self,
-        epoch: u64,
-        write: impl FnOnce(Duration) -> F,
-    ) -> Response {
+        // The store's fence is not enough, since that of a new process may be behind.
         let (is_member, limit) = {
             let heard = self.context.job_update.borrow();
             (heard.admitted && heard.view.epoch == epoch, heard.view.disk_timeout())
         };
-        match if is_member { write(limit).await } else { Ok(false) } {
+        let put = move |store: &Store| store.put(epoch, version, false, &batch);
+        match if is_member { self.context.store.write(put, durability, limit).await } else { Ok(false) } {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {
-                // The sender accuses the link, and of its two ends the leader could pick the wrong one.
+                // The sender blames the link, and of its two ends the leader could pick the wrong one.
                 if let Some(handler) =
                     self.context.submit_handler.borrow().as_ref().filter(|handler| handler.replicator.epoch == epoch)
                 {

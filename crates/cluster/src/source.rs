@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::{Batch, Input, InputError, Lane};
+use thresh_reads::{Input, InputError, Lane};
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -33,19 +33,48 @@ impl BatchId {
     }
 }
 
-/// Says what a stream's batch name stands for. Of two that differ, the earlier was never acknowledged.
+/// One of the contents that have been saved under a batch's name. Nearly every name has just one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pledge {
+pub(crate) struct BatchVersion {
     pub id: BatchId,
-    pub epoch: u64,
     pub digest: u64,
-    /// Whether the stream ends with this batch.
-    pub is_last: bool,
+    /// The epoch in which it was first saved.
+    pub epoch: u64,
+    /// Whether it was saved while absent nodes may have held another version. If so, it keeps no other version out.
+    pub is_provisional: bool,
 }
 
-impl Pledge {
-    pub fn of(id: BatchId, epoch: u64, batch: &Batch) -> Self {
-        Self { id, epoch, digest: batch.digest(), is_last: batch.is_last() }
+/// The digest of each batch of a stream, in order. A client closes its stream with this list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchDigests(Vec<u64>);
+
+impl BatchDigests {
+    /// Records the digest of one batch. Batches may come in any order, but all must come in the end.
+    pub fn insert(&mut self, ordinal: u64, digest: u64) {
+        self.0.resize(self.0.len().max(ordinal as usize + 1), 0);
+        self.0[ordinal as usize] = digest;
+    }
+
+    /// The number of batches.
+    pub fn batches(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    /// The short form of this list, which is all that the leader keeps.
+    pub fn checksum(&self) -> SourceChecksum {
+        let mut checksum = SourceChecksum::default();
+        self.0.iter().zip(0..).for_each(|(&digest, ordinal)| checksum.add(ordinal, digest));
+        checksum
+    }
+
+    pub(crate) fn get(&self, ordinal: u64) -> Option<u64> {
+        self.0.get(ordinal as usize).copied()
+    }
+}
+
+impl FromIterator<u64> for BatchDigests {
+    fn from_iter<I: IntoIterator<Item = u64>>(digests: I) -> Self {
+        Self(digests.into_iter().collect())
     }
 }
 
@@ -55,7 +84,7 @@ pub(crate) fn hash_of(value: &impl Serialize) -> u64 {
 }
 
 /// The number and digest of a source's batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SourceChecksum {
     /// The number of batches.
     pub batches: u64,

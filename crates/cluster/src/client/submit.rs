@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thresh_reads::Batch;
 
-use super::{Client, ClientError, PROMPT};
+use super::{Client, ClientError};
 use crate::protocol::{Request, Response, primary};
-use crate::source::{BatchId, Source, SourceChecksum};
+use crate::source::{BatchDigests, BatchId, Source};
 
 /// The first limit on saving a batch, which waits for two disks.
 const SAVING: Duration = Duration::from_secs(4);
@@ -68,16 +68,25 @@ impl Submission<'_> {
     }
 
     /// Says that the stream consists of these batches, all of which have been saved.
-    pub async fn close(&self, checksum: SourceChecksum) -> Result<(), ClientError> {
-        let (client, source) = (self.client, &self.source);
-        let members = client.job_update(None).await?.view.members(client.nodes);
-        let request = Request::Reach(source.id);
-        // The job would find this out too, but only after the stream had been closed for good.
-        let answers = join_all(members.iter().map(|&node| client.caller.call_within(PROMPT, node, &request))).await;
-        if answers.iter().any(|answer| matches!(answer, Ok(Response::Reach(reach)) if *reach > checksum.batches)) {
-            let complaint = format!("more has been saved of {source} than the {} batches given now", checksum.batches);
-            return Err(ClientError::Refused(format!("{complaint}; submit the whole stream, from its start")));
+    ///
+    /// Every member of the team first checks the list and syncs it. The leader then closes the stream for good.
+    pub async fn close(&self, digests: &BatchDigests) -> Result<(), ClientError> {
+        let (client, source) = (self.client, self.source.id);
+        let (mut attempts, mut job_update) = (client.attempts(), client.job_update(None).await?);
+        loop {
+            let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
+            let ask = |node| client.bulk.call_within(attempts.limit(SAVING), node, &request);
+            let answers = join_all(job_update.view.members(client.nodes).into_iter().map(ask)).await;
+            let setbacks = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
+            let setback = setbacks.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_))));
+            // A job whose stream is closed already may end at any moment, and need not get the list again.
+            let mut sources = job_update.sources.iter().flat_map(|sources| sources.iter());
+            let is_closed = sources.any(|it| it.id == source && it.closed.is_some());
+            match setback.filter(|_| !is_closed) {
+                Some(setback) => attempts.after(setback).await?,
+                None => return client.tell(&Request::Close { source, checksum: digests.checksum() }).await,
+            }
+            job_update = client.job_update(Some(&job_update)).await?;
         }
-        client.tell(&Request::Close { source: source.id, checksum }).await
     }
 }

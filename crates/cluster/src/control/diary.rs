@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::platform::Disk;
+use crate::protocol::Durability;
 use crate::protocol::messages::{JobUpdate, Recollection};
 use crate::source::Source;
 use crate::store::Store;
@@ -53,10 +54,10 @@ impl Diary {
                 continue;
             }
             // An epoch matters once it has acknowledged a batch, and the sync of that takes the page along.
-            let needs_sync = latest.closed != written.closed;
+            let durability = if latest.closed == written.closed { Durability::Write } else { Durability::Sync };
             let (page, note) = (pages.next().expect("they go round"), (job, latest.clone()));
             let write = move |store: &Store| store.write_note(page, &note).map(|()| true);
-            if self.store.write(write, needs_sync, view.disk_timeout()).await.is_ok() {
+            if self.store.write(write, durability, view.disk_timeout()).await.is_ok() {
                 written = latest;
             }
         }

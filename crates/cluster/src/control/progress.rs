@@ -14,7 +14,7 @@ use crate::protocol::messages::{Phase, Report, State};
 const POSITIONS_PER_STAGE: u32 = 256;
 
 pub(crate) struct Progress {
-    /// Only a change of state, or a request for trust, wakes the watchers.
+    /// Only a change of state wakes the watchers.
     report: watch::Sender<Report>,
     is_program_running: AtomicBool,
     gauges: Arc<Gauges>,
@@ -85,10 +85,6 @@ impl Reporter {
         self.progress.observer.advance();
     }
 
-    pub fn ask_for_trust(&self) {
-        self.update(|report| report.asks_for_trust = true);
-    }
-
     pub fn all_saved(&self) {
         self.update(|report| report.saved = true);
     }
@@ -112,11 +108,11 @@ impl Reporter {
 
     fn update(&self, change: impl FnOnce(&mut Report)) {
         self.progress.report.send_if_modified(|report| {
-            let (state, had_asked) = (report.state.clone(), report.asks_for_trust);
+            let state = report.state.clone();
             if report.epoch == self.epoch {
                 change(report);
             }
-            report.state != state || report.asks_for_trust != had_asked
+            report.state != state
         });
     }
 }

@@ -1,4 +1,6 @@
-//! How the program saves batches: second copies travel in the background, within a bound.
+//! Saves the batches that this member reads from files, and restores replicas that have been lost.
+//!
+//! Second replicas are sent in the background, so that reading goes on meanwhile. The bytes on their way are bounded.
 
 use std::sync::Arc;
 
@@ -8,64 +10,61 @@ use tokio::sync::Semaphore;
 
 use super::context::EpochContext;
 use crate::protocol::Durability;
-use crate::source::BatchId;
-use crate::store::Stamp;
+use crate::source::{BatchId, BatchVersion};
 
-const BYTES_PER_THREAD: usize = 3 << 20;
-/// Small batches are bounded in number as well.
+const IN_FLIGHT_BYTES_PER_THREAD: usize = 3 << 20;
+/// However small the batches are, no more than this many are on their way at once.
 const MOST_IN_FLIGHT: usize = 64;
 
-/// Second copies on their way from this member.
 pub(super) struct BatchWriter<'a> {
     context: &'a EpochContext,
-    room: Arc<Semaphore>,
-    bytes: usize,
+    /// It has a permit for each byte that may still be sent before an earlier batch has arrived.
+    window: Arc<Semaphore>,
+    window_bytes: usize,
 }
 
 impl<'a> BatchWriter<'a> {
     pub fn new(context: &'a EpochContext) -> Self {
-        let bytes = (BYTES_PER_THREAD * context.team.threads()).min(context.config().send_budget);
-        Self { context, room: Arc::new(Semaphore::new(bytes)), bytes }
+        let window_bytes = (IN_FLIGHT_BYTES_PER_THREAD * context.team.threads()).min(context.config().send_budget);
+        Self { context, window: Arc::new(Semaphore::new(window_bytes)), window_bytes }
     }
 
-    /// Makes a second copy of batches that this member holds. Those that cannot be made again are synced at once.
-    pub fn restore(context: &'a EpochContext, batches: &[BatchId]) -> Result<()> {
-        let (copies, sources) = (Self::new(context), context.node.sources());
-        context.reporter.expect(batches.len());
-        context.team.map(batches.to_vec(), |id| {
-            let is_irreplaceable = sources.iter().any(|source| source.id == id.source && source.is_stream());
-            copies.send(
-                id,
-                context.node.store.get(id)?,
-                if is_irreplaceable { Durability::Sync } else { Durability::Write },
-            )
+    /// Sends a second replica of batches that this member holds. A stream cannot be read again, so its are synced.
+    pub fn restore(context: &'a EpochContext, versions: &[BatchVersion]) -> Result<()> {
+        let (writer, sources) = (Self::new(context), context.node.sources());
+        context.reporter.expect(versions.len());
+        context.team.map(versions.to_vec(), |version| {
+            let is_streamed = sources.iter().any(|source| source.id == version.id.source && source.is_stream());
+            let durability = if is_streamed { Durability::Sync } else { Durability::Write };
+            writer.replicate(version, context.node.store.get_version(version)?, durability)
         })?;
-        copies.finish()
+        writer.finish()
     }
 
-    /// Writes the first copy here, and sends the second.
+    /// Writes the first replica here, and sends the second. Neither is synced yet.
     pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
-        self.send(id, batch.clone(), Durability::Write)?;
-        let is_in_time =
-            self.context.node.store.put(Stamp { id, epoch: self.context.view.epoch, first: true }, &batch)?;
+        let epoch = self.context.view.epoch;
+        let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false };
+        self.replicate(version, batch.clone(), Durability::Write)?;
+        let is_in_time = self.context.node.store.put(epoch, version, true, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }
 
-    fn send(&self, id: BatchId, batch: Batch, durability: Durability) -> Result<()> {
-        let bytes = batch.bytes().len().clamp(self.bytes / MOST_IN_FLIGHT, self.bytes);
-        let claim = self.context.team.wait(self.room.clone().acquire_many_owned(bytes as u32))?;
+    fn replicate(&self, version: BatchVersion, batch: Batch, durability: Durability) -> Result<()> {
+        let bytes = batch.bytes().len().clamp(self.window_bytes / MOST_IN_FLIGHT, self.window_bytes);
+        let permits = self.context.team.wait(self.window.clone().acquire_many_owned(bytes as u32))?;
         let (replicator, interrupter) = (self.context.replicator.clone(), self.context.team.interrupter());
         self.context.team.spawn(async move {
-            replicator.copy(id, &batch, durability).await.unwrap_or_else(|cause| interrupter.interrupt(cause));
-            drop(claim);
+            replicator.replicate(version, &batch, durability).await.unwrap_or_else(|it| interrupter.interrupt(it));
+            drop(permits);
         });
         self.context.reporter.advance();
         Ok(())
     }
 
-    /// Waits until all have arrived.
+    /// Waits until every second replica has arrived.
     pub fn finish(self) -> Result<()> {
-        drop(self.context.team.wait(self.room.acquire_many(self.bytes as u32))?);
+        drop(self.context.team.wait(self.window.acquire_many(self.window_bytes as u32))?);
         self.context.team.check()
     }
 }

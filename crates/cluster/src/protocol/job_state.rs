@@ -21,8 +21,6 @@ pub struct JobState {
     /// What each node named when it first joined. If all name the same, that is under node 0.
     pub(crate) declarations: BTreeMap<usize, Vec<SourceId>>,
     pub(crate) view: ViewRecord,
-    /// The latest epoch whose team was allowed to acknowledge batches, or 0.
-    pub(crate) trusted: u64,
     pub(crate) faults: Vec<Fault>,
     /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
     pub(crate) is_stopping: bool,
@@ -67,10 +65,6 @@ pub enum Command {
     Close(SourceId, SourceChecksum),
     /// Starts an epoch, because of these faults.
     Regroup(ViewRecord, Vec<Fault>),
-    /// Lets the team of this epoch acknowledge batches, unless another has followed it.
-    Trust(u64),
-    /// Records that this earlier team was allowed to, which old disks had undone.
-    RecallTrust(u64),
     /// Has a job that serves lookups confirm its contigs and end.
     Stop,
     /// Ends the run of these incarnations.
@@ -98,9 +92,7 @@ impl thresh_council::Ledger for JobState {
                 self.faults.extend(faults);
                 self.faults.drain(..self.faults.len().saturating_sub(MOST_FAULTS));
             }
-            Command::Trust(epoch) if epoch == self.view.epoch => self.trusted = epoch,
-            Command::RecallTrust(epoch) if epoch < self.view.epoch => self.trusted = self.trusted.max(epoch),
-            Command::Regroup(..) | Command::Trust(_) | Command::RecallTrust(_) => {}
+            Command::Regroup(..) => {}
             Command::End(outcome, incarnations) => drop(self.outcome.get_or_insert((outcome, incarnations))),
             Command::Stop => self.is_stopping = true,
             Command::Restart => {

@@ -40,7 +40,6 @@ pub(crate) struct Hello {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Recollection {
     pub epoch: u64,
-    pub trusted: u64,
     pub closed: BTreeMap<SourceId, SourceChecksum>,
 }
 
@@ -48,11 +47,11 @@ impl Recollection {
     pub fn of(job_update: &JobUpdate) -> Self {
         let sources = job_update.sources.iter().flat_map(|sources| sources.iter());
         let closed = sources.filter_map(|source| Some((source.id, source.closed?))).collect();
-        Self { epoch: job_update.view.epoch, trusted: job_update.view.trusted, closed }
+        Self { epoch: job_update.view.epoch, closed }
     }
 
     pub fn merge(&mut self, other: &Self) {
-        (self.epoch, self.trusted) = (self.epoch.max(other.epoch), self.trusted.max(other.trusted));
+        self.epoch = self.epoch.max(other.epoch);
         self.closed.extend(&other.closed);
     }
 }
@@ -90,8 +89,6 @@ pub(crate) struct Report {
     pub total: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
-    /// Whether its team has done what it must before it acknowledges batches.
-    pub asks_for_trust: bool,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
@@ -143,8 +140,6 @@ pub(crate) struct View {
     pub absent: Vec<usize>,
     pub link_timeout: Duration,
     pub spans_hosts: bool,
-    /// The latest epoch whose team was allowed to acknowledge batches, or 0. It may come to be this one.
-    pub trusted: u64,
 }
 
 impl View {

@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
 use self::status::Status;
-use crate::source::{BatchId, Pledge, SourceChecksum, SourceId, hash_of};
+use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
 pub(crate) type ScanId = (u64, u64);
 
-/// The rank that registers a batch, in a team of `size`.
+/// The rank that takes a batch from clients, and knows all versions under its name, in a team of `size`.
 pub(crate) fn primary(id: BatchId, size: usize) -> usize {
     (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
 }
@@ -35,13 +35,11 @@ pub(crate) enum Purpose {
     },
 }
 
-/// What a node does with a copy before it answers. Each includes the one before.
+/// What a node does with a replica before it answers: it only writes it, or it also syncs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Durability {
     Write,
     Sync,
-    /// It becomes a witness too.
-    Pledge,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,12 +62,10 @@ pub(crate) enum Request {
     Stop,
     /// To a batch's primary in that epoch: save it.
     Submit { epoch: u64, id: BatchId, batch: Bytes },
-    /// To any node: one more than the last ordinal that it knows of in a stream.
-    Reach(SourceId),
-    /// To any node: hold the second copy of a batch.
-    Copy { epoch: u64, id: BatchId, batch: Bytes, durability: Durability },
-    /// To a member of the pledge's epoch: sync it.
-    Witness(Pledge),
+    /// To every member of that epoch, before `Close`: check this list against the saved batches, and sync it.
+    PrepareClose { epoch: u64, source: SourceId, digests: BatchDigests },
+    /// To a member of that epoch: store the second replica of a batch.
+    Replicate { epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability },
     /// To a batch's scanner: leave it to the member of this rank.
     Steal { scan: ScanId, batch: usize, rank: usize },
     /// To any node: who owns which k-mers.
@@ -92,7 +88,6 @@ pub(crate) enum Response {
     JobUpdate(JobUpdate),
     Council(Bytes),
     Status(Box<Status>),
-    Reach(u64),
     Directory(Directory),
     Counts(Vec<u64>),
 }

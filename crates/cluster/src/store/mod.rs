@@ -1,164 +1,210 @@
-//! The batches that a node holds, and how a batch comes to be on two nodes. A streamed batch also has a
-//! [`Pledge`], which is on three.
+//! The read batches that a node keeps on its disk.
+//!
+//! A batch is named by its source and its ordinal, and is saved on two nodes. Each saved copy is a replica. Clients
+//! can send different reads under one name, so a name may have several versions, which their digests tell apart.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | [`submit`] | Takes batches from clients, and decides which versions to refuse |
+//! | [`replicator`] | Sends the second replica to another node |
+//! | `segment` | The format of the files |
 //!
 //! # Invariants
 //!
-//! - What a store lists was written whole, and checked out when last read. A copy that fails its check is
-//!   forgotten, so the next roll call finds one copy and makes another. Damage seldom comes alone, and each discovery
-//!   costs an epoch, so the first has the whole store checked.
-//! - Once it is fenced at an epoch, a store takes nothing from an earlier one. So whatever is acknowledged in one
-//!   epoch is in the holdings with which both of its holders begin the next, and likewise for its witnesses.
-//! - After a failed sync, nothing is known of what is on the disk, and the store takes no more.
+//! - Nothing on the disk is ever overwritten or deleted while the job runs. So no fault, and no disagreement between
+//!   two leaders, can make one version of a batch destroy another.
+//! - A client closes a stream with the list of its batches' digests. From then on the store shows only those versions.
+//! - Every replica that the store lists passed its checksum when it was last read. One that fails is dropped from the
+//!   list, so that the team finds a single replica in its next epoch and makes another.
+//! - Once the store is fenced at an epoch, it takes no batch that is sent in an earlier one. So whatever is
+//!   acknowledged in one epoch is in the lists with which both of its holders begin the next.
+//! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
-mod pledges;
+mod notes;
 pub mod replicator;
 mod segment;
 pub mod submit;
-pub mod witnesses;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-pub(crate) use segment::Stamp;
 use thresh_reads::{Batch, Summary};
 use tokio::time::{Instant, timeout_at};
 
 use self::segment::Record;
 use crate::platform::{File, Platform};
 use crate::protocol::Durability;
-use crate::source::{BatchId, Pledge, SourceId};
+use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
 
-/// What is known of a copy without reading it.
+/// What is known of a replica without reading it.
 #[derive(Clone)]
 pub(crate) struct Replica {
-    pub stamp: Stamp,
-    pub digest: u64,
+    pub version: BatchVersion,
+    /// Whether this node read the batch or got it from a client. If not, another node sent it here as the second copy.
+    pub is_first: bool,
+    /// Whether the source ends with this batch.
     pub is_last: bool,
     pub summary: Arc<Summary>,
     file: Arc<dyn File>,
     offset: u64,
 }
 
+/// The name of a batch and the digest of one of its versions.
+type Key = (BatchId, u64);
+
 impl Replica {
-    fn new(stamp: Stamp, batch: &Batch, file: Arc<dyn File>, offset: u64) -> Self {
-        Self { stamp, digest: batch.digest(), is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
+    fn new(version: BatchVersion, is_first: bool, batch: &Batch, (file, offset): (Arc<dyn File>, u64)) -> Self {
+        Self { version, is_first, is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
+    }
+
+    fn key(&self) -> Key {
+        (self.version.id, self.version.digest)
     }
 
     fn read(&self) -> io::Result<Batch> {
         match segment::read(&*self.file, self.offset)? {
-            Record::Copy(stamp, batch) if stamp.id == self.stamp.id && batch.digest() == self.digest => Ok(batch),
-            _ => Err(io::Error::new(ErrorKind::InvalidData, "another is in its place")),
+            Record::Replica { version, batch, .. } if version == self.version => Ok(batch),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "another record is in its place")),
         }
     }
 }
 
+/// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+}
+
+/// One node's saved batches. Its methods block on the disk, unless they are `async` or only look at the lists.
 pub(crate) struct Store {
     platform: Platform,
     incarnation: u64,
     state: Mutex<State>,
     /// The kernel reports a failed write-back to one sync only, so syncs take turns.
     syncing: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
-    held: BTreeMap<BatchId, Replica>,
-    pledges: BTreeMap<BatchId, Pledge>,
+    replicas: BTreeMap<Key, Replica>,
+    /// Replicas that could not be read for a reason that may pass. They are listed again once they can be.
+    unreadable: Vec<Replica>,
+    /// The lists with which clients have asked to close streams. The job's state says which of them counts.
+    digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
+    /// For each closed stream, the list that counts.
+    selected: BTreeMap<SourceId, Arc<BatchDigests>>,
     /// The earliest epoch that is not over.
     fence: u64,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
-    idle: Vec<(Arc<dyn File>, u64)>,
+    idle_segments: Vec<(Arc<dyn File>, u64)>,
     segments_made: usize,
     unsynced: Vec<Arc<dyn File>>,
+    /// Whether the folder has a new file, whose name needs a sync of its own.
     has_unsynced_names: bool,
     syncing_since: Option<Instant>,
-    failure: Option<String>,
+    sync_failure: Option<String>,
 }
 
 impl Store {
-    /// Takes in whatever is sound in the node's folder. It blocks.
+    /// Lists every sound record in the node's folder.
     pub fn open(platform: Platform, incarnation: u64) -> io::Result<Self> {
-        let (mut state, mut copies) = (State::default(), Vec::new());
+        let mut state = State::default();
         let mut names = platform.disk.list()?;
         names.sort();
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
-            let take_in = |offset, record| match record {
-                Record::Copy(stamp, batch) => copies.push(Replica::new(stamp, &batch, file.clone(), offset)),
-                Record::Pledge(pledge) => state.learn(pledge),
+            let list = |offset, record| match record {
+                Record::Replica { version, is_first, batch } => {
+                    state.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
+                }
+                Record::Digests(source, digests) => {
+                    state.digest_lists.insert((source, digests.checksum()), Arc::new(digests));
+                }
             };
-            if let Err(error) = segment::scan(&*file, take_in) {
+            if let Err(error) = segment::scan(&*file, list) {
                 tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
             }
-            // The process that wrote it may have died before it synced.
+            // The process that wrote the file may have died before it synced.
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
-        // Of several under one name, the pledged one counts, or else the latest.
-        let is_pledged = |held: &Replica| state.pledges.get(&held.stamp.id).is_some_and(|it| it.digest == held.digest);
-        copies.sort_by_key(|held| (is_pledged(held), held.stamp.epoch));
-        state.held.extend(copies.into_iter().map(|held| (held.stamp.id, held)));
-        Ok(Self {
-            platform,
-            incarnation,
-            state: Mutex::new(state),
-            syncing: Arc::default(),
-            scrubbing: Mutex::default(),
-        })
+        let (syncing, scrubbing) = Default::default();
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing })
     }
 
-    /// Refuses from now on whatever is of an earlier epoch.
+    /// Refuses from now on every batch that is sent in an earlier epoch.
     pub fn fence(&self, epoch: u64) {
         let mut state = self.state.lock();
         state.fence = state.fence.max(epoch);
     }
 
-    /// The copies held of a source, in order.
+    /// The replicas of a source's batches, by ascending ordinal.
     pub fn replicas(&self, source: SourceId) -> Vec<Replica> {
-        self.state.lock().held.range(BatchId::all_of(source)).map(|(_, held)| held.clone()).collect()
+        let first = BatchId { source, ordinal: 0 };
+        self.state.lock().visible(first..=BatchId { source, ordinal: u64::MAX }).cloned().collect()
     }
 
-    /// Writes a copy, unless a sound one is already here, and does not sync it. It blocks.
+    /// Writes a replica, unless a sound one is already here, and does not sync it.
     ///
-    /// Gives `false` if the copy's epoch is over.
-    pub fn put(&self, stamp: Stamp, batch: &Batch) -> io::Result<bool> {
-        let is_held = |state: &State| state.held.get(&stamp.id).is_some_and(|held| held.digest == batch.digest());
-        // A copy that is damaged is forgotten by reading it, and then written afresh.
-        if is_held(&self.state.lock()) {
-            let _ = self.get(stamp.id);
-        }
+    /// Returns `false` if `epoch`, in which the batch was sent, is over.
+    pub fn put(&self, epoch: u64, version: BatchVersion, is_first: bool, batch: &Batch) -> io::Result<bool> {
+        let key = (version.id, version.digest);
+        // Reading a damaged replica drops it from the list, so that it is written afresh.
+        let is_here = self.get_version(version).is_ok();
         {
             let state = self.state.lock();
-            state.check()?;
-            if stamp.epoch < state.fence || is_held(&state) {
-                return Ok(stamp.epoch >= state.fence);
+            state.check_syncs()?;
+            if epoch < state.fence || is_here {
+                return Ok(epoch >= state.fence);
             }
         }
-        let (file, offset) = self.append(|file, offset| segment::write_copy(file, offset, stamp, batch))?;
-        let held = Replica::new(stamp, batch, file, offset);
+        let place = self.append(|file, offset| segment::write_replica(file, offset, version, is_first, batch))?;
+        let replica = Replica::new(version, is_first, batch, place);
 
         let mut state = self.state.lock();
-        let is_in_time = stamp.epoch >= state.fence;
-        if is_in_time && !is_held(&state) {
-            state.held.insert(stamp.id, held);
+        let is_in_time = epoch >= state.fence;
+        if is_in_time {
+            state.unreadable.retain(|other| other.key() != key);
+            state.list(replica);
         }
         Ok(is_in_time)
     }
 
-    /// Lets `write` add a record at the end of a segment, and gives where the record begins.
+    /// Writes the list with which a client wants to close a stream, unless it is already here, and does not sync it.
+    pub fn put_digests(&self, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<()> {
+        let key = (source, digests.checksum());
+        if !self.state.lock().digest_lists.contains_key(&key) {
+            self.append(|file, offset| segment::write_digests(file, offset, source, &digests))?;
+            self.state.lock().digest_lists.insert(key, digests);
+        }
+        Ok(())
+    }
+
+    /// If the stream is closed and its list of digests is here, hides all other versions and returns that list.
+    pub fn select_versions(&self, stream: &Source) -> Option<Arc<BatchDigests>> {
+        let mut state = self.state.lock();
+        let digests = state.digest_lists.get(&(stream.id, stream.closed?))?.clone();
+        state.selected.insert(stream.id, digests.clone());
+        Some(digests)
+    }
+
+    /// Lets `write` add a record at the end of a segment, and returns the file and offset at which the record begins.
     fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
-        let idle = self.state.lock().idle.pop();
+        let idle = self.state.lock().idle_segments.pop();
         let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
         let written = write(&*file, offset);
 
         let mut state = self.state.lock();
-        state.idle.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
+        state.idle_segments.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
         written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
         state.note_unsynced(&file);
         Ok((file, offset))
@@ -175,27 +221,58 @@ impl Store {
         Ok((file, 0))
     }
 
-    /// Reads a copy and checks it. It blocks.
+    /// Reads a batch of a complete source, which has one version under each name, and verifies its checksum.
     pub fn get(&self, id: BatchId) -> io::Result<Batch> {
-        let held =
-            self.state.lock().held.get(&id).cloned().ok_or_else(|| io::Error::other("a saved batch has gone"))?;
-        held.read().map_err(|error| {
-            self.forget(id);
-            self.scrub();
-            io::Error::new(error.kind(), format!("a saved copy of batch {} is lost: {error}", id.ordinal))
+        let mut versions: Vec<Replica> = self.state.lock().visible(id..=id).cloned().collect();
+        if versions.len() > 1 {
+            return Err(io::Error::other(format!("another version of batch {} has arrived", id.ordinal)));
+        }
+        self.read(versions.pop())
+    }
+
+    /// Reads one version of a batch, and verifies its checksum.
+    pub fn get_version(&self, version: BatchVersion) -> io::Result<Batch> {
+        let replica = self.state.lock().replicas.get(&(version.id, version.digest)).cloned();
+        self.read(replica)
+    }
+
+    fn read(&self, replica: Option<Replica>) -> io::Result<Batch> {
+        let replica = replica.ok_or_else(|| io::Error::other("a saved batch has gone"))?;
+        replica.read().map_err(|error| {
+            let ordinal = replica.version.id.ordinal;
+            self.forget(replica.version);
+            if is_damage(&error) {
+                self.scrub();
+            } else {
+                self.state.lock().unreadable.push(replica);
+            }
+            io::Error::new(error.kind(), format!("cannot read the saved copy of batch {ordinal}: {error}"))
         })
     }
 
-    /// Forgets every copy that is damaged for certain. One that merely cannot be read just now is kept.
+    /// Drops every damaged replica from the list. Damage seldom comes alone, and each discovery costs an epoch.
     fn scrub(&self) {
         let Some(_alone) = self.scrubbing.try_lock() else { return };
-        let all: Vec<Replica> = self.state.lock().held.values().cloned().collect();
-        let is_damage = |error: io::Error| matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
-        all.iter().filter(|held| held.read().is_err_and(is_damage)).for_each(|held| self.forget(held.stamp.id));
+        let all: Vec<Replica> = self.state.lock().replicas.values().cloned().collect();
+        let damaged = all.iter().filter(|replica| replica.read().is_err_and(|error| is_damage(&error)));
+        damaged.for_each(|replica| self.forget(replica.version));
     }
 
-    pub fn forget(&self, id: BatchId) {
-        self.state.lock().held.remove(&id);
+    /// Tries again to read the replicas that could not be read, and lists those that now can be.
+    pub fn retry_unreadable(&self) {
+        let unreadable = std::mem::take(&mut self.state.lock().unreadable);
+        for replica in unreadable {
+            match replica.read() {
+                Ok(_) => self.state.lock().list(replica),
+                Err(error) if is_damage(&error) => {}
+                Err(_) => self.state.lock().unreadable.push(replica),
+            }
+        }
+    }
+
+    /// Drops a replica from the list. It stays on the disk.
+    pub fn forget(&self, version: BatchVersion) {
+        self.state.lock().replicas.remove(&(version.id, version.digest));
     }
 
     /// Makes durable all that was put before the call. Callers that come together share one sync.
@@ -208,67 +285,69 @@ impl Store {
                 let mut state = store.state.lock();
                 (std::mem::take(&mut state.unsynced), std::mem::take(&mut state.has_unsynced_names))
             };
-            // Linux goes on serving writes that it has given up, which the next process would take to be saved.
+            // After a failed sync Linux still serves the lost writes from its cache, and the next process would take
+            // them to be saved.
             let synced = files.iter().try_for_each(|file| file.sync().inspect_err(|_| file.uncache()));
             let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
             let mut state = store.state.lock();
             state.syncing_since = None;
-            state.failure = state.failure.take().or(synced.err().map(|error| error.to_string()));
-            state.check()
+            state.sync_failure = state.sync_failure.take().or(synced.err().map(|error| error.to_string()));
+            state.check_syncs()
         };
         self.platform.scheduler.offload(sync).await
     }
 
-    /// For how long the sync that is under way has been.
+    /// For how long the present sync has been running, or zero if there is none.
     pub fn sync_age(&self) -> Duration {
         self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// [`Store::put`] without blocking, followed by a pledge and a sync as far as `care` asks for them.
-    pub async fn take(
-        self: &Arc<Self>,
-        stamp: Stamp,
-        batch: Batch,
-        durability: Durability,
-        limit: Duration,
-    ) -> io::Result<bool> {
-        let pledge = (durability == Durability::Pledge).then(|| Pledge::of(stamp.id, stamp.epoch, &batch));
-        let write =
-            move |store: &Store| Ok(store.put(stamp, &batch)? && pledge.map_or(Ok(true), |it| store.pledge(it))?);
-        self.write(write, durability != Durability::Write, limit).await
-    }
-
-    /// Runs `write`, which blocks and gives whether it was in time, and then syncs if asked to.
+    /// Runs `write` on a thread that may block, and then syncs if `durability` asks for it. `write` returns `false` if
+    /// it came too late for its epoch, and so does this.
     ///
-    /// A disk may hang instead of failing. If a sync is under way, `limit` runs from its start, so that callers do not
-    /// each wait out the same hang.
+    /// A disk may hang instead of failing, so there is a time limit. If a sync is already running, the limit counts from
+    /// its start, so that callers do not each wait out the same hang.
     pub async fn write(
         self: &Arc<Self>,
         write: impl FnOnce(&Store) -> io::Result<bool> + Send + 'static,
-        sync: bool,
+        durability: Durability,
         limit: Duration,
     ) -> io::Result<bool> {
+        let sync = durability == Durability::Sync;
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
-        let taken = async {
+        let written = async {
             let is_in_time = self.platform.scheduler.offload(move || write(&store)).await?;
             if is_in_time && sync {
                 self.sync().await?;
             }
             Ok(is_in_time)
         };
-        timeout_at(deadline, taken).await.map_err(hung)?
+        timeout_at(deadline, written).await.map_err(hung)?
     }
 }
 
 impl State {
+    fn list(&mut self, replica: Replica) {
+        self.replicas.entry(replica.key()).or_insert(replica);
+    }
+
+    /// The replicas under these names of one source, without the versions that its closing has ruled out.
+    fn visible(&self, names: RangeInclusive<BatchId>) -> impl Iterator<Item = &Replica> {
+        let selected = self.selected.get(&names.start().source);
+        let all = self.replicas.range((*names.start(), 0)..=(*names.end(), u64::MAX));
+        all.filter(move |&(&(id, digest), _)| selected.is_none_or(|digests| digests.get(id.ordinal) == Some(digest)))
+            .map(|(_, replica)| replica)
+    }
+
     fn note_unsynced(&mut self, file: &Arc<dyn File>) {
         if !self.unsynced.iter().any(|known| Arc::ptr_eq(known, file)) {
             self.unsynced.push(file.clone());
         }
     }
 
-    fn check(&self) -> io::Result<()> {
-        self.failure.as_ref().map_or(Ok(()), |cause| Err(io::Error::other(format!("its disk failed to sync: {cause}"))))
+    fn check_syncs(&self) -> io::Result<()> {
+        let failure = self.sync_failure.as_ref();
+        failure.map_or(Ok(()), |cause| Err(io::Error::other(format!("its disk failed to sync: {cause}"))))
     }
 }

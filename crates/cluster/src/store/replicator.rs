@@ -1,36 +1,38 @@
-//! Chooses the members that get a node's second copies and pledges, and sends those.
+//! Chooses the members that hold this node's second replicas, and sends those replicas.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
-use super::witnesses::Seating;
 use crate::config::Location;
 use crate::protocol::{Durability, Request, Response};
 use crate::rpc::RpcClient;
-use crate::source::{BatchId, Pledge, SourceId};
+use crate::source::{BatchVersion, SourceId};
 
 /// More partners share a lost node's work more widely, but make it likelier that two lost nodes share a batch.
 const MOST_PARTNERS: usize = 16;
 
-/// The ranks that hold second copies for `rank`: as far from it as any are, and chosen so that all hold about as many.
+/// The partners of `rank`, which are the ranks that hold its second replicas.
+///
+/// They are in another rack if the team has one, or else on another host if it has one. They are chosen so that every
+/// rank is the partner of about as many others.
 pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     let others = || (rank + 1..locations.len()).chain(0..rank);
     let distance = |other: usize| locations[rank].distance(&locations[other]);
     let farthest = others().map(distance).max();
     let far: Vec<usize> = others().filter(|&other| Some(distance(other)) == farthest).collect();
-    // Ranks that are near each other have the same far ones, so each begins at another of those.
+    // Ranks that are near each other have the same far ranks, so each of them starts at a different one.
     let among_near = (0..rank).filter(|&other| Some(distance(other)) != farthest).count();
     let count = far.len().min(MOST_PARTNERS);
     (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
 }
 
-/// Each source goes round the partners by itself, so it is spread evenly however its batches alternate with others.
+/// Counts whose turn it is among the partners. Each source has a counter of its own, so that it is spread evenly
+/// however its batches alternate with those of other sources.
 #[derive(Default)]
 pub(crate) struct Turns(Mutex<BTreeMap<SourceId, usize>>);
 
@@ -43,10 +45,10 @@ impl Turns {
     }
 }
 
-/// Sends the second copies of one epoch, over connections of its own.
+/// Sends the second replicas of one epoch.
 ///
-/// Beats and the council must not queue behind batches. Nor may a connection outlast its epoch: an idle one to a host
-/// that has lost power looks sound, and its failure would be held against that host's next process.
+/// It has connections of its own, so that heartbeats never queue behind batches. They end with the epoch, because an
+/// idle connection to a host that has lost power looks sound, and its failure would be blamed on the next process there.
 pub(crate) struct Replicator {
     pub caller: RpcClient,
     /// Pings members, over connections on which nothing waits for a disk.
@@ -55,35 +57,29 @@ pub(crate) struct Replicator {
     pub rank: usize,
     /// The node number of each rank.
     pub members: Vec<usize>,
-    pub seating: Seating,
-    /// Their ranks. Empty if the job has one node.
+    /// The ranks of this member's partners. There are none if the job has one node.
     pub partners: Vec<usize>,
     pub turns: Turns,
-    /// How long a member that answers pings may take over a call.
-    pub limit: Duration,
-    /// How long it may take over a ping, which is as long as a link may be silent.
-    pub patience: Duration,
+    /// How long a member that still answers pings may take over a call.
+    pub disk_timeout: Duration,
+    /// How long a member may take over a ping.
+    pub link_timeout: Duration,
 }
 
 impl Replicator {
-    /// Has the next partner take a batch. One that is pledged gets enough witnesses, of which this member must be one.
-    pub async fn copy(&self, id: BatchId, batch: &Batch, durability: Durability) -> Result<(), Interrupted> {
+    /// Has the next partner store a replica.
+    pub async fn replicate(
+        &self,
+        version: BatchVersion,
+        batch: &Batch,
+        durability: Durability,
+    ) -> Result<(), Interrupted> {
         if self.partners.is_empty() {
             return Ok(());
         }
-        let partner = self.partners[self.turns.take(id.source) % self.partners.len()];
-        let mut requests =
-            vec![(partner, Request::Copy { epoch: self.epoch, id, batch: batch.bytes().clone(), durability })];
-        if durability == Durability::Pledge {
-            // The further witnesses depend only on the partner, which bounds the number of connections.
-            let witnesses = self.seating.further_witnesses(&[self.rank, partner], self.rank + partner);
-            requests.extend(witnesses.into_iter().map(|it| (it, Request::Witness(Pledge::of(id, self.epoch, batch)))));
-        }
-        try_join_all(requests.iter().map(|(peer, request)| self.demand(*peer, request))).await.map(drop)
-    }
-
-    async fn demand(&self, peer: usize, request: &Request) -> Result<(), Interrupted> {
-        let cause = match self.call(self.members[peer], request).await {
+        let peer = self.partners[self.turns.take(version.id.source) % self.partners.len()];
+        let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
+        let cause = match self.call(self.members[peer], &request).await {
             Ok(Response::Done) => return Ok(()),
             Ok(Response::Later(cause)) => cause,
             Ok(other) => format!("an unexpected answer, {other:?}"),
@@ -92,16 +88,17 @@ impl Replicator {
         Err(Interrupted::Link { peer, cause })
     }
 
-    /// Waits long for a busy member, but not for one that is out of reach. It finds that out by pinging, since in a
-    /// large team this member may have no link to that one.
+    /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
+    /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let probes = async {
+        let pings = async {
             loop {
-                tokio::time::sleep(self.patience / 4).await;
-                self.prober.call_within(self.patience, node, &Request::Ping).await?;
+                tokio::time::sleep(self.link_timeout / 4).await;
+                self.prober.call_within(self.link_timeout, node, &Request::Ping).await?;
             }
         };
-        tokio::select! { biased; answer = self.caller.call_within(self.limit, node, request) => answer, lost = probes => lost }
+        let call = self.caller.call_within(self.disk_timeout, node, request);
+        tokio::select! { biased; answer = call => answer, lost = pings => lost }
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thresh_cluster::{Client, ClientError, SourceChecksum, Submission};
+use thresh_cluster::{Client, ClientError, Submission};
 use thresh_dna::{Kmer, with_width};
+use thresh_reads::Batch;
 use tokio::time::{sleep, timeout};
 
 use crate::entropy::{millis, one_in, pick};
@@ -27,10 +28,8 @@ pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Res
     let submit = |ordinal| submit_batch(&stream, &judge, input, ordinal);
     stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect::<()>().await?;
 
-    let mut checksum = SourceChecksum::default();
-    (0..).zip(batches).for_each(|(ordinal, batch)| checksum.add(ordinal, batch.digest()));
     judge.closing(input);
-    stream.close(checksum).await
+    stream.close(&batches.iter().map(Batch::digest).collect()).await
 }
 
 async fn submit_batch(stream: &Submission<'_>, judge: &Judge, input: usize, ordinal: usize) -> Result<(), ClientError> {

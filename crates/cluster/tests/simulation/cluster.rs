@@ -55,10 +55,11 @@ struct Window {
 /// An epoch, a k and a phase.
 pub type Place = (u64, usize, Phase);
 
-struct Watcher(Arc<Mutex<Window>>);
+struct Watcher(Arc<Mutex<Window>>, Arc<Judge>, Port);
 
 impl Observer for Watcher {
     fn enter(&self, epoch: u64, k: usize, phase: Phase) {
+        self.1.see_member(epoch, self.2);
         self.0.lock().place = Some((epoch, k, phase));
     }
 
@@ -107,7 +108,7 @@ impl Cluster {
             network: Arc::new(Dialler(self.network.clone(), port)),
             disk: Arc::new(self.judge.disk(port)),
             scheduler: Arc::new(Coroutines),
-            observer: Arc::new(Watcher(window.clone())),
+            observer: Arc::new(Watcher(window.clone(), self.judge.clone(), port)),
         };
         window.lock().place = Some(Place::default());
         async move {

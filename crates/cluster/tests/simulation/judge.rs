@@ -25,6 +25,8 @@ struct Record {
     now: Duration,
     disks: Vec<Disk>,
     harms: Vec<Harm>,
+    /// The nodes that have begun their program in each epoch.
+    teams: BTreeMap<u64, BTreeSet<usize>>,
     /// As the latest leader sees them.
     voters: Vec<usize>,
     /// The nodes that have been seen to vote, knowing of the job. One that missed the founding is first a learner.
@@ -174,10 +176,23 @@ impl Judge {
         (0..most.min(all.len())).map(|_| pick(&all)).collect()
     }
 
-    /// Promise 2: a name stands for one batch, even once both copies are lost, for as long as the council is sound.
+    /// A node has begun its program in this epoch.
+    pub fn see_member(&self, epoch: u64, node: usize) {
+        self.record.lock().teams.entry(epoch).or_default().insert(node);
+    }
+
+    /// Promise 2: other reads are refused at once under an acknowledged name, unless some team has lacked two nodes or
+    /// their disks. The true reads must finish the job all the same, which the checks of progress and output show.
     pub fn took_other_reads(&self, which: &str) {
-        let is_excused = self.excuse().is_some() && self.has_council_forgotten();
-        assert!(is_excused, "promise 2: other reads are taken under an acknowledged name: {which}");
+        self.count("forgeries saved beside the true batch", 1);
+        let record = self.record.lock();
+        let is_harmed = |node: &&usize| record.harms.iter().any(|harm| harm.node == **node);
+        let lacked_two =
+            |team: &BTreeSet<usize>| team.len() - team.iter().filter(is_harmed).count() + 2 <= record.disks.len();
+        assert!(
+            record.teams.values().any(lacked_two),
+            "promise 2: other reads are taken under an acknowledged name: {which}"
+        );
     }
 
     /// A client is about to close its stream.

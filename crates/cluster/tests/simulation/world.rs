@@ -208,9 +208,8 @@ impl World {
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
-        } else if reason.contains(OTHER_READS) {
-            // The forger has been first. To keep trying would only keep the job from failing.
-            self.judge.took_other_reads(&reason);
+        } else if reason.contains(OTHER_READS) && self.judge.excuse().is_some() {
+            // The true batch is lost and the forger has taken its name. To keep trying would keep the job from failing.
             self.gone.insert(port);
         } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);

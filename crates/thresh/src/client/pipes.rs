@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Client, Outcome, SourceChecksum};
+use thresh_cluster::{BatchDigests, Client, Outcome};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -72,7 +72,7 @@ impl Pipes {
 }
 
 impl Feeder {
-    fn saved(&self) -> Option<SourceChecksum> {
+    fn saved(&self) -> Option<BatchDigests> {
         StateDir(self.folder.clone()).read_json(&self.receipt)
     }
 
@@ -94,7 +94,7 @@ impl Feeder {
         let (stream, name) =
             (runtime.block_on(client.stream(&self.pipe.stream))?, self.pipe.path.display().to_string());
         if let Some(saved) = self.saved() {
-            return Ok(runtime.block_on(stream.close(saved))?);
+            return Ok(runtime.block_on(stream.close(&saved))?);
         }
         let mut reads = File::open(&self.pipe.path).map(BufReader::new);
         let is_empty = reads.as_mut().map_or(true, |reads| reads.fill_buf().is_ok_and(<[u8]>::is_empty));
@@ -106,8 +106,8 @@ impl Feeder {
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
         let reads = reads.with_context(|| format!("cannot read {name}"))?;
-        let checksum = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
-        StateDir::create(&self.folder)?.write_json(&self.receipt, &checksum)?;
-        Ok(runtime.block_on(stream.close(checksum))?)
+        let digests = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
+        StateDir::create(&self.folder)?.write_json(&self.receipt, &digests)?;
+        Ok(runtime.block_on(stream.close(&digests))?)
     }
 }

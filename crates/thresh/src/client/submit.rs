@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use thresh_cluster::{SourceChecksum, Submission};
+use thresh_cluster::{BatchDigests, Submission};
 use thresh_reads::Batch;
 use tokio::runtime::Handle;
 
@@ -46,10 +46,10 @@ pub fn run(args: &Args) -> Result<()> {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
         let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
-        let checksum = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
+        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
         if !args.no_close {
-            stream.close(checksum).await?;
-            writeln!(stdout(), "closed {}", checksum.batches)?;
+            stream.close(&digests).await?;
+            writeln!(stdout(), "closed {}", digests.batches())?;
         }
         Ok(())
     })
@@ -62,24 +62,24 @@ pub fn submit_all(
     name: &str,
     reads: impl Read + Send,
     saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
-) -> Result<SourceChecksum> {
+) -> Result<BatchDigests> {
     measure(stream.source().declared.batch_size, name, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
         saved(ordinal, batch)
     })
 }
 
-/// Cuts reads into batches, visits each, and gives their number and digest.
+/// Cuts reads into batches, visits each, and returns their digests.
 pub fn measure(
     batch_size: u64,
     name: &str,
     reads: impl Read + Send,
     visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
-) -> Result<SourceChecksum> {
-    let checksum = Mutex::new(SourceChecksum::default());
+) -> Result<BatchDigests> {
+    let digests = Mutex::new(BatchDigests::default());
     thresh_reads::for_each_batch_of(name, reads, batch_size, IN_FLIGHT, |ordinal, batch| {
-        checksum.lock().add(ordinal, batch.digest());
+        digests.lock().insert(ordinal, batch.digest());
         visit(ordinal, &batch)
     })?;
-    Ok(checksum.into_inner())
+    Ok(digests.into_inner())
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_cluster::{ClientError, NodeStatus, Role};
+use thresh_cluster::{NodeStatus, Role};
 use thresh_reads::Batch;
 
 use crate::harness::{Job, SAMPLE, Setup, Stream, assert_refused, eventually};
@@ -16,6 +16,29 @@ fn forgery() -> &'static Batch {
 #[track_caller]
 fn forgeries_are_refused(stream: &Stream, ordinals: Range<usize>) {
     ordinals.skip(1).for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery()), "with other reads"));
+}
+
+/// Sends other reads under each name, and returns the ordinals under which they were saved. They must be refused at
+/// once unless all holders of the true batch are `away`, and that must be so for at least one batch.
+#[track_caller]
+fn forge(job: &Job, stream: &Stream, ordinals: Range<usize>, away: &[usize]) -> Vec<usize> {
+    let is_away = |ordinal: &usize| job.holders(SAMPLE.batches[*ordinal].bytes()).iter().all(|it| away.contains(it));
+    let (hidden, held): (Vec<_>, Vec<_>) = ordinals.skip(1).partition(is_away);
+    held.into_iter().for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery()), "with other reads"));
+    hidden.iter().for_each(|&ordinal| stream.submit(ordinal, forgery()).unwrap());
+    assert!(!hidden.is_empty(), "nodes {away:?} do not hold both copies of any batch");
+    hidden
+}
+
+/// The stream cannot be closed with the other reads under any one of these names, nor can they be sent again.
+#[track_caller]
+fn closing_with_forgeries_is_refused(stream: &Stream, forged: &[usize]) {
+    for &ordinal in forged {
+        let mut digests = Stream::digests(SAMPLE.batches.len());
+        digests.insert(ordinal as u64, forgery().digest());
+        assert_refused(stream.close_with(&digests), "with other reads");
+        assert_refused(stream.submit(ordinal, forgery()), "with other reads");
+    }
 }
 
 /// Waits for a team of just these nodes.
@@ -38,9 +61,11 @@ fn other_reads_cannot_take_the_place_of_an_open_streams_batch_while_its_holders_
     let mut job = Setup::nodes(5).run();
     let (stream, [first, second]) = (job.half_saved(), Stream::halves());
     job.kill([0, 1]);
-    forgeries_are_refused(&stream, first);
+    let forged = forge(&job, &stream, first, &[0, 1]);
     stream.save(second);
     job.start_node(0);
+    await_team(&job, &[0, 2, 3, 4]);
+    closing_with_forgeries_is_refused(&stream, &forged);
     stream.close();
     job.succeeds();
 }
@@ -74,47 +99,47 @@ fn only_the_same_reads_restore_a_batch_whose_holders_are_gone_for_good() {
     job.survives_losing(&[0, 1]);
 }
 
+/// The team holds only other reads under some names, and must not take the stream for complete.
+#[test]
+fn a_stream_that_is_closed_while_other_reads_stand_in_for_a_batch_waits_for_the_true_one() {
+    let mut job = Setup::nodes(5).run();
+    let (stream, [first, _]) = (job.half_saved(), Stream::halves());
+    job.kill([0, 1]);
+    forge(&job, &stream, first, &[0, 1]);
+    stream.finish();
+    job.await_pause("on no live node");
+    job.start_node(1);
+    job.succeeds();
+}
+
 /// Nodes 5 and 6 do not vote.
 #[test]
-fn nothing_is_acknowledged_while_all_who_may_know_of_a_batch_are_away_or_empty() {
+fn acknowledged_batches_outlast_other_reads_though_three_nodes_are_away_and_one_comes_back_empty() {
     let mut job = Setup::nodes(7).run();
     let (stream, [first, _]) = (job.half_saved(), Stream::halves());
-    let is_put_off = |job: &Job, awaited: &str| {
-        let reason = format!("nodes {awaited} may be the only ones that know");
-        job.await_pause(&reason);
-        let gives_reason = |answer: &Result<(), ClientError>| match answer {
-            Err(ClientError::Unanswered(_, cause)) => cause.contains(&reason),
-            other => panic!("a forgery is not put off: {other:?}"),
-        };
-        eventually("every registrar has given the reason", || {
-            let answers = stream.try_to_submit(first.clone().skip(1), forgery());
-            (answers.iter().filter(|answer| gives_reason(answer)).count() == answers.len()).then_some(())
-        });
-    };
     job.kill([4, 5, 6]);
-    is_put_off(&job, "4-6");
+    let forged = forge(&job, &stream, first.clone(), &[4, 5, 6]);
     job.wipe(5);
-    job.start_node(5);
-    is_put_off(&job, "4, 6");
+    [5, 6, 4].into_iter().for_each(|node| job.start_node(node));
+    await_team(&job, &Vec::from_iter(job.all()));
 
-    job.start_node(6);
-    forgeries_are_refused(&stream, first.clone());
-    job.start_node(4);
+    closing_with_forgeries_is_refused(&stream, &forged);
+    forgeries_are_refused(&stream, first);
     stream.finish();
     job.succeeds();
 }
 
 #[test]
-fn a_stream_goes_on_and_its_names_are_kept_while_node_after_node_is_lost() {
+fn a_stream_goes_on_and_can_be_restored_while_node_after_node_is_lost() {
     let mut job = Setup::nodes(8).run();
     let (stream, [first, second]) = (job.half_saved(), Stream::halves());
     for victim in [7, 6, 5] {
         job.destroy(victim);
-        // The victim was the registrar of one of these, so only a team without it can acknowledge them all.
+        // The victim was the primary of one of these, so only a team without it can acknowledge them all.
         stream.save(second.clone().take(victim + 1));
     }
     job.kill([3, 4]);
-    forgeries_are_refused(&stream, first);
+    forge(&job, &stream, first, &[3, 4]);
     stream.save(0..SAMPLE.batches.len());
     stream.close();
     job.survives_losing(&[3, 4, 5, 6, 7]);

@@ -205,23 +205,12 @@ impl Coordinator {
         } else if let Some((view, faults)) = regrouping {
             effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
             commands.push(Command::Regroup(view, faults));
-            commands.extend(self.forgotten_trust().map(Command::RecallTrust));
-        } else if self.is_asked_for_trust() {
-            commands.push(Command::Trust(self.job_state.view.epoch));
         }
         if !commands.is_empty() {
             self.proposing = true;
             effects.push(Effect::Propose(Command::All(commands)));
         }
         effects
-    }
-
-    fn is_asked_for_trust(&self) -> bool {
-        self.job_state.trusted != self.job_state.view.epoch && self.reports().any(|(_, report)| report.asks_for_trust)
-    }
-
-    fn forgotten_trust(&self) -> Option<u64> {
-        Some(self.recalled.trusted).filter(|&epoch| epoch > self.job_state.trusted)
     }
 
     fn nodes(&self) -> usize {

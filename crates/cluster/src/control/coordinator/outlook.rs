@@ -30,13 +30,11 @@ impl Coordinator {
         let ViewRecord { epoch, ref members, link_timeout, spans_hosts, .. } = self.job_state.view;
         let absent = (0..self.nodes()).filter(|node| !members.contains_key(node)).collect();
         let (sources_version, outcome) = (self.job_state.sources_version(), self.outcome().cloned());
-        let trusted = self.job_state.trusted;
         JobUpdate {
             version: hash_of(&(
                 self.config.incarnation,
                 self.job_state.job,
                 epoch,
-                trusted,
                 sources_version,
                 &outcome,
                 self.job_state.is_stopping,
@@ -45,7 +43,7 @@ impl Coordinator {
             job: self.job_state.job.unwrap_or_default(),
             leader: self.config.node,
             voters,
-            view: View { epoch, absent, link_timeout, spans_hosts, trusted },
+            view: View { epoch, absent, link_timeout, spans_hosts },
             admitted: false,
             sources_version,
             sources: (epoch > 0).then(|| self.job_state.sources.clone()),

@@ -92,7 +92,7 @@ impl Coordinator {
         // Only a council that has lost entries can be behind its nodes.
         let heard_of = self.followers.values().map(|follower| follower.report.epoch).chain([self.recalled.epoch]);
         let latest = heard_of.fold(old.epoch, u64::max);
-        let is_behind = latest > old.epoch || self.forgotten_trust().is_some();
+        let is_behind = latest > old.epoch;
         let is_due = !self.lost.is_empty() || breakage.is_some() || is_worth_admitting || is_behind;
         if !is_due || members.len() < self.config.spec.copies() {
             return None;

@@ -157,14 +157,14 @@ fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
 }
 
 #[test]
-fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_and_trust_from_any_node() {
-    for (epoch, trusted) in [(6, 5), (6, 6), (1, 1)] {
+fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
+    for epoch in [6, 2] {
         let mut coordinator = in_first_epoch();
         coordinator.followers.remove(&3);
-        let recollection = Recollection { epoch, trusted, closed: [].into() };
+        let recollection = Recollection { epoch, closed: [].into() };
         let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), recollection);
         commit(&mut coordinator, Duration::ZERO, proposals);
-        assert_eq!((coordinator.job_state().view.epoch, coordinator.job_state().trusted), (epoch + 1, trusted));
+        assert_eq!(coordinator.job_state().view.epoch, epoch + 1);
     }
 }
 

@@ -27,7 +27,6 @@ use crate::source::Source;
 use crate::store::Store;
 use crate::store::replicator::{Replicator, Turns, partners};
 use crate::store::submit::SubmitHandler;
-use crate::store::witnesses::Seating;
 
 /// The parts of a node that outlast its epochs.
 pub(crate) struct NodeContext {
@@ -81,14 +80,13 @@ impl EpochContext {
         let replicator = Replicator {
             caller,
             prober,
-            patience: view.link_timeout,
+            link_timeout: view.link_timeout,
             epoch: view.epoch,
             rank: team.rank(),
             members: members.clone(),
-            seating: Seating::of(&locations),
             partners: partners(team.rank(), &locations),
             turns: Turns::default(),
-            limit: view.disk_timeout(),
+            disk_timeout: view.disk_timeout(),
         };
         Ok(Self { node, team, view, members, locations, replicator: Arc::new(replicator), reporter })
     }

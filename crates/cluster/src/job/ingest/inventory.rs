@@ -19,6 +19,9 @@ pub(super) struct BatchInventory {
     /// What a stream was closed with, but only if every member has heard of that. Only then has each looked at its
     /// store after the last batch was saved.
     pub closed: Option<SourceChecksum>,
+    /// Whether some member has the list of digests with which the stream was closed, and whether some member lacks it.
+    has_digests: bool,
+    lacks_digests: bool,
     /// The ranks that can read the file.
     readers: FixedBitSet,
     /// Times of modification other than the one that the job began with, each with the first rank that sees it.
@@ -40,13 +43,21 @@ pub(super) enum ReadTask {
 
 impl BatchInventory {
     /// What `rank` knows, given the time of modification of the file as it sees it, if it does.
-    pub fn of(source: &Source, replicas: &[Replica], rank: usize, seen_time: Option<Duration>) -> Self {
-        let last_held = || replicas.iter().find(|held| held.is_last).map(|held| held.stamp.id.ordinal + 1);
+    pub fn of(
+        source: &Source,
+        replicas: &[Replica],
+        has_digests: bool,
+        rank: usize,
+        seen_time: Option<Duration>,
+    ) -> Self {
+        let last_held = || replicas.iter().find(|held| held.is_last).map(|held| held.version.id.ordinal + 1);
         let is_new = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
         Self {
-            held: replicas.iter().map(|held| held.stamp.id.ordinal as usize).collect(),
+            held: replicas.iter().map(|held| held.version.id.ordinal as usize).collect(),
             batches: source.facts().and_then(|facts| facts.batches.or_else(last_held)),
             closed: source.closed,
+            has_digests,
+            lacks_digests: !has_digests,
             readers: seen_time.map(|_| rank).into_iter().collect(),
             new_times: seen_time.filter(is_new).map(|modified| (modified, rank)).into_iter().collect(),
         }
@@ -60,9 +71,16 @@ impl BatchInventory {
         Self {
             batches: self.batches.or(other.batches),
             closed: self.closed.and(other.closed),
+            has_digests: self.has_digests || other.has_digests,
+            lacks_digests: self.lacks_digests || other.lacks_digests,
             new_times: other.new_times,
             ..self
         }
+    }
+
+    /// Whether the stream is closed, and some members need its list of digests from the others.
+    pub fn must_share_digests(&self) -> bool {
+        self.closed.is_some() && self.has_digests && self.lacks_digests
     }
 
     pub fn holds(&self, ordinal: u64) -> bool {

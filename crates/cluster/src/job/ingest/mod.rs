@@ -1,14 +1,13 @@
 //! Gets every batch of every source onto two members.
 //!
-//! The team takes an inventory, reads what is missing and can be read, waits for what only clients or lost nodes can
-//! bring, and repeats until nothing is missing.
+//! The team takes an inventory of the batches that it holds, reads those that are missing and can be read, and waits for
+//! those that only clients or lost nodes can bring. It repeats that until nothing is missing.
 //!
-//! A batch from a client is synced before it is acknowledged. One from a file can be made again, so the job goes on
-//! while it is being synced, and only publishing waits for that.
+//! A batch from a client is synced before it is acknowledged. A batch from a file can be made again, so the job goes on
+//! while it is being synced, and only publishing waits for the sync.
 
 mod files;
 mod inventory;
-mod trust;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,33 +45,41 @@ pub(super) struct Reads {
     pub to_assist: Vec<(usize, usize, BatchId)>,
 }
 
-/// Files whose time of modification is new, each with the digest of the saved batches that it has turned out to match.
+/// Files that were touched during the job, read again, and found unchanged. Each comes with its new time of modification
+/// and the digest of the saved batches that it matched, so that a later epoch need not read it once more.
 pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 
-/// The whole team must call this. It returns once every source is complete, however long that takes.
+/// Returns once every source is complete, however long that takes. The whole team must call this.
 pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Result<Reads> {
     context.enter(0, Phase::INGEST);
-    let (mut files, mut handler, mut is_checked) = (context.config().inputs.clone(), None, false);
+    let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
     loop {
         let sources = context.node.sources();
         let (replicas, inventories) = take_inventory(context, &sources, &mut files)?;
+        if share_digests(context, &sources, &inventories)? {
+            continue;
+        }
         let is_complete = inventories.iter().all(BatchInventory::is_complete);
-        // A roll call is needed before anything is added to what is held, and again once nothing is missing.
+        let mut ambiguity = None;
+        // Replicas are reconciled before anything is added to them, and again once nothing is missing.
         if is_complete || !is_checked {
             let mut reconciled = reconcile_sources(context, &sources, &inventories, &replicas)?;
-            if handler.is_none() {
-                handler = Some(accept_submissions(context, &sources, &inventories, &mut reconciled)?);
+            if !std::mem::replace(&mut is_accepting, true) {
+                accept_submissions(context, &mut reconciled);
             }
-            context.reporter.set_state(State::Working);
-            BatchWriter::restore(context, &reconciled.to_copy)?;
+            ambiguity = find_ambiguous_stream(&sources, &inventories, &reconciled);
+            if ambiguity.is_none() {
+                context.reporter.set_state(State::Working);
+            }
+            BatchWriter::restore(context, &reconciled.to_replicate)?;
             if reconciled.totals.has_forgotten {
-                // The inventory counted copies that have since been dropped.
+                // The inventory counted replicas that have since been dropped.
                 continue;
             }
-            check_contents(context, &sources, &inventories, &reconciled, unchanged)?;
+            check_touched_files(context, &sources, &inventories, &reconciled, unchanged)?;
             is_checked = true;
-            if is_complete {
-                return seal(context, &replicas, reconciled);
+            if is_complete && ambiguity.is_none() {
+                return number_batches(context, &replicas, reconciled);
             }
         }
         let tasks = inventory::assign_tasks(&sources, &inventories, context.team.size());
@@ -80,18 +87,13 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
             context.reporter.set_state(State::Working);
             files::read(context, &sources, &files, &inventories, &tasks[context.team.rank()])?;
         } else {
-            await_rest(
-                context,
-                &sources,
-                &inventories,
-                handler.as_ref().and_then(|handler| handler.hindrance.clone()),
-            )?;
+            await_rest(context, &sources, &inventories, ambiguity)?;
         }
         context.barrier()?;
     }
 }
 
-/// Looks at this node's `files` again. Gives the copies that it holds, and the team's inventory of each source.
+/// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
 fn take_inventory(
     context: &EpochContext,
     sources: &[Source],
@@ -105,13 +107,28 @@ fn take_inventory(
         file.kind = facts.map_or(SourceKind::AbsentFile, SourceKind::File);
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }
-    let replicas: Vec<_> = sources.iter().map(|source| context.node.store.replicas(source.id)).collect();
-    let inventory = |(source, held): (&Source, &Vec<Replica>)| {
-        BatchInventory::of(source, held, context.team.rank(), seen.get(&source.id).copied())
-    };
-    let own: Vec<_> = sources.iter().zip(&replicas).map(inventory).collect();
+    let store = &context.node.store;
+    store.retry_unreadable();
+    let (mut replicas, mut own) = (Vec::new(), Vec::new());
+    for source in sources {
+        let has_digests = store.select_versions(source).is_some();
+        let held = store.replicas(source.id);
+        own.push(BatchInventory::of(source, &held, has_digests, context.team.rank(), seen.get(&source.id).copied()));
+        replicas.extend(held);
+    }
     let all = context.team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
-    Ok((replicas.concat(), all))
+    Ok((replicas, all))
+}
+
+/// Passes the list with which a stream was closed to the members that were not there to get it from the client.
+/// Returns whether there were any, in which case the inventory may have counted versions that are not on the list.
+fn share_digests(context: &EpochContext, sources: &[Source], inventories: &[BatchInventory]) -> Result<bool> {
+    let store = &context.node.store;
+    for (stream, _) in sources.iter().zip(inventories).filter(|(_, inventory)| inventory.must_share_digests()) {
+        let digests = context.team.all_reduce(store.select_versions(stream), Option::or)?;
+        store.put_digests(stream.id, digests.expect("the inventory has shown that a member has them"))?;
+    }
+    Ok(inventories.iter().any(BatchInventory::must_share_digests))
 }
 
 /// A new job that has only files holds nothing yet, and skips the exchanges.
@@ -124,40 +141,43 @@ fn reconcile_sources(
     if !sources.iter().any(Source::is_stream) && inventories.iter().all(BatchInventory::is_blank) {
         return Ok(Reconciled::default());
     }
-    let pledges: Vec<_> = sources.iter().flat_map(|source| context.node.store.pledges(source.id)).collect();
-    reconcile::reconcile_replicas(context, replicas, &pledges)
+    reconcile::reconcile_replicas(context, replicas)
 }
 
-/// Lets clients hand in batches, and has the team earn the trust that it needs to acknowledge them.
-fn accept_submissions(
-    context: &EpochContext,
-    sources: &[Source],
-    inventories: &[BatchInventory],
-    reconciled: &mut Reconciled,
-) -> Result<Arc<SubmitHandler>> {
-    let streams = || sources.iter().zip(inventories).filter(|(source, _)| source.is_stream());
-    let held = |source: &Source| reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
-    let hindrance = if context.lacks_second_host() {
-        Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned())
-    } else if streams().all(|(source, inventory)| inventory.closed == Some(held(source))) {
-        // A team that holds all that the streams were closed with has nothing to learn from others.
-        None
-    } else {
-        trust::hindrance(context)?
-    };
-    let handler = Arc::new(SubmitHandler {
+/// Starts to take batches from clients.
+fn accept_submissions(context: &EpochContext, reconciled: &mut Reconciled) {
+    context.node.submit_handler.send_replace(Some(Arc::new(SubmitHandler {
         store: context.node.store.clone(),
         replicator: context.replicator.clone(),
         interrupter: context.team.interrupter(),
-        hindrance,
-        lengths: reconciled.totals.lengths(),
-        register: Mutex::new(std::mem::take(&mut reconciled.register)),
-    });
-    context.node.submit_handler.send_replace(Some(handler.clone()));
-    if handler.hindrance.is_none() && streams().next().is_some() {
-        trust::earn(context, std::mem::take(&mut reconciled.to_witness))?;
-    }
-    Ok(handler)
+        hindrance: hindrance_to_streams(context),
+        absent: context.view.absent.len(),
+        lengths: reconciled.totals.lengths.clone(),
+        versions: Mutex::new(std::mem::take(&mut reconciled.versions)),
+    })));
+}
+
+/// Says why this team cannot acknowledge a client's batches, if it cannot.
+fn hindrance_to_streams(context: &EpochContext) -> Option<String> {
+    let reason = "no second host is left to hold copies of a stream's batches: start a node on one";
+    context.lacks_second_host().then(|| reason.to_owned())
+}
+
+/// Says so if a closed stream has a batch under every name, and yet they are not the ones that it was closed with. That
+/// happens only if other reads were sent, and no member has the list of digests that would tell the versions apart.
+fn find_ambiguous_stream(
+    sources: &[Source],
+    inventories: &[BatchInventory],
+    reconciled: &Reconciled,
+) -> Option<String> {
+    let held = |source: &Source| reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
+    let (stream, _) = sources.iter().zip(inventories).find(|(source, inventory)| {
+        inventory.is_complete() && inventory.closed.is_some_and(|closed| closed != held(source))
+    })?;
+    Some(format!(
+        "the batches saved of {stream} are not just those that it was closed with: bring back the nodes that are \
+         missing, or submit the stream again"
+    ))
 }
 
 /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
@@ -165,7 +185,7 @@ fn await_rest(
     context: &EpochContext,
     sources: &[Source],
     inventories: &[BatchInventory],
-    hindrance: Option<String>,
+    ambiguity: Option<String>,
 ) -> Result<()> {
     let mut shortfalls: Vec<String> =
         inventories.iter().zip(sources).filter_map(|(inventory, source)| inventory.shortfall(source)).collect();
@@ -175,7 +195,7 @@ fn await_rest(
     }
     let needs_client =
         sources.iter().zip(inventories).any(|(source, inventory)| source.is_stream() && !inventory.is_complete());
-    shortfalls.extend(hindrance.filter(|_| needs_client));
+    shortfalls.extend(hindrance_to_streams(context).filter(|_| needs_client).into_iter().chain(ambiguity));
     if !shortfalls.is_empty() {
         context.reporter.set_state(State::Paused(shortfalls.join("; ")));
         return context.sleep(RETRY);
@@ -186,9 +206,9 @@ fn await_rest(
     context.team.wait(async { drop(job_update.wait_for(are_closed).await) })
 }
 
-/// Checks what is held against what each stream was closed with, and against each file that may have changed. The
-/// latter comes before any more of the file is read, or the saved batches would be a mix of two versions.
-fn check_contents(
+/// Fails the job if a file whose time of modification is new no longer gives the batches that were saved from it. This
+/// comes before any more of the file is read, or the saved batches would be a mix of two versions.
+fn check_touched_files(
     context: &EpochContext,
     sources: &[Source],
     inventories: &[BatchInventory],
@@ -197,10 +217,6 @@ fn check_contents(
 ) -> Result<()> {
     for (source, inventory) in sources.iter().zip(inventories) {
         let held = reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
-        if inventory.is_complete() && inventory.closed.is_some_and(|closed| closed != held) {
-            let complaint = format!("the batches saved of {source} are not those that it was closed with");
-            return Err(context.fail(Outcome::Failed(format!("{complaint}; start afresh with --force"))));
-        }
         let seen_here_first = inventory.new_times.iter().filter(|&(_, &rank)| rank == context.team.rank());
         for (&modified, _) in seen_here_first.filter(|_| !inventory.is_blank()) {
             let finding = (source.id, modified, held.digest);
@@ -217,9 +233,9 @@ fn check_contents(
 }
 
 /// Numbers the batches of the complete input, adds up their totals, and starts to sync them.
-fn seal(context: &EpochContext, replicas: &[Replica], reconciled: Reconciled) -> Result<Reads> {
+fn number_batches(context: &EpochContext, replicas: &[Replica], reconciled: Reconciled) -> Result<Reads> {
     let mut summary = Summary::default();
-    let scanned = replicas.iter().filter(|held| reconciled.to_scan.binary_search(&held.stamp.id).is_ok());
+    let scanned = replicas.iter().filter(|held| reconciled.to_scan.binary_search(&held.version.id).is_ok());
     scanned.for_each(|held| summary.merge(&held.summary));
     let summary = context.team.all_reduce(summary, |mut all, more| {
         all.merge(&more);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use thresh_cluster::{Client, ClientError, SourceChecksum};
+use thresh_cluster::{BatchDigests, Client, ClientError};
 use thresh_dna::Kmer;
 use thresh_reads::Batch;
 use tokio::runtime::Handle;
@@ -86,26 +86,18 @@ impl Stream {
         self.runtime.block_on(attempts).into_iter().flatten().collect()
     }
 
-    /// Tries a batch under each of these ordinals at once, for a short time.
-    pub fn try_to_submit(
-        &self,
-        ordinals: impl IntoIterator<Item = usize>,
-        batch: &Batch,
-    ) -> Vec<Result<(), ClientError>> {
-        let attempts = ordinals.into_iter().map(|ordinal| submit(&self.hasty, ordinal, batch));
-        self.runtime.block_on(futures_util::future::join_all(attempts))
-    }
-
     /// Of its first `batches`.
-    pub fn checksum(batches: usize) -> SourceChecksum {
-        let mut checksum = SourceChecksum::default();
-        SAMPLE.batches[..batches].iter().zip(0..).for_each(|(batch, ordinal)| checksum.add(ordinal, batch.digest()));
-        checksum
+    pub fn digests(batches: usize) -> BatchDigests {
+        SAMPLE.batches[..batches].iter().map(Batch::digest).collect()
     }
 
     /// Says that the stream consists of its first `batches`.
     pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
-        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(Self::checksum(batches)).await })
+        self.close_with(&Self::digests(batches))
+    }
+
+    pub fn close_with(&self, digests: &BatchDigests) -> Result<(), ClientError> {
+        self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(digests).await })
     }
 
     #[track_caller]

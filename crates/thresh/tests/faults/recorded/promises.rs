@@ -67,10 +67,25 @@ fn acknowledged_by_two_hosts(expected: &Expected, events: &[Event], broken: &mut
 }
 
 /// A job that accepts other reads under the name of an acknowledged batch has lost that batch, or overwritten it.
+///
+/// Once two nodes have been away together, the job may save other reads beside the true ones until the stream is closed.
+/// The true reads must still finish the job, which the checks of its results show.
 fn saved_batches_stay(_: &Expected, events: &[Event], broken: &mut Vec<String>) {
+    let (mut away, mut gone, mut closed) = (BTreeSet::<usize>::new(), BTreeSet::<usize>::new(), BTreeSet::new());
+    let mut were_two_away = false;
     for event in events {
-        if let Event::Saved { stream, ordinal, is_altered: true, .. } = event {
-            broken.push(format!("batch {ordinal} of stream {stream} was saved again with other reads"));
+        match event {
+            Event::Fault { nodes, disk, .. } => {
+                away.extend(nodes);
+                gone.extend(nodes.iter().filter(|_| *disk == Disk::Gone));
+                were_two_away |= away.len() >= 2;
+            }
+            Event::Recovered(_) => away = gone.clone(),
+            Event::Closed { stream, .. } => _ = closed.insert(stream),
+            Event::Saved { stream, ordinal, is_altered: true, .. } if !were_two_away || closed.contains(stream) => {
+                broken.push(format!("batch {ordinal} of stream {stream} was saved again with other reads"));
+            }
+            _ => {}
         }
     }
 }

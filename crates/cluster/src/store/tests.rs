@@ -1,0 +1,104 @@
+//! The store on a real folder whose reads can be made to fail.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures_util::future::BoxFuture;
+use thresh_exchange::Threads;
+use thresh_transport::Stream;
+
+use super::*;
+use crate::platform::{Disk, Folder, Network};
+use crate::source::{Declared, Pairing, SourceKind};
+
+const ID: BatchId = BatchId { source: 7, ordinal: 0 };
+
+struct NoNetwork;
+
+impl Network for NoNetwork {
+    fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        unreachable!("a store makes no calls")
+    }
+}
+
+/// A file whose reads fail while the flag is set.
+struct Flaky(Arc<dyn File>, Arc<AtomicBool>);
+
+impl File for Flaky {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.truncate(size)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if self.1.load(Relaxed) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { self.0.read_at(offset, bytes) }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
+    let disk: Arc<dyn Disk> = Arc::new(Folder(folder.path().into()));
+    Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation).unwrap()
+}
+
+/// Saves one read under [`ID`], and returns the batch's digest.
+fn put(store: &Store, epoch: u64, read: &str) -> u64 {
+    let batch = Mutex::new(None);
+    thresh_reads::for_each_batch_of("test", format!(">r\n{read}\n").as_bytes(), 1000, 1, |_, made| {
+        *batch.lock() = Some(made);
+        Ok::<_, thresh_reads::InputError>(())
+    })
+    .unwrap();
+    let batch = batch.into_inner().unwrap();
+    let version = BatchVersion { id: ID, digest: batch.digest(), epoch, is_provisional: false };
+    assert!(store.put(epoch, version, true, &batch).unwrap());
+    batch.digest()
+}
+
+#[test]
+fn a_replica_that_cannot_be_read_for_a_while_is_listed_again_afterwards() {
+    let (folder, is_failing) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(true)));
+    let store = open(&folder, 1);
+    let digest = put(&store, 1, "ACGT");
+    for replica in store.state.lock().replicas.values_mut() {
+        replica.file = Arc::new(Flaky(replica.file.clone(), is_failing.clone()));
+    }
+    assert!(store.get(ID).is_err());
+    store.retry_unreadable();
+    assert!(store.replicas(ID.source).is_empty());
+
+    is_failing.store(false, Relaxed);
+    store.retry_unreadable();
+    assert_eq!(store.get(ID).unwrap().digest(), digest);
+}
+
+#[test]
+fn every_version_outlives_a_restart_and_the_closing_list_selects_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(&folder, 1);
+    let digests = [put(&store, 1, "ACGT"), put(&store, 2, "GGCC")];
+    let lists = digests.map(|digest| Arc::new(BatchDigests::from_iter([digest])));
+    lists.iter().for_each(|list| store.put_digests(ID.source, list.clone()).unwrap());
+
+    for (digest, list) in digests.into_iter().zip(lists) {
+        let store = open(&folder, 2);
+        assert_eq!(store.replicas(ID.source).len(), 2);
+        let stream = Source { id: ID.source, declared: stream_named("s"), closed: Some(list.checksum()) };
+        assert_eq!(store.select_versions(&stream), Some(list));
+        assert_eq!(store.replicas(ID.source).len(), 1);
+        assert_eq!(store.get(ID).unwrap().digest(), digest);
+    }
+}
+
+fn stream_named(name: &str) -> Declared {
+    Declared { name: name.to_owned(), kind: SourceKind::Stream, batch_size: 1000, pairing: Pairing::Single }
+}
