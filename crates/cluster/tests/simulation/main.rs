@@ -43,6 +43,7 @@ fn seeds_keep_every_promise() {
             "faults never mended",
             "acknowledgements checked",
             "forgeries refused",
+            "forgeries saved beside the true batch",
             "lookups checked",
         ]
         .map(String::from);
