@@ -21,8 +21,8 @@ pub(crate) struct Carried {
 
 /// Saves the contigs of a round for the next one, whose k is `next_k`. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carried> {
-    let Assembly { contigs, statistics } = assembly;
-    let chunks = contigs.chunks();
+    let Assembly { graph, statistics, .. } = assembly;
+    let chunks = graph.chunks();
     let saved = slot.save(&statistics, chunks.len(), |index| Ok(pack(&chunks[index], next_k).bytes().to_vec()))?;
     Ok(Carried { statistics, contigs: Some(saved) })
 }

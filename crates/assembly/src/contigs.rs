@@ -1,19 +1,24 @@
-//! The contigs that one stage passes to the next, and how they are saved in a checkpoint.
+//! The graph that one stage passes to the next, and how it is saved in a checkpoint.
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
-use thresh_graph::Contigs;
+use thresh_graph::{KmerChecksum, UnitigGraph};
 use thresh_report::Round;
+use thresh_rules::Rules;
 use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
 use crate::context::Context;
 
-/// The contigs so far, and the figures for the report.
+/// The graph of the latest round, and the figures for the report.
 pub struct Assembly {
-    /// This node's share of the contigs.
-    pub contigs: Contigs,
-    /// The same on every node.
+    /// This node's share of the graph. The unitigs that are in it after the last stage are written as the contigs.
+    pub graph: UnitigGraph,
+    /// The thresholds of the round that built the graph.
+    pub rules: Rules,
+    /// The checksum of the k-mers in the whole graph, against which a stage that changes it checks its result.
+    pub kmers: KmerChecksum,
+    /// The figures so far, which are the same on every node.
     pub statistics: Statistics,
 }
 
@@ -26,16 +31,16 @@ pub struct Statistics {
     pub rounds: Vec<Round>,
 }
 
-/// Saves an assembly, with one part for each chunk of contigs. The whole team must call this.
+/// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
-    let (contigs, chunks) = (&assembly.contigs, assembly.contigs.chunks());
-    slot.save(&(contigs.k(), &assembly.statistics), chunks.len(), |index| Ok(chunks[index].to_bytes()))?;
+    let (summary, chunks) = ((assembly.rules, assembly.kmers, &assembly.statistics), assembly.graph.chunks());
+    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].to_bytes()))?;
     Ok(assembly)
 }
 
-/// Reads back what [`save`] saved, and sorts the contigs over the present team. The whole team must call this.
+/// Reads back what [`save`] saved, and spreads the graph over the present team. The whole team must call this.
 pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Assembly> {
-    let (k, statistics) = checkpoint.summary();
+    let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
     let chunks = context.team.map(checkpoint.share.clone(), |part| Ok((checkpoint.read)(part)?))?;
-    Ok(Assembly { contigs: Contigs::restore(context.team, k, &chunks)?, statistics })
+    Ok(Assembly { graph: UnitigGraph::restore(context.team, rules.k, &chunks)?, rules, kmers, statistics })
 }

@@ -26,6 +26,7 @@ mod checkpoint;
 mod context;
 mod contigs;
 mod count;
+mod filter;
 mod memory;
 mod progress;
 mod reads;
@@ -45,7 +46,7 @@ pub use crate::progress::{Phase, Progress};
 pub use crate::reads::{BatchStore, Reads, WorkStealing};
 use crate::stage::Stage;
 
-/// Assembles the reads, and gives this node's share of the contigs. The whole team must call this.
+/// Assembles the reads, and gives this node's share of the graph whose unitigs are the contigs. The whole team must call this.
 ///
 /// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its contigs
 /// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
@@ -56,16 +57,16 @@ pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
     let mut carried = Stage::first(context, Carried::default());
     for (&k, &next_k) in ks.iter().zip(&ks[1..]) {
         carried = carried
-            .then("round", (k, next_k, options), move |carried| round::run(context, tables, carried, k, false))
+            .then("round", (k, next_k, options), move |carried| round::run(context, tables, carried, k))
             .checkpoint(move |assembly, slot| carry::save(assembly, next_k, slot), carry::load);
     }
     let last_k = *ks.last().expect("there is at least one round");
-    let graph =
-        carried.then("last round", (last_k, options), |carried| round::run(context, tables, carried, last_k, true));
+    let graph = carried.then("last round", (last_k, options), |carried| round::run(context, tables, carried, last_k));
     if context.options.unitigs {
         return graph.run();
     }
     graph
+        .then("filter", context.options.min_contig_len, |assembly| filter::run(context, assembly))
         .checkpoint(contigs::save, contigs::load)
         .then("free the table", (), |assembly| tables.free().map(|()| assembly))
         .run()

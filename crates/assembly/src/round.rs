@@ -7,7 +7,7 @@ use std::io;
 use serde::Serialize;
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, Contigs, KmerChecksum, KmerTable};
+use thresh_graph::{Changes, KmerChecksum, KmerTable, UnitigGraph};
 use thresh_report::Round;
 use thresh_rules::{JunctionCounts, Options};
 use thresh_table::{Place, Plan};
@@ -26,68 +26,64 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
 
 /// Assembles the reads and the carried contigs at one k. The whole team must call this.
 ///
-/// Short and doubtful contigs are dropped only in the last round, since a later round can make use of them.
-pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, k: usize, is_last: bool) -> Result<Assembly> {
+/// The graph that it returns still has its short unitigs and its likely errors, since later stages can make use of them.
+pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, k: usize) -> Result<Assembly> {
     let input = Input { context, carried: carried.contigs.as_ref() };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, k)?;
-    let (contigs, round) = with_width!(k, W => build_graph::<W>(context, &table, &counted, is_last))?;
+    let (graph, kmers, round) = with_width!(k, W => build_graph::<W>(context, &table, &counted))?;
 
     let mut statistics = carried.statistics;
     if statistics.rounds.is_empty() {
         statistics.tally = counted.tally;
     }
     statistics.rounds.push(round);
-    Ok(Assembly { contigs, statistics })
+    Ok(Assembly { graph, rules: counted.rules, kmers, statistics })
 }
 
+/// Returns the graph, the checksum of its k-mers on all nodes together, and the round's figures for the report.
 fn build_graph<const W: usize>(
     context: &Context,
     table: &Table,
     counted: &Counted,
-    is_last: bool,
-) -> Result<(Contigs, Round)> {
+) -> Result<(UnitigGraph, KmerChecksum, Round)> {
     let (team, Counted { rules, tally, .. }) = (context.team, counted);
     context.enter(rules.k, Phase::LINK);
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
     context.enter(rules.k, Phase::JOIN);
-    let mut contigs = thresh_graph::join::<W>(team, linked)?;
+    let (mut graph, join_rounds) = thresh_graph::join::<W>(team, linked)?;
 
     let mut changes = Changes::default();
     if !context.options.unitigs {
         context.enter(rules.k, Phase::CLEAN);
-        let resident = Resident { table, plan: table.plan(), counted };
-        (contigs, changes) = thresh_graph::clean::<W>(team, contigs, rules, &resident, is_last)?;
+        let kmer_table = CountedTable { table, plan: table.plan(), counted };
+        (graph, changes) = thresh_graph::clean::<W>(team, graph, rules, &kmer_table)?;
     }
 
-    let own = (contigs.kmer_checksum(team)?, changes, contigs.count());
-    let (checksum, changes, count) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
-    let graph = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
-    context.verify(
-        "the k-mers in the contigs, with those removed,",
-        checksum + changes.removed,
-        graph + changes.rescued,
-    )?;
+    let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
+    let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
+    context.verify("the k-mers in the graph, with those removed,", kmers + changes.removed, solid + changes.rescued)?;
     let round = Round {
         k: rules.k,
         min_count: rules.min_count,
         kmers_solid: tally.spectrum.at_least(rules.min_count),
         kmers_rescued: changes.rescued.kmers,
         kmers_removed: changes.removed.kmers,
-        join_rounds: contigs.join_rounds(),
-        contigs: count,
+        join_rounds,
+        contigs: graph.ids().total(),
     };
-    Ok((contigs, round))
+    Ok((graph, kmers, round))
 }
 
-/// The table as rescue sees it. A partition's number is its shard's, then its own.
-struct Resident<'a> {
+/// Gives the search for bridges access to the k-mer table. A partition is numbered with its shard in the high 32 bits,
+/// and its position in that shard in the low 32 bits.
+struct CountedTable<'a> {
     table: &'a Table,
     plan: &'a Plan,
     counted: &'a Counted<'a>,
 }
 
-impl<const W: usize> KmerTable<W> for Resident<'_> {
+impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
         let Place { shard, partition } = self.plan.locate_junction(junction);
         u64::from(shard) << 32 | u64::from(partition)

@@ -1,17 +1,18 @@
-//! A sequence of up to `32 * W` bases in `W` words. Its length is not stored: callers pass it.
+//! A sequence of up to `32 * W` bases, packed in `W` words. Its length is not stored, so callers pass it.
 
 use std::cmp::Ordering;
 
 use crate::{LETTERS, base_of};
 
-/// A k-mer or a junction. Base `i` is bits `2i` and `2i + 1`, counting from the first word; unused bits are zero.
+/// A k-mer or a (k-1)-mer. Base `i` is in bits `2i` and `2i + 1`, counting from the first word. Unused bits are zero.
 ///
-/// The order is that of the whole as one number. It picks the canonical strand, and never shows in any output.
+/// K-mers are compared as if all of their words were one number. That order picks the canonical strand of a k-mer. The
+/// order of the output is a different one, which is based on [`Kmer::digest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
 pub struct Kmer<const W: usize>(pub [u64; W]);
 
-/// A bijection of words in which every bit of the result depends on every bit of the argument.
+/// A one-to-one hash of a word, in which every bit of the result depends on every bit of the argument.
 #[inline]
 pub fn mix(word: u64) -> u64 {
     let word = (word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
@@ -19,7 +20,7 @@ pub fn mix(word: u64) -> u64 {
     word ^ word >> 32
 }
 
-/// The other strand of 32 bases.
+/// The reverse complement of the 32 bases in a word.
 #[inline]
 pub fn reverse_complement_word(word: u64) -> u64 {
     let word = (!word).swap_bytes();
@@ -28,7 +29,7 @@ pub fn reverse_complement_word(word: u64) -> u64 {
 }
 
 impl<const W: usize> Kmer<W> {
-    /// Packs letters, or gives `None` if one is not of ACGT.
+    /// Packs letters, or returns `None` if any of them is not one of ACGT.
     pub fn from_letters(letters: &[u8]) -> Option<Self> {
         let mut words = [0; W];
         for (at, &letter) in letters.iter().enumerate() {
@@ -37,7 +38,7 @@ impl<const W: usize> Kmer<W> {
         Some(Self(words))
     }
 
-    /// Spells the first `len` bases.
+    /// The first `len` bases as letters.
     pub fn letters(self, len: usize) -> Vec<u8> {
         (0..len).map(|at| LETTERS[usize::from(self.base(at))]).collect()
     }
@@ -48,14 +49,15 @@ impl<const W: usize> Kmer<W> {
         (self.0[at / 32] >> (at % 32 * 2)) as u8 & 3
     }
 
-    /// The first `len` bases. Like every length here, `len` must fill all words but the last.
+    /// The first `len` bases. Here and in the other methods, a length must be great enough to fill all words but the
+    /// last.
     #[inline]
     pub fn prefix(mut self, len: usize) -> Self {
         self.0[W - 1] &= u64::MAX.unbounded_shr((64 * W - 2 * len) as u32);
         self
     }
 
-    /// All but the first base.
+    /// All bases but the first.
     #[inline]
     pub fn suffix(self) -> Self {
         self.shifted_down(2)
@@ -76,32 +78,33 @@ impl<const W: usize> Kmer<W> {
             .prefix(k)
     }
 
-    /// The other strand.
+    /// The reverse complement of a sequence of `len` bases.
     #[inline]
     pub fn reverse_complement(self, len: usize) -> Self {
         Self(std::array::from_fn(|i| reverse_complement_word(self.0[W - 1 - i]))).shifted_down(64 * W - 2 * len)
     }
 
-    /// The lesser of the two strands.
+    /// The lesser of the sequence and its reverse complement.
     #[inline]
     pub fn canonical(self, len: usize) -> Self {
         self.min(self.reverse_complement(len))
     }
 
-    /// `other` if the condition holds, else this one, without a branch.
+    /// Returns `other` if the condition holds and `self` if it does not, without a branch.
     #[inline]
     pub fn replaced_if(self, condition: bool, other: Self) -> Self {
-        // Word by word: choosing between whole arrays goes through memory, and stalls on the stores that made them.
+        // The choice is made word by word. The compiler would choose between whole arrays through memory, and the
+        // processor would then stall until the arrays had been stored.
         Self(std::array::from_fn(|i| std::hint::select_unpredictable(condition, other.0[i], self.0[i])))
     }
 
-    /// A fixed hash of this strand. It orders the contigs, so changing it changes every output.
+    /// A fixed hash of this strand. Contigs are sorted by it, so changing it would change every output.
     #[inline]
     pub fn digest(self) -> u64 {
         self.0.iter().fold(0x9e37_79b9_7f4a_7c15, |state, &word| mix(state ^ word))
     }
 
-    /// Shifts by 1 to 64 bits.
+    /// Shifts all words towards the first base, by 1 to 64 bits.
     #[inline]
     fn shifted_down(self, bits: usize) -> Self {
         let carry = |i: usize| if i + 1 < W { self.0[i + 1] << (64 - bits) } else { 0 };

@@ -1,8 +1,8 @@
 //! K-mers, packed sequences and the k-mer spectrum.
 //!
 //! A base is two bits: A = 0, C = 1, G = 2, T = 3, so its complement is `base ^ 3`. Every packed form puts the first
-//! base in the lowest bits. A k-mer can therefore be loaded straight from a packed sequence, at the price that numeric
-//! order is not alphabetical order.
+//! base in the lowest bits. A k-mer can therefore be loaded straight from a packed sequence, but the numeric order of
+//! k-mers is not their alphabetical order.
 
 mod kmer;
 mod spectrum;
@@ -15,12 +15,12 @@ pub use spectrum::Spectrum;
 /// The letter of each base.
 pub const LETTERS: [u8; 4] = *b"ACGT";
 
-/// The base that a letter stands for, in either case.
+/// The base that an upper-case or lower-case letter stands for, or `None` if the letter is not one of ACGT.
 pub fn base_of(letter: u8) -> Option<u8> {
     LETTERS.iter().position(|&known| known == letter.to_ascii_uppercase()).map(|base| base as u8)
 }
 
-/// The letters of the 32 bases of a word, in fours.
+/// The letters of the 32 bases in a word, in groups of four.
 #[inline]
 pub fn spell_word(word: u64) -> [[u8; 4]; 8] {
     const LETTERS_OF_BYTE: [[u8; 4]; 256] = {
@@ -35,17 +35,20 @@ pub fn spell_word(word: u64) -> [[u8; 4]; 8] {
     word.to_le_bytes().map(|byte| LETTERS_OF_BYTE[usize::from(byte)])
 }
 
-/// Runs of ACGT inside one packed sequence: what is left of a batch of reads once it is split at other letters.
+/// The stretches of ACGT in one packed sequence. A batch of reads is split into these at the ends of reads and at any
+/// other letter, so that no k-mer spans either.
 #[derive(Clone, Copy)]
 pub struct Stretches<'a> {
-    /// Four bases to a byte, followed by at least [`Stretches::PADDING`] bytes that kernels may load and ignore.
+    /// The bases, four to a byte. At least [`Stretches::PADDING`] bytes follow them, so that vector code can load past
+    /// the last base.
     pub packed: &'a [u8],
-    /// The runs, in bases: ascending and disjoint, but one may begin where the last one ends.
+    /// The positions of the stretches, in bases. They are ascending and do not overlap, but one may begin where the
+    /// previous one ends.
     pub spans: &'a [Range<u32>],
 }
 
 impl Stretches<'_> {
-    /// Readable bytes after the last base.
+    /// The number of bytes after the last base that must be readable.
     pub const PADDING: usize = 128;
 
     /// The base at a position.
@@ -54,22 +57,22 @@ impl Stretches<'_> {
     }
 }
 
-/// A solid k-mer, as one partition of the table hands it to the graph.
+/// A solid k-mer, in the form in which one partition of the k-mer table hands it to the graph.
 ///
-/// Partitions own *junctions*, the (k-1)-mers at which k-mers meet, and see every k-mer that touches one of them. A
-/// k-mer whose two junctions lie in different partitions is thus seen by both, each time with its full count and with
-/// the other's junction marked foreign. Exactly one of the two sightings is `owned`.
+/// Each *junction*, which is a (k-1)-mer at which k-mers meet, is owned by one partition, and that partition sees every
+/// k-mer that contains it. A k-mer whose two junctions are in different partitions is therefore seen by both. Both see
+/// its full count, and each marks the other's junction as foreign. Exactly one of the two copies is `owned`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Solid<const W: usize> {
-    /// In canonical form.
+    /// The k-mer in canonical form.
     pub kmer: Kmer<W>,
-    /// Occurrences in the reads. Below the threshold only if `carried`.
+    /// How often it occurs in the reads. This can be below the threshold for solid k-mers only if `carried` is set.
     pub count: u64,
-    /// Whether the junction of the first, and of the last, k-1 bases is another partition's. Never both.
+    /// For the first and for the last k-1 bases, whether another partition owns that junction. At most one is set.
     pub foreign: [bool; 2],
-    /// Whether this is the sighting that stands for the k-mer in totals.
+    /// Whether this is the copy of the k-mer that is counted in totals.
     pub owned: bool,
-    /// Whether a contig of the previous round holds it.
+    /// Whether the k-mer is in a unitig of the previous round.
     pub carried: bool,
 }
 

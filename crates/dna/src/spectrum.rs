@@ -1,10 +1,10 @@
-//! How many distinct k-mers have each count.
+//! The k-mer spectrum, which says how many distinct k-mers have each count.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// The exact histogram of counts, with its whole tail.
+/// The exact histogram of k-mer counts. High counts are not capped or merged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spectrum(BTreeMap<u64, u64>);
 
@@ -16,12 +16,12 @@ impl Spectrum {
         }
     }
 
-    /// Adds the spectrum of other k-mers.
+    /// Adds the spectrum of a disjoint set of k-mers.
     pub fn merge(&mut self, other: &Spectrum) {
         other.rows().for_each(|(count, kmers)| self.add(count, kmers));
     }
 
-    /// Each count that occurs, ascending, with its number of distinct k-mers.
+    /// Each count that occurs, in ascending order, with the number of distinct k-mers that have it.
     pub fn rows(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
         self.0.iter().map(|(&count, &kmers)| (count, kmers))
     }

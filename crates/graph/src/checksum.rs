@@ -1,4 +1,4 @@
-//! A fingerprint of a set of k-mers, by which the graph phases show that they lost and invented nothing.
+//! A checksum of a set of k-mers, which shows that building and cleaning the graph neither lost nor invented any.
 
 use std::iter::Sum;
 use std::ops::Add;
@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::piece::Piece;
 
-/// The size and the checksum of a set of k-mers. Those of disjoint sets add up.
+/// The size and the checksum of a set of k-mers. Adding the values of two disjoint sets gives that of their union.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KmerChecksum {
-    /// How many there are.
+    /// The number of k-mers.
     pub kmers: u64,
     /// The wrapping sum of the digests of their canonical forms.
     pub checksum: u64,

@@ -1,39 +1,41 @@
-//! Compaction inside one partition: from its solid k-mers to the pieces of unitigs that its junctions hold together.
+//! Compacts the solid k-mers of one partition into pieces of unitigs.
 //!
-//! Once the [`partners`] are known, a piece is a walk from an end without a partner to the next such end, and any k-mer that no
-//! walk reaches lies on a cycle.
+//! Two ends of k-mers are [`partners`] if a unitig passes from one to the other. A piece is found by walking from an
+//! end without a partner to the next such end. Any k-mer that no such walk reaches lies on a cycle.
 //!
-//! A piece is open where it stops at a foreign junction. The k-mer there is an open end of exactly one other piece,
-//! in the junction's partition. Its count goes only into the piece of the partition that owns it.
+//! A walk also stops at a *foreign* junction, which is one that another partition owns. The piece is then *open* at
+//! that end. Its last k-mer is also the open end of exactly one piece in the other partition, and the two are glued
+//! later. The count of that k-mer is added only to the piece of the partition that owns the k-mer.
 
 use thresh_dna::Solid;
 
 use crate::fragments::Fragments;
 use crate::partners::{self, NONE, Partners};
 use crate::piece;
-use crate::sequence::Packer;
+use crate::sequence::SequenceBuf;
 
-/// One thread's working memory for compacting partitions. It keeps a few megabytes, and a large partition takes 19 bytes
-/// a k-mer while it is compacted.
+/// One thread's working memory for compacting partitions. It keeps a few megabytes between partitions. An unusually
+/// large partition takes 19 bytes for each k-mer, which are freed as soon as it is done.
 pub struct Compactor<const W: usize> {
     k: usize,
-    usual: Partners<W>,
-    packer: Packer,
+    partners: Partners<W>,
+    walked: Vec<bool>,
+    bases: SequenceBuf,
 }
 
 impl<const W: usize> Compactor<W> {
-    /// Allocates nothing until it is used.
+    /// Makes a compactor for k-mers of length `k`. It allocates nothing until it is used.
     pub fn new(k: usize) -> Self {
-        Self { k, usual: Partners::default(), packer: Packer::default() }
+        Self { k, partners: Partners::default(), walked: Vec::new(), bases: SequenceBuf::default() }
     }
 
     /// Appends the pieces of one partition, given every solid k-mer that touches one of its junctions.
     pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
         assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
-        let Self { k, ref mut usual, ref mut packer } = *self;
+        let Self { k, ref mut partners, ref mut walked, ref mut bases } = *self;
         if partners::is_large(solids) {
-            let partners = &mut partners::find_frugally(solids, k);
-            let mut walker = Walker { k, partners, walked: &mut vec![false; solids.len()], packer };
+            let partners = &mut partners::find_in_little_memory(solids, k);
+            let mut walker = Walker { k, partners, walked: &mut vec![false; solids.len()], bases };
             for end in 0..2 * solids.len() {
                 if walker.partners[end] == NONE {
                     walker.write_path(solids, end, out);
@@ -41,10 +43,11 @@ impl<const W: usize> Compactor<W> {
             }
             walker.write_cycles(solids, out);
         } else {
-            usual.find_quickly(solids, k);
-            let mut walker =
-                Walker { k, partners: &mut usual.partners, walked: &mut vec![false; solids.len()], packer };
-            usual.starts.iter().for_each(|&start| walker.write_path(solids, start as usize, out));
+            partners.find_quickly(solids, k);
+            walked.clear();
+            walked.resize(solids.len(), false);
+            let mut walker = Walker { k, partners: &mut partners.partners, walked, bases };
+            partners.starts.iter().for_each(|&start| walker.write_path(solids, start as usize, out));
             walker.write_cycles(solids, out);
         }
     }
@@ -53,14 +56,15 @@ impl<const W: usize> Compactor<W> {
 /// Writes each piece of a partition once.
 struct Walker<'a> {
     k: usize,
-    /// By end.
+    /// The partner of each end. The ends of k-mer `i` are numbered `2i` and `2i + 1`.
     partners: &'a mut [u32],
-    /// By k-mer.
+    /// For each k-mer, whether it has been written as part of a piece.
     walked: &'a mut [bool],
-    packer: &'a mut Packer,
+    bases: &'a mut SequenceBuf,
 }
 
 impl Walker<'_> {
+    /// Writes the piece that begins at the end `start`, unless it has already been written from its other end.
     #[inline]
     fn write_path<const W: usize>(&mut self, solids: &[Solid<W>], start: usize, out: &mut Fragments) {
         if self.walked[start / 2] {
@@ -68,7 +72,7 @@ impl Walker<'_> {
         }
         let (stop, total_count) = self.walk(solids, start);
         let open = [start, stop].map(|end| solids[end / 2].foreign[end % 2]);
-        let sequence = self.packer.sequence();
+        let sequence = self.bases.sequence();
         if open == [false; 2] {
             piece::write_linear::<W>(&mut out.whole, sequence, total_count, self.k);
         } else {
@@ -76,7 +80,7 @@ impl Walker<'_> {
         }
     }
 
-    /// Comes after all paths.
+    /// Writes the k-mers that are left after all paths have been written. These form cycles.
     fn write_cycles<const W: usize>(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
         for kmer in 0..solids.len() {
             if !self.walked[kmer] {
@@ -90,16 +94,17 @@ impl Walker<'_> {
         let before = self.partners[2 * kmer];
         self.partners[before as usize] = NONE;
         let (_, total_count) = self.walk(solids, 2 * kmer);
-        let sequence = self.packer.sequence();
+        let sequence = self.bases.sequence();
         piece::write_cycle::<W>(&mut out.whole, sequence, sequence.len() + 1 - self.k, total_count, self.k);
     }
 
-    /// Packs the bases from the end `start` to the next end without a partner. Gives that end, and the total count.
+    /// Collects the bases from the end `start` to the next end without a partner. Returns that end, and the sum of the
+    /// counts on the way.
     #[inline]
     fn walk<const W: usize>(&mut self, solids: &[Solid<W>], start: usize) -> (usize, u64) {
         let first = solids[start / 2].kmer;
         let first = first.replaced_if(start % 2 == 1, first.reverse_complement(self.k));
-        self.packer.restart(first, self.k);
+        self.bases.restart(first, self.k);
         let (mut entry, mut total_count) = (start, 0);
         loop {
             let solid = &solids[entry / 2];
@@ -111,7 +116,7 @@ impl Walker<'_> {
             };
             let kmer = solids[entry / 2].kmer;
             let last = (kmer.0[W - 1] >> ((self.k - 1) % 32 * 2)) as u8;
-            self.packer.push(std::hint::select_unpredictable(entry % 2 == 1, kmer.base(0) ^ 3, last));
+            self.bases.push(std::hint::select_unpredictable(entry % 2 == 1, kmer.base(0) ^ 3, last));
         }
     }
 }

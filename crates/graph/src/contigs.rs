@@ -1,114 +1,102 @@
-//! Finished contigs, sorted over the team.
+//! The sequences that an assembly writes, in canonical form and order.
 //!
-//! The sort key is a hash, so one exchange sends each contig to a bucket that covers a fixed range of keys, and the
-//! buckets, each sorted alone, are in order from the first node's first to the last node's last.
+//! Unlike the unitigs of a graph, contigs may share k-mers, because each copy of a repeat can be part of another contig.
+//! No two contigs are equal, on either strand.
+
+use std::sync::Arc;
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
-use crate::checksum::KmerChecksum;
-use crate::piece::Piece;
-use crate::sequence::Word;
-use crate::shuffle::{self, BucketLayout};
+use crate::graph::UnitigGraph;
+use crate::ids::IdRanges;
+use crate::piece;
+use crate::sequence::Sequence;
+use crate::shuffle::Word;
+use crate::sorted::{Chunk, SortedSequences};
 
-/// This node's contiguous range of the sorted contigs.
+/// One node's contiguous range of the sorted contigs. The name of a contig is its position in the order.
 pub struct Contigs {
-    pub(crate) k: usize,
-    pub(crate) layout: BucketLayout,
-    /// One for each of this node's buckets.
-    pub(crate) chunks: Vec<Chunk>,
-    pub(crate) join_rounds: u32,
+    pub(crate) sorted: Arc<SortedSequences>,
 }
 
-/// Consecutive contigs: a few hundred kilobytes of them, and the unit of work for a thread.
-pub struct Chunk {
-    pub(crate) records: Vec<Word>,
-    pub(crate) count: usize,
+/// A contig that this node holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Contig<'a> {
+    /// Its bases, on the canonical strand.
+    pub sequence: Sequence<'a>,
+    /// The sum of the counts of its k-mers.
+    pub total_count: u64,
+}
+
+impl<'a> Contig<'a> {
+    /// The bases, four to a byte with the first in the lowest bits.
+    pub fn packed(&self) -> &'a [u8] {
+        self.sequence.packed()
+    }
+}
+
+/// Contigs that one thread has produced, and that are not yet sorted.
+pub struct ContigList {
+    k: usize,
+    records: Vec<Word>,
+}
+
+impl ContigList {
+    /// Makes an empty list for paths of k-mers of length `k`.
+    pub fn new(k: usize) -> Self {
+        Self { k, records: Vec::new() }
+    }
+
+    /// Adds a contig of at least k bases, which may be given on either strand.
+    pub fn push(&mut self, sequence: Sequence, total_count: u64) {
+        let (k, other) = (self.k, sequence.reversed_if(true));
+        assert!(sequence.len() >= k, "a contig holds at least one k-mer");
+        let by_first_kmer = with_width!(k, W => sort_key::<W>(other.kmer(0, k)).cmp(&sort_key(sequence.kmer(0, k))));
+        // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
+        let reverse = by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt();
+        piece::write(&mut self.records, [false; 2], total_count, sequence.len(), sequence.reversed_if(reverse).words());
+    }
 }
 
 impl Contigs {
-    /// Sorts whole contigs, given in lists of records in canonical form.
-    pub(crate) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>, join_rounds: u32) -> Result<Self> {
-        let layout = BucketLayout::for_lists(team, &lists)?;
-        let (_, arrived) = shuffle::shuffle(team, layout, lists, |list, outbox| {
-            Piece::read_all(list).try_for_each(|contig| {
-                let (digest, _) = sort_key::<W>(contig.sequence.kmer(0, k));
-                outbox.push_by_hash(evened(digest), contig.record)
-            })
-        })?;
-        let chunks = team.map(arrived.buckets(), |runs| Ok(Chunk::sorted::<W>(&runs, k)))?;
-        Ok(Self { k, layout, chunks, join_rounds })
+    /// Takes each unitig of a graph as a contig, whose name is the unitig's id. Nothing is copied or sent.
+    pub fn of_unitigs(graph: &UnitigGraph) -> Self {
+        Self { sorted: graph.unitigs.clone() }
     }
 
-    /// Sorts the contigs of saved chunks over the team, which need not be the team that saved them. Each node passes any
-    /// share of the chunks, as [`Chunk::to_bytes`] gave them.
+    /// Sorts and names the contigs in the lists of all nodes. Of contigs that are equal, only the one with the greatest
+    /// total count is kept.
+    pub fn sort(team: &Team, k: usize, lists: &[ContigList]) -> Result<Self> {
+        assert!(lists.iter().all(|list| list.k == k), "all contigs are paths of k-mers of the same length");
+        let lists = lists.iter().map(|list| &list.records[..]).collect();
+        Ok(Self { sorted: Arc::new(with_width!(k, W => SortedSequences::sort::<W>(team, k, lists))?) })
+    }
+
+    /// Rebuilds contigs from the [`Chunk::to_bytes`] of all their chunks. Each node passes any share of those.
     pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
-        let lists = chunks.iter().map(|bytes| bytes.as_chunks().0).collect();
-        with_width!(k, W => Self::sort::<W>(team, k, lists, 0))
+        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, chunks)?) })
     }
 
-    /// The length of their k-mers.
+    /// The length of the k-mers that the contigs are paths of.
     pub fn k(&self) -> usize {
-        self.k
+        self.sorted.k
     }
 
-    /// The rounds of gluing that made them: the same on every node.
-    pub fn join_rounds(&self) -> u32 {
-        self.join_rounds
+    /// Says how many contigs there are, and which names each node and each chunk holds.
+    pub fn names(&self) -> &IdRanges {
+        &self.sorted.ids
     }
 
-    /// This node's contigs, in shares for threads.
+    /// This node's contigs, divided into tasks for its threads.
     pub fn chunks(&self) -> &[Chunk] {
-        &self.chunks
+        &self.sorted.chunks
     }
 
-    /// The number of this node's contigs.
+    /// The number of contigs on this node.
     pub fn count(&self) -> u64 {
-        self.chunks.iter().map(|chunk| chunk.count as u64).sum()
+        let names = self.names().local();
+        names.end - names.start
     }
-
-    /// The k-mers of this node's contigs, read off their sequences. No other node is involved.
-    pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
-        let of_chunk = |chunk: &Chunk| Ok(with_width!(self.k, W => KmerChecksum::of::<W>(chunk.contigs(), self.k)));
-        Ok(team.map(self.chunks.iter().collect(), of_chunk)?.into_iter().sum())
-    }
-}
-
-impl Chunk {
-    fn sorted<const W: usize>(runs: &[&[Word]], k: usize) -> Self {
-        let unsorted = runs.concat();
-        let first_kmer = |offset: usize| Piece::read(&unsorted[offset..]).sequence.kmer::<W>(0, k);
-        let (mut order, mut offset) = (Vec::new(), 0);
-        for contig in Piece::read_all(&unsorted) {
-            order.push((sort_key::<W>(contig.sequence.kmer(0, k)).0, offset));
-            offset += contig.record.len();
-        }
-        order.sort_unstable_by_key(|&(digest, _)| digest);
-        for tied in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|tied| tied.len() > 1) {
-            tied.sort_unstable_by_key(|&(_, offset)| sort_key(first_kmer(offset)));
-        }
-        let mut records = Vec::with_capacity(unsorted.len());
-        order.iter().for_each(|&(_, offset)| records.extend_from_slice(Piece::read(&unsorted[offset..]).record));
-        Self { records, count: order.len() }
-    }
-
-    /// The contigs in the form that [`Contigs::restore`] takes.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.records.as_flattened().to_vec()
-    }
-
-    /// The contigs, in order.
-    pub fn contigs(&self) -> impl Iterator<Item = Piece<'_>> {
-        Piece::read_all(&self.records)
-    }
-}
-
-/// Makes the digests of first k-mers uniform, and keeps their order.
-///
-/// Such a digest is the lesser of two, one for each strand, so the share of them below x is 1 - (1 - x)^2. Without
-/// this, the first node would get twice its share.
-#[inline]
-fn evened(digest: u64) -> u64 {
-    !((u128::from(!digest).pow(2) >> 64) as u64)
 }

@@ -1,28 +1,29 @@
 //! Glues pieces into whole unitigs, across nodes.
 //!
-//! Two pieces that belong together share a *seam*: the k-mer, or the junction, at an open end of both. A seam's hash
-//! gives it a bucket and a priority. Each piece goes to the more urgent of its open seams and waits there. When both of
-//! a seam's pieces have arrived they are glued, and the result goes to the more urgent of the seams that it has left. A
-//! piece with no open end is a whole unitig, and one whose two ends are the same seam is a cycle.
+//! Two pieces that belong together have the same *overlap*, which is the k-mer or the (k-1)-mer at an open end of each.
+//! The hash of an overlap gives it a bucket and a priority. Each piece is sent to the bucket of whichever of its open
+//! ends has the higher priority, and waits there. When both pieces with an overlap have arrived, they are glued, and
+//! the result is sent on in the same way. A piece with no open end is a whole unitig, and a piece with the same overlap
+//! at both ends is a cycle.
 //!
-//! - *Progress.* Both pieces of the most urgent seam of a chain go to it, so every round glues something.
-//! - *Rounds.* The order of gluing is the chain's treap, with the seams' priorities as its heap order. The rounds are
-//!   its height, about 3 log2 n for n seams.
-//! - *Work.* A piece is sent once, when it is made, so n pieces cost fewer than 2n records. Bases are sent again at
-//!   each level above them, but at two bits each they weigh less than the bookkeeping that would keep them still
+//! - Every round makes progress, because both pieces at the overlap of highest priority in a unitig are sent to it.
+//! - The order in which a unitig's pieces are glued forms a treap, with the priorities as its heap order. The number of
+//!   rounds is the height of that treap, which is about 3 log2 n for n pieces.
+//! - A piece is sent once, when it is made, so n pieces cost fewer than 2n records. Bases are sent again each time that
+//!   their piece is glued. At two bits each, that costs less than keeping track of where they are
 //!   (`journal/joining.md`).
-//! - *The tail.* The last rounds move almost nothing, yet each costs a frame on every link. So the last few pieces all
-//!   go to one node, which does those rounds alone.
-//! - *No conflicts.* A piece is in exactly one bucket at a time, and nothing depends on the order of arrival.
+//! - The last rounds move almost nothing, yet each would cost a frame on every connection. So the last few pieces are
+//!   all sent to one node, which does those rounds alone.
+//! - A piece is in exactly one bucket at a time, and nothing depends on the order of arrival, so there are no
+//!   conflicts.
 
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 
 use crate::piece::{self, Piece};
-use crate::sequence::Word;
-use crate::shuffle::{self, BucketLayout, Inbox, Outbox};
+use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, Word};
 
-/// What the pieces share at their open ends.
+/// The number of bases that two pieces share at their open ends.
 #[derive(Clone, Copy)]
 pub(crate) struct OverlapLength {
     k: usize,
@@ -30,17 +31,17 @@ pub(crate) struct OverlapLength {
 }
 
 impl OverlapLength {
-    /// A k-mer, as the fragments of two partitions do.
+    /// The fragments of two partitions share a whole k-mer.
     pub fn kmers(k: usize) -> Self {
         Self { k, overlap: k }
     }
 
-    /// A junction, as unitigs do once the branch between them is gone.
+    /// Two unitigs share k-1 bases once the branch between them has been removed.
     pub fn junctions(k: usize) -> Self {
         Self { k, overlap: k - 1 }
     }
 
-    /// Sends a piece to its next seam, or finishes it.
+    /// Sends a piece to the bucket where it is glued next, or appends it to `finished` if it is a whole unitig.
     #[inline]
     fn dispatch<const W: usize>(self, piece: &Piece, finished: &mut Vec<Word>, outbox: &mut Outbox) -> Result<()> {
         let Self { k, overlap } = self;
@@ -54,41 +55,41 @@ impl OverlapLength {
             piece::write_cycle::<W>(finished, piece.sequence, period, piece.total_count, k);
             return Ok(());
         }
-        outbox.push_by_hash(OpenEnd::more_urgent(piece.open, ends).hash, piece.record)
+        outbox.send_by_hash(OpenEnd::first_in_priority(piece.open, ends).hash, piece)
     }
 }
 
-/// One node's state between rounds.
+/// One node's state between two rounds of gluing.
 pub(crate) struct Gluing {
-    seams: OverlapLength,
-    /// Lists of the unitigs that have been finished here.
+    length: OverlapLength,
+    /// Lists of the unitigs that have been finished on this node.
     finished: Vec<Vec<Word>>,
     arrived: Inbox,
 }
 
 impl Gluing {
-    /// Sends the pieces in some lists of records to their first seams.
-    pub fn begin<const W: usize>(team: &Team, seams: OverlapLength, lists: Vec<&[Word]>) -> Result<Self> {
+    /// Sends the pieces in some lists of records to the buckets where they are glued first.
+    pub fn begin<const W: usize>(team: &Team, length: OverlapLength, lists: Vec<&[Word]>) -> Result<Self> {
         let layout = BucketLayout::for_lists(team, &lists)?;
-        let (finished, arrived) = shuffle::shuffle(team, layout, lists, |list, outbox| {
+        let (finished, arrived) = shuffle::all_to_all(team, layout, lists, |list, outbox| {
             let mut finished = Vec::new();
-            Piece::read_all(list).try_for_each(|piece| seams.dispatch::<W>(&piece, &mut finished, outbox))?;
+            Piece::read_all(list).try_for_each(|piece| length.dispatch::<W>(&piece, &mut finished, outbox))?;
             Ok(finished)
         })?;
-        Ok(Self { seams, finished, arrived })
+        Ok(Self { length, finished, arrived })
     }
 
-    /// Runs rounds until no piece is open. Gives the unitigs that were finished on this node, and the number of rounds
-    /// that took an exchange.
+    /// Runs rounds until no piece has an open end. Returns the unitigs that were finished on this node, and the number
+    /// of rounds that needed an exchange.
     pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(Vec<Vec<Word>>, u32)> {
-        let (seams, layout) = (self.seams, self.arrived.layout);
+        let (length, layout) = (self.length, self.arrived.layout);
         let mut waiting = vec![Vec::new(); layout.buckets_per_node];
         let mut rounds = 0;
         loop {
             let own = (self.arrived.words(), waiting.iter().map(Vec::len).sum::<usize>());
             let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
             if moving == 0 {
-                assert_eq!(at_rest, 0, "every seam has two pieces");
+                assert_eq!(at_rest, 0, "every overlap is shared by two pieces");
                 break;
             }
             rounds += 1;
@@ -96,9 +97,10 @@ impl Gluing {
                 self.finish_on_one_node::<W>(team, &waiting)?;
                 break;
             }
-            let work = waiting.iter_mut().zip(self.arrived.buckets()).filter(|(_, runs)| !runs.is_empty()).collect();
-            let (finished, arrived) = shuffle::shuffle(team, layout, work, |(waiting, runs), outbox| {
-                meet::<W>(seams, waiting, &runs, outbox)
+            let work =
+                waiting.iter_mut().zip(self.arrived.buckets()).filter(|(_, bucket)| !bucket.is_empty()).collect();
+            let (finished, arrived) = shuffle::all_to_all(team, layout, work, |(waiting, bucket), outbox| {
+                glue_bucket::<W>(length, waiting, &bucket, outbox)
             })?;
             self.finished.extend(finished.into_iter().filter(|list| !list.is_empty()));
             self.arrived = arrived;
@@ -106,45 +108,46 @@ impl Gluing {
         Ok((self.finished, rounds))
     }
 
+    /// Sends all the pieces that are left to the first node, which glues them without further exchanges.
     fn finish_on_one_node<const W: usize>(&mut self, team: &Team, waiting: &[Vec<Word>]) -> Result<()> {
-        let lists = self.arrived.buckets().into_iter().flatten().chain(waiting.iter().map(Vec::as_slice)).collect();
-        let (_, mut arrived) = shuffle::shuffle(team, BucketLayout::ONE_BUCKET, lists, |list, outbox| {
-            Piece::read_all(list).try_for_each(|piece| outbox.push(0, piece.record))
+        let mut left = waiting.concat();
+        self.arrived.buckets().iter().for_each(|bucket| bucket.copy_to(&mut left));
+        let (_, mut arrived) = shuffle::all_to_all(team, BucketLayout::ONE_BUCKET, vec![left], |list, outbox| {
+            Piece::read_all(&list).try_for_each(|piece| outbox.send(0, &piece))
         })?;
         let mut waiting = Vec::new();
         while !arrived.is_empty() {
-            let runs = arrived.buckets().concat();
-            let (finished, next) = shuffle::shuffle_alone(|outbox| meet::<W>(self.seams, &mut waiting, &runs, outbox))?;
+            let bucket = arrived.buckets().remove(0);
+            let (finished, next) =
+                shuffle::within_node(|outbox| glue_bucket::<W>(self.length, &mut waiting, &bucket, outbox))?;
             self.finished.push(finished);
             arrived = next;
         }
-        assert!(waiting.is_empty(), "every seam has two pieces");
+        assert!(waiting.is_empty(), "every overlap is shared by two pieces");
         Ok(())
     }
 }
 
-/// Pairs the pieces that came to a bucket with each other and with those that wait there, and glues the pairs.
-/// Gives the unitigs that this finishes.
-fn meet<const W: usize>(
-    seams: OverlapLength,
+/// Glues those pieces of a bucket that share an overlap, whether they have just arrived or were `waiting`. The others
+/// are left waiting. Returns the unitigs that this finishes.
+fn glue_bucket<const W: usize>(
+    length: OverlapLength,
     waiting: &mut Vec<Word>,
-    runs: &[&[Word]],
+    bucket: &Bucket,
     outbox: &mut Outbox,
 ) -> Result<Vec<Word>> {
-    let mut parts = vec![&waiting[..]];
-    parts.extend(runs);
-    let present = parts.concat();
-    let Pairing { pairs, single } = Pairing::of::<W>(&present, seams.overlap);
-    let visitor = |visit: u32| (Piece::read(&present[visit as usize / 2..]), visit as usize % 2);
+    let mut present = std::mem::take(waiting);
+    bucket.copy_to(&mut present);
+    let Pairing { pairs, single } = Pairing::of::<W>(&present, length.overlap);
+    let piece_at = |place: u32| (Piece::read(&present[place as usize / 2..]), place as usize % 2);
 
-    *waiting = Vec::new();
-    single.into_iter().for_each(|visit| waiting.extend_from_slice(visitor(visit).0.record));
+    single.into_iter().for_each(|place| waiting.extend_from_slice(piece_at(place).0.record));
 
     let (mut finished, mut record) = (Vec::new(), Vec::new());
     for [left, right] in pairs {
         record.clear();
-        write_glued(&mut record, visitor(left), visitor(right), seams.overlap);
-        seams.dispatch::<W>(&Piece::read(&record), &mut finished, outbox)?;
+        write_glued(&mut record, piece_at(left), piece_at(right), length.overlap);
+        length.dispatch::<W>(&Piece::read(&record), &mut finished, outbox)?;
     }
     finished.shrink_to_fit();
     Ok(finished)
@@ -153,7 +156,7 @@ fn meet<const W: usize>(
 /// An open end of a piece.
 #[derive(Clone, Copy)]
 struct OpenEnd<const W: usize> {
-    /// The bases that the two pieces share, in canonical form.
+    /// The overlap, which is the bases that the two pieces share, in canonical form.
     key: Kmer<W>,
     hash: u64,
     end: usize,
@@ -166,21 +169,23 @@ impl<const W: usize> OpenEnd<W> {
         Self { key, hash: key.digest(), end }
     }
 
-    /// The seam at which a piece is glued next.
+    /// The open end at which a piece is glued next.
     #[inline]
     fn next(piece: &Piece, overlap: usize) -> Self {
-        Self::more_urgent(piece.open, [Self::at(piece, 0, overlap), Self::at(piece, 1, overlap)])
+        Self::first_in_priority(piece.open, [Self::at(piece, 0, overlap), Self::at(piece, 1, overlap)])
     }
 
     #[inline]
-    fn more_urgent(open: [bool; 2], [front, back]: [Self; 2]) -> Self {
-        // The hash's high bits choose the bucket. Were they the priority too, the first buckets would get more pieces.
-        let priority = |seam: Self| (seam.hash.rotate_left(32), seam.key);
+    fn first_in_priority(open: [bool; 2], [front, back]: [Self; 2]) -> Self {
+        // The high bits of the hash choose the bucket. If they set the priority too, the first buckets would get more
+        // than their share of pieces.
+        let priority = |end: Self| (end.hash.rotate_left(32), end.key);
         std::hint::select_unpredictable(!open[0] | open[1] & (priority(back) < priority(front)), back, front)
     }
 }
 
-/// Who met whom in a bucket. Each number is twice the offset of a piece's record, plus the end that is at the seam.
+/// The pieces of a bucket that share an overlap, and those whose neighbour has not arrived. Each number is twice the
+/// offset of a piece's record, plus the end at which the piece is to be glued.
 struct Pairing {
     pairs: Vec<[u32; 2]>,
     single: Vec<u32>,
@@ -190,31 +195,31 @@ impl Pairing {
     fn of<const W: usize>(records: &[Word], overlap: usize) -> Self {
         assert!(records.len() < 1 << 31, "a bucket is far smaller than 16 GiB");
         let mut offset = 0;
-        let visits = Piece::read_all(records).map(|piece| {
-            let seam = OpenEnd::<W>::next(&piece, overlap);
-            let visit = 2 * offset + seam.end as u32;
+        let ends = Piece::read_all(records).map(|piece| {
+            let end = OpenEnd::<W>::next(&piece, overlap);
+            let place = 2 * offset + end.end as u32;
             offset += piece.record.len() as u32;
-            (seam.key, seam.hash as u32, visit)
+            (end.key, end.hash as u32, place)
         });
-        let visits: Vec<_> = visits.collect();
+        let ends: Vec<_> = ends.collect();
 
-        let mut slots = vec![u32::MAX; (4 * visits.len()).next_power_of_two()];
-        let mut pairs = vec![[0; 2]; visits.len() / 2 + 1];
-        let (mut paired, mut pair_count) = (vec![false; visits.len()], 0);
-        for (index, &(key, hash, visit)) in visits.iter().enumerate() {
-            // An empty slot holds the greatest number, so a key that is new finds itself.
+        let mut slots = vec![u32::MAX; (4 * ends.len()).next_power_of_two()];
+        let mut pairs = vec![[0; 2]; ends.len() / 2 + 1];
+        let (mut paired, mut pair_count) = (vec![false; ends.len()], 0);
+        for (index, &(key, hash, place)) in ends.iter().enumerate() {
+            // An empty slot holds the greatest number, so a key that is new finds its own index without a branch.
             let mut slot = hash as usize & (slots.len() - 1);
-            while visits[index.min(slots[slot] as usize)].0 != key {
+            while ends[index.min(slots[slot] as usize)].0 != key {
                 slot = (slot + 1) & (slots.len() - 1);
             }
             let first = index.min(slots[slot] as usize);
             slots[slot] = first as u32;
-            pairs[pair_count] = [visits[first].2, visit];
+            pairs[pair_count] = [ends[first].2, place];
             pair_count += usize::from(first != index);
             (paired[first], paired[index]) = (first != index, first != index);
         }
         pairs.truncate(pair_count);
-        let single = visits.iter().zip(paired).filter(|(_, paired)| !paired).map(|(visit, _)| visit.2).collect();
+        let single = ends.iter().zip(paired).filter(|(_, paired)| !paired).map(|(place, _)| place.2).collect();
         Self { pairs, single }
     }
 }

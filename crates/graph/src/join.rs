@@ -1,28 +1,30 @@
-//! From the fragments of every shard to sorted unitigs.
+//! Builds the unitig graph from the fragments of every shard.
 
 use thresh_exchange::{Result, Team};
 
-use crate::contigs::Contigs;
 use crate::fragments::Fragments;
 use crate::glue::{Gluing, OverlapLength};
-use crate::sequence::Word;
+use crate::graph::UnitigGraph;
+use crate::shuffle::Word;
 
-/// Fragments that have been sent to meet their neighbours.
+/// Fragments that have been sent to meet their neighbours, and that [`join`] can now glue.
 pub struct Linked<'a> {
     k: usize,
     gluing: Gluing,
+    /// The unitigs that were already whole after compaction.
     whole: Vec<&'a [Word]>,
 }
 
-/// Sends each open fragment of this node's shards to the owner of one of its boundary k-mers, in one exchange.
+/// Sends each fragment with an open end to the bucket where it is glued first. This takes one exchange.
 pub fn link<'a, const W: usize>(team: &Team, k: usize, shards: &[&'a Fragments]) -> Result<Linked<'a>> {
-    let gluing =
-        Gluing::begin::<W>(team, OverlapLength::kmers(k), shards.iter().map(|shard| &shard.open[..]).collect())?;
+    let open = shards.iter().map(|shard| &shard.open[..]).collect();
+    let gluing = Gluing::begin::<W>(team, OverlapLength::kmers(k), open)?;
     Ok(Linked { k, gluing, whole: shards.iter().map(|shard| &shard.whole[..]).collect() })
 }
 
-/// Glues the fragments into unitigs, and sorts those over the team.
-pub fn join<const W: usize>(team: &Team, Linked { k, gluing, whole }: Linked) -> Result<Contigs> {
+/// Glues the fragments into maximal unitigs. Returns their graph, and the number of rounds that the gluing took.
+pub fn join<const W: usize>(team: &Team, Linked { k, gluing, whole }: Linked) -> Result<(UnitigGraph, u32)> {
     let (glued, rounds) = gluing.finish::<W>(team)?;
-    Contigs::sort::<W>(team, k, whole.into_iter().chain(glued.iter().map(Vec::as_slice)).collect(), rounds)
+    let lists = whole.into_iter().chain(glued.iter().map(Vec::as_slice)).collect();
+    Ok((UnitigGraph::new::<W>(team, k, lists)?, rounds))
 }

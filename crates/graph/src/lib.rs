@@ -1,39 +1,52 @@
-//! The distributed de Bruijn graph: from each partition's solid k-mers to the text of the contigs.
+//! The distributed de Bruijn graph: from each partition's solid k-mers to a unitig graph, and from contigs to text.
 //!
-//! 1. A [`Compactor`] turns one partition into pieces of unitigs, and adds them to its shard's [`Fragments`].
-//! 2. [`link`] sends the fragments to meet their neighbours from other partitions.
-//! 3. [`join()`] glues them in a logarithmic number of rounds, and sorts the resulting [`Contigs`] over the team.
-//! 4. [`clean()`], unless unitigs are wanted, bridges gaps in coverage and removes errors.
-//! 5. A [`Printer`] names them and writes their text.
+//! A *junction* is a (k-1)-mer at which k-mers meet. The k-mer table is partitioned by junction, so the graph is
+//! compacted in two steps, as in BCALM 2: first within each partition, and then across partitions.
 //!
-//! All but the first step are collective: every node of a [`Team`](thresh_exchange::Team) calls them, in the same
-//! order. No node ever holds more than its share, and the text depends on nothing but the set of solid k-mers.
+//! 1. A [`Compactor`] turns the k-mers of one partition into [`Fragments`] of unitigs.
+//! 2. [`link`] sends each fragment to the node where it meets its neighbour from another partition.
+//! 3. [`join()`] glues the fragments together, in a logarithmic number of rounds. The result is a [`UnitigGraph`].
+//! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections.
+//! 5. [`UnitigGraph::flags`] marks the unitigs that are too short or too likely to be errors to be written, and
+//!    [`UnitigGraph::subgraph`] leaves them out.
+//! 6. [`Contigs`] are the sequences to be written. They are either the unitigs of a graph, or any paths through it.
+//!    A [`FastaWriter`] gives the text of the contigs, and a [`GfaWriter`] gives that of a graph.
 //!
-//! Beneath the steps, a path of k-mers is a `piece`, which holds a `sequence` and ends at a `junction`. Pieces and the
-//! `visit`s of their ends travel by `shuffle`, the only module that exchanges. Steps 3 and 4 share `glue`.
+//! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
+//! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
+//! node ever holds more than its share of the graph, and no result depends on the number of nodes or threads.
 
 mod checksum;
 mod clean;
 mod compact;
 mod contigs;
 mod end_record;
+mod filter;
 mod fragments;
 mod glue;
+mod graph;
+mod ids;
 mod join;
 mod junction;
 mod links;
 mod partners;
 mod piece;
-mod printer;
+mod record;
 mod sequence;
-mod shuffle;
+pub mod shuffle;
+mod sorted;
+mod text;
 
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;
-pub use contigs::{Chunk, Contigs};
+pub use contigs::{Contig, ContigList, Contigs};
+pub use filter::Flags;
 pub use fragments::Fragments;
+pub use graph::{Unitig, UnitigGraph};
+pub use ids::{IdRanges, UnitigEnd, UnitigId};
 pub use join::{Linked, join, link};
-pub use piece::Piece;
-pub use printer::Printer;
-pub use sequence::Sequence;
+pub use links::Links;
+pub use sequence::{Sequence, SequenceBuf};
+pub use sorted::Chunk;
+pub use text::{FastaWriter, GfaWriter};

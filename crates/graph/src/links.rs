@@ -1,49 +1,68 @@
-//! Finds the links of `graph.gfa`: every contig end visits the owner of its junction, who answers with its links.
+//! The links of a unitig graph, which say where a path can pass from one unitig to the next.
 
+use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_rules::format::Link;
 
-use crate::contigs::Contigs;
-use crate::end_record::EndRecord;
-use crate::shuffle::{self, BucketLayout};
+use crate::end_record::for_each_junction;
+use crate::graph::UnitigGraph;
+use crate::ids::{IdRanges, UnitigEnd};
+use crate::shuffle::{Bucket, Inbox};
 
-/// The link that leaves by one end and enters by another.
-fn link_of([from, to]: [u64; 2]) -> Link {
-    Link { from: (from / 2, from % 2 == 0), to: (to / 2, to % 2 == 1) }
+/// The links at the ends of this node's unitigs.
+///
+/// Two ends are linked if a path that leaves one unitig by the first can enter a unitig by the second, with an overlap
+/// of k-1 bases. Every link is listed at both of its ends. The two ends of a cycle are linked to each other, and an end
+/// at a palindromic junction is linked to itself.
+pub struct Links {
+    ids: IdRanges,
+    buckets: Vec<Adjacency>,
 }
 
-/// The links that are written under each chunk's contigs, in order. `names` has the first name in each chunk.
-pub(crate) fn links<const W: usize>(
-    team: &Team,
-    contigs: &Contigs,
-    names: &[u64],
-    total: u64,
-) -> Result<Vec<Vec<Link>>> {
-    let words = 2 * total * EndRecord::<W>::WORDS as u64;
-    let layout = BucketLayout::for_words(team, words);
-    let (_, visits) = shuffle::shuffle(team, layout, (0..names.len()).collect(), |chunk, outbox| {
-        let home = contigs.layout.bucket_id(team.rank(), chunk);
-        let mut named = (names[chunk]..).zip(contigs.chunks[chunk].contigs());
-        named.try_for_each(|(name, contig)| EndRecord::<W>::send_both(&contig, contigs.k, home, name, false, outbox))
-    })?;
+/// The links of one bucket's unitigs, in compressed sparse row form.
+struct Adjacency {
+    /// The offset in `targets` at which the list of each end begins, followed by the length of `targets`.
+    starts: Vec<u32>,
+    targets: Vec<UnitigEnd>,
+}
 
-    let (_, answers) =
-        shuffle::shuffle(team, contigs.layout.with_volume(team, words), visits.buckets(), |runs, outbox| {
-            for meeting in EndRecord::<W>::sorted(&runs).chunk_by(EndRecord::meets) {
-                for (from, to) in meeting.iter().flat_map(|from| meeting.iter().map(move |to| (from, to))) {
-                    if from.touch.faces(&to.touch) && link_of([from.end, to.end]).is_written() {
-                        outbox.push(from.home, &[from.end, to.end].map(u64::to_le_bytes))?;
-                    }
-                }
-            }
-            Ok(())
-        })?;
-    drop(visits);
+impl UnitigGraph {
+    /// Finds the links of this node's unitigs. This takes two exchanges.
+    pub fn links(&self, team: &Team) -> Result<Links> {
+        let found = with_width!(self.k(), W => send_links::<W>(team, self))?;
+        let buckets = found.map(team, |bucket| Ok(Adjacency::new(self.ids(), &bucket)))?;
+        Ok(Links { ids: self.ids().clone(), buckets })
+    }
+}
 
-    team.map(answers.buckets(), |runs| {
-        let ends = runs.iter().flat_map(|run| run.as_chunks().0);
-        let mut links: Vec<_> = ends.map(|ends| link_of(ends.map(u64::from_le_bytes))).collect();
-        links.sort_unstable();
-        Ok(links)
+impl Links {
+    /// The ends that are linked to an end of one of this node's unitigs, in ascending order. A dead end has none.
+    #[inline]
+    pub fn of(&self, end: UnitigEnd) -> &[UnitigEnd] {
+        let (bucket, index) = self.ids.locate_locally(end.unitig());
+        let (Adjacency { starts, targets }, row) = (&self.buckets[bucket], 2 * index + usize::from(end.is_last()));
+        &targets[starts[row] as usize..starts[row + 1] as usize]
+    }
+}
+
+fn send_links<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<Inbox> {
+    for_each_junction::<W>(team, graph, |ends, outbox| {
+        for from in ends {
+            from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(from.end, to.end)))?;
+        }
+        Ok(())
     })
+}
+
+impl Adjacency {
+    fn new(ids: &IdRanges, bucket: &Bucket) -> Self {
+        let mut links: Vec<(u64, UnitigEnd)> = bucket.records().collect();
+        assert!(u32::try_from(links.len()).is_ok(), "a bucket has far fewer than 2^32 links");
+        links.sort_unstable();
+        let (unitigs, mut before) = (ids.of_local_bucket(bucket.index), 0);
+        let starts = (2 * unitigs.start..=2 * unitigs.end).map(|end| {
+            before += links[before..].iter().take_while(|&&(from, _)| from < end).count();
+            before as u32
+        });
+        Self { starts: starts.collect(), targets: links.iter().map(|&(_, to)| to).collect() }
+    }
 }

@@ -1,54 +1,57 @@
-//! Which ends of a partition's k-mers are *partners*: alone at a junction of this partition, and on opposite sides of it.
+//! Finds where unitigs pass from one k-mer of a partition to the next.
 //!
-//! The ends of k-mer `i` are numbered `2i` and `2i + 1`. One hashing pass groups them by junction. For the usual
-//! partition that is done without branches, at over 100 bytes a k-mer. But the copies of a repeat can make a partition
-//! of any size, so a large one is done frugally, at 18 bytes a k-mer, and its room is not kept.
+//! The ends of k-mer `i` are numbered `2i` and `2i + 1`. Two ends are *partners* if they are the only ends at a
+//! junction that this partition owns, and lie on opposite hashed_ends of it. One pass with a hash table groups the ends by
+//! junction.
+//!
+//! There are two implementations, which a test compares. The fast one has almost no branches, and takes over 100 bytes
+//! for each k-mer. The copies of a repeat can make a partition of any size, so large partitions use a slower one that
+//! takes 18 bytes for each k-mer.
 
 use thresh_dna::{Kmer, Solid};
 
 use crate::junction::JunctionSide;
 
-/// No end.
+/// Marks an empty slot, or an end that has no partner.
 pub(crate) const NONE: u32 = u32::MAX;
-/// While ends are being matched, the partner of the first end at a junction that no path can pass.
+/// Stands for the partner of the first end at a junction once it is known that no unitig passes through there.
 const BLOCKED: u32 = NONE - 1;
-/// A partition with more k-mers than this is large. Those of long k-mers, whose threads have more memory, may have twice
-/// as many.
+/// A partition with more k-mers than this is large. Above k = 32 the limit is twice this, because threads are then
+/// given more memory.
 const QUICK_KMERS_MAX: usize = 1 << 14;
 
-/// The ends at one junction.
+/// Counts the ends at one junction.
 #[derive(Clone, Copy, Default)]
-struct Meeting {
-    /// The sum of the ends' weights: [`LEAVES`], [`ENTERS`], or [`FOREIGN`].
-    weight: u32,
-    /// The exclusive or of their numbers: if there are two, either gives the other.
+struct Degree {
+    /// Three counters in one word: the sum of [`LEAVES`] or [`ENTERS`] for each end, plus [`FOREIGN`] for each end if
+    /// another partition owns the junction.
+    counters: u32,
+    /// The exclusive or of the numbers of the ends. If there are two ends, this turns either number into the other.
     ends: u32,
 }
 
-/// How one end meets its junction.
+/// The hash of an end's junction, and what the end adds to the counters of that junction's [`Degree`].
 #[derive(Clone, Copy, Default)]
-struct Side {
-    /// Of the junction.
+struct HashedEnd {
     hash: u32,
-    weight: u32,
+    counters: u32,
 }
 
 const LEAVES: u32 = 1;
 const ENTERS: u32 = 1 << 8;
 const FOREIGN: u32 = 1 << 16;
 
-/// The partners of one partition at a time.
+/// The working memory of the fast implementation, which is reused from one partition to the next.
 #[derive(Default)]
 pub(crate) struct Partners<const W: usize> {
-    /// An open-addressed table of the first end seen at each junction.
+    /// A hash table with open addressing that holds the first end seen at each junction.
     slots: Vec<u32>,
-    /// By end.
+    /// The junction at each end.
     junctions: Vec<Kmer<W>>,
-    /// By end.
-    sides: Vec<Side>,
-    /// By the first end seen at the junction.
-    meetings: Vec<Meeting>,
-    /// By end: the first end seen at its junction while grouping, and then its partner.
+    hashed_ends: Vec<HashedEnd>,
+    /// The degree of each junction, indexed by the first end that was seen there.
+    degrees: Vec<Degree>,
+    /// The partner of each end. While the ends are being grouped, it holds the first end seen at each end's junction.
     pub partners: Vec<u32>,
     /// The ends without a partner.
     pub starts: Vec<u32>,
@@ -67,31 +70,31 @@ impl<const W: usize> Partners<W> {
 
     fn find_junctions(&mut self, solids: &[Solid<W>], k: usize) {
         self.junctions.resize(2 * solids.len(), Kmer([0; W]));
-        self.sides.resize(2 * solids.len(), Side::default());
-        let ends = self.junctions.as_chunks_mut::<2>().0.iter_mut().zip(self.sides.as_chunks_mut::<2>().0);
-        for (solid, (junctions, sides)) in solids.iter().zip(ends) {
+        self.hashed_ends.resize(2 * solids.len(), HashedEnd::default());
+        let ends = self.junctions.as_chunks_mut::<2>().0.iter_mut().zip(self.hashed_ends.as_chunks_mut::<2>().0);
+        for (solid, (junctions, hashed_ends)) in solids.iter().zip(ends) {
             let strands = [solid.kmer, solid.kmer.reverse_complement(k)];
             for end in 0..2 {
                 let JunctionSide { junction, enters, .. } = JunctionSide::before(strands[end], strands[end ^ 1], k);
-                let weight = if enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[end]) * FOREIGN;
-                (junctions[end], sides[end]) = (junction, Side { hash: hash(junction), weight });
+                let counters = if enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[end]) * FOREIGN;
+                (junctions[end], hashed_ends[end]) = (junction, HashedEnd { hash: hash(junction), counters });
             }
         }
     }
 
-    /// A loop of its own, and a short one, so that the processor overlaps many of its cache misses.
+    /// Groups the ends by junction. This is a short loop of its own so that the processor can overlap its cache misses.
     fn group_ends(&mut self) {
         let ends = self.junctions.len();
-        // So sparse that the probing loop, the only branch here, is nearly always predicted.
+        // The table is kept so sparse that the probing loop, which is the only branch here, is nearly always predicted.
         refill(&mut self.slots, (4 * ends).next_power_of_two(), NONE);
-        refill(&mut self.meetings, ends, Meeting::default());
+        refill(&mut self.degrees, ends, Degree::default());
         self.partners.resize(ends, NONE);
-        let (slots, junctions, meetings) = (&mut self.slots[..], &self.junctions[..], &mut self.meetings[..]);
-        for (end, (side, first)) in (0..).zip(self.sides.iter().zip(&mut self.partners)) {
+        let (slots, junctions, degrees) = (&mut self.slots[..], &self.junctions[..], &mut self.degrees[..]);
+        for (end, (side, first)) in (0..).zip(self.hashed_ends.iter().zip(&mut self.partners)) {
             *first = first_end_at(slots, junctions, end, side.hash);
-            let meeting = &mut meetings[*first as usize];
-            meeting.weight += side.weight;
-            meeting.ends ^= end;
+            let degree = &mut degrees[*first as usize];
+            degree.counters += side.counters;
+            degree.ends ^= end;
         }
     }
 
@@ -99,9 +102,9 @@ impl<const W: usize> Partners<W> {
         self.starts.resize(self.partners.len(), NONE);
         let mut starts = 0;
         for (end, partner) in self.partners.iter_mut().enumerate() {
-            let meeting = self.meetings[*partner as usize];
-            let passable = meeting.weight == LEAVES + ENTERS;
-            *partner = std::hint::select_unpredictable(passable, meeting.ends ^ end as u32, NONE);
+            let degree = self.degrees[*partner as usize];
+            let passable = degree.counters == LEAVES + ENTERS;
+            *partner = std::hint::select_unpredictable(passable, degree.ends ^ end as u32, NONE);
             self.starts[starts] = end as u32;
             starts += usize::from(!passable);
         }
@@ -109,17 +112,18 @@ impl<const W: usize> Partners<W> {
     }
 }
 
-/// The partner of each end. No junction is stored: it is worked out again from the first end that was seen there.
-pub(crate) fn find_frugally<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
-    // Even if no two ends meet, a fifth of the slots stay empty.
+/// Returns the partner of each end. To save memory it stores no junction, and computes each again from the first end
+/// that was seen there.
+pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
+    // Even if no two ends add_end, a fifth of the slots stay empty.
     let (mut slots, mut partners) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
     for end in (0..partners.len() as u32).filter(|&end| !solids[end as usize / 2].foreign[end as usize % 2]) {
-        let own = touch(solids, end, k);
+        let own = side_of(solids, end, k);
         let mut slot = slot_of(hash(own.junction), &slots);
         while slots[slot] != NONE {
-            let other = touch(solids, slots[slot], k);
+            let other = side_of(solids, slots[slot], k);
             if other.junction == own.junction {
-                meet(&mut partners, slots[slot], end, other.enters != own.enters);
+                add_end(&mut partners, slots[slot], end, other.enters != own.enters);
                 break;
             }
             slot = if slot + 1 == slots.len() { 0 } else { slot + 1 };
@@ -131,14 +135,15 @@ pub(crate) fn find_frugally<const W: usize>(solids: &[Solid<W>], k: usize) -> Ve
 }
 
 #[inline(always)]
-fn touch<const W: usize>(solids: &[Solid<W>], end: u32, k: usize) -> JunctionSide<W> {
+fn side_of<const W: usize>(solids: &[Solid<W>], end: u32, k: usize) -> JunctionSide<W> {
     let kmer = solids[end as usize / 2].kmer;
     let (reverse, is_back) = (kmer.reverse_complement(k), end % 2 == 1);
     JunctionSide::before(kmer.replaced_if(is_back, reverse), reverse.replaced_if(is_back, kmer), k)
 }
 
-/// Another end comes to the junction of `first`. The second may be its partner, and a third parts them for good.
-fn meet(partners: &mut [u32], first: u32, end: u32, is_opposite: bool) {
+/// Records that `end` is at the same junction as `first`. A second end becomes the partner of the first if it is on the
+/// opposite side. A third end makes the junction a branch, where no end has a partner.
+fn add_end(partners: &mut [u32], first: u32, end: u32, is_opposite: bool) {
     match std::mem::replace(&mut partners[first as usize], BLOCKED) {
         NONE if is_opposite => (partners[first as usize], partners[end as usize]) = (end, first),
         NONE | BLOCKED => {}
@@ -151,13 +156,14 @@ fn slot_of(hash: u32, slots: &[u32]) -> usize {
     ((u64::from(hash) * slots.len() as u64) >> 32) as usize
 }
 
-/// The first end that was looked up with the same junction as `end`.
+/// Returns the first end that was looked up with the same junction as `end`, which may be `end` itself.
 #[inline]
 fn first_end_at<const W: usize>(slots: &mut [u32], junctions: &[Kmer<W>], end: u32, hash: u32) -> u32 {
     let junction = junctions[end as usize];
     let mut slot = slot_of(hash, slots);
     loop {
-        // An empty slot holds the greatest number, and every other slot an earlier end.
+        // An empty slot holds the greatest number and any other slot holds an earlier end, so a new junction finds
+        // `end` itself without a branch.
         let first = slots[slot].min(end);
         if junctions[first as usize] == junction {
             slots[slot] = first;
@@ -182,7 +188,7 @@ fn refill<T: Clone>(values: &mut Vec<T>, len: usize, value: T) {
 mod tests {
     use super::*;
 
-    /// So short a k fills much of the space of k-mers, so there are branches, palindromes and loops.
+    /// With such a small k, many of all possible k-mers are present, so there are branches, palindromes and loops.
     #[test]
     fn both_ways_find_the_same_partners() {
         let mut rng = fastrand::Rng::with_seed(1);
@@ -196,7 +202,7 @@ mod tests {
             let solids: Vec<_> = kmers.into_iter().map(solid).collect();
             let mut quick = Partners::default();
             quick.find_quickly(&solids, k);
-            assert_eq!(find_frugally(&solids, k), quick.partners);
+            assert_eq!(find_in_little_memory(&solids, k), quick.partners);
         }
     }
 }

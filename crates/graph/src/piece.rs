@@ -1,34 +1,36 @@
-//! A piece of a unitig, and the flat record in which it is kept and sent.
+//! A piece of a unitig, and the flat record in which it is kept and sent. Whole unitigs and contigs use the same
+//! record.
 //!
-//! A record is a header word, then the packed bases. The header holds, from the lowest bit: two bits for the open
-//! ends, the length in 22 bits and the total count in 40. If either number does not fit, the length field is zero and
-//! both follow in a word each.
+//! A record is a header word followed by the packed bases. From its lowest bit, the header holds two bits that say
+//! which ends are open, the length in 22 bits, and the total count in 40 bits. If either number does not fit, the
+//! length field is zero, and the two numbers follow the header in a word each.
 
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;
 
-use crate::sequence::{Packer, Sequence, Word};
+use crate::record::{Record, Word};
+use crate::sequence::{Sequence, SequenceBuf};
 
 const LEN_BITS: u32 = 22;
 const COUNT_SHIFT: u32 = 2 + LEN_BITS;
 
 /// A path of k-mers without branches. Its ends are numbered: 0 is the front and 1 the back.
 #[derive(Clone, Copy, Debug)]
-pub struct Piece<'a> {
-    /// Its bases.
+pub(crate) struct Piece<'a> {
+    /// The bases of the path.
     pub sequence: Sequence<'a>,
     /// The sum of its k-mers' counts.
     pub total_count: u64,
-    /// Whether the unitig goes on, in another piece, beyond each end.
-    pub(crate) open: [bool; 2],
-    /// The record that it was read from.
-    pub(crate) record: &'a [Word],
+    /// For each end, whether it is *open*, which means that the unitig continues beyond it in another piece.
+    pub open: [bool; 2],
+    /// The record that this piece was read from.
+    pub record: &'a [Word],
 }
 
 impl<'a> Piece<'a> {
     /// Reads the record at the start of `words`.
     #[inline]
-    pub(crate) fn read(words: &'a [Word]) -> Self {
+    pub fn read(words: &'a [Word]) -> Self {
         let word = |at: usize| u64::from_le_bytes(words[at]);
         let header = word(0);
         let (start, len, total_count) = match header >> 2 & ((1 << LEN_BITS) - 1) {
@@ -40,31 +42,30 @@ impl<'a> Piece<'a> {
         Self { sequence: Sequence::new(&record[start..], len), total_count, open, record }
     }
 
-    /// Reads records that follow one another.
-    #[inline]
-    pub(crate) fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let piece = (!words.is_empty()).then(|| Self::read(words))?;
-            words = &words[piece.record.len()..];
-            Some(piece)
-        })
-    }
-
-    /// Its bases, four to a byte with the first in the lowest bits.
-    pub fn packed(&self) -> &'a [u8] {
-        self.record[self.record.len() - self.sequence.len().div_ceil(32)..].as_flattened()
-    }
-
     /// The first `len` bases from one end, on the strand that points into the piece.
     #[inline]
-    pub(crate) fn inward<const W: usize>(&self, end: usize, len: usize) -> Kmer<W> {
+    pub fn inward<const W: usize>(&self, end: usize, len: usize) -> Kmer<W> {
         self.sequence.reversed_if(end == 1).kmer(0, len)
     }
 
-    /// What the rules judge it by.
+    /// The length and the total count, by which the cleaning rules judge a unitig.
     #[inline]
-    pub(crate) fn weight(&self, k: usize) -> Coverage {
+    pub fn coverage(&self, k: usize) -> Coverage {
         Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
+    }
+}
+
+impl<'a> Record<'a> for Piece<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        out.extend_from_slice(self.record);
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let piece = Self::read(words);
+        *words = &words[piece.record.len()..];
+        piece
     }
 }
 
@@ -95,7 +96,8 @@ pub(crate) fn write_linear<const W: usize>(out: &mut Vec<Word>, sequence: Sequen
     write(out, [false; 2], total_count, sequence.len(), sequence.reversed_if(sort_key(true) < sort_key(false)).words());
 }
 
-/// Appends the record of a cycle in canonical form. `sequence` spells its `period` k-mers, and may go on beyond them.
+/// Appends the record of a cycle of `period` k-mers, cut open at the k-mer with the least sort key. `sequence` must go
+/// round the cycle at least once.
 #[cold]
 pub(crate) fn write_cycle<const W: usize>(
     out: &mut Vec<Word>,
@@ -109,10 +111,10 @@ pub(crate) fn write_cycle<const W: usize>(
         (0..period).map(|at| (sort_key(at), at, reverse)).min().expect("a cycle has a k-mer")
     };
     let ((_, first), start, reverse) = first_kmer_on(false).min(first_kmer_on(true));
-    let mut packer = Packer::default();
-    packer.restart(first, k);
+    let mut bases = SequenceBuf::default();
+    bases.restart(first, k);
     for at in k..period + k - 1 {
-        packer.push(sequence.reversed_if(reverse).base((start + at) % period));
+        bases.push(sequence.reversed_if(reverse).base((start + at) % period));
     }
-    write(out, [false; 2], total_count, period + k - 1, packer.sequence().words());
+    write(out, [false; 2], total_count, period + k - 1, bases.sequence().words());
 }

@@ -1,11 +1,10 @@
-//! Packed sequences of any length, read on either strand without being copied.
+//! Sequences of any length, packed at two bits a base, that can be read on either strand without being copied.
 
 use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
-/// Eight little-endian bytes. Records are made of these so that they can be read in place from unaligned messages.
-pub(crate) type Word = [u8; 8];
+use crate::record::{Record, Word, take_words};
 
-/// A borrowed, non-empty sequence of bases.
+/// A borrowed sequence of bases. A base is a number from 0 to 3, as in [`thresh_dna`].
 #[derive(Clone, Copy, Debug)]
 pub struct Sequence<'a> {
     words: &'a [Word],
@@ -22,18 +21,24 @@ impl<'a> Sequence<'a> {
 
     /// The number of bases.
     #[inline]
-    #[expect(clippy::len_without_is_empty, reason = "a sequence is never empty")]
     pub fn len(self) -> usize {
         self.len
     }
 
-    /// The other strand if `reverse` is set, else the same.
+    /// Whether there are no bases. Unitigs and contigs are never empty.
     #[inline]
-    pub(crate) fn reversed_if(self, reverse: bool) -> Self {
+    pub fn is_empty(self) -> bool {
+        self.len == 0
+    }
+
+    /// Returns the reverse complement if `reverse` is set, and otherwise the sequence as it is.
+    #[inline]
+    pub fn reversed_if(self, reverse: bool) -> Self {
         Self { reversed: self.reversed ^ reverse, ..self }
     }
 
-    /// The 32 bases from `at` on. Those that lie outside the sequence are arbitrary, which spares all branches.
+    /// Returns the 32 bases that start at `at`, packed in a word. Positions outside the sequence get arbitrary bases,
+    /// which lets this work without a branch.
     #[inline(always)]
     pub(crate) fn window(self, at: isize) -> u64 {
         let start = std::hint::select_unpredictable(self.reversed, self.len as isize - 32 - at, at);
@@ -45,19 +50,30 @@ impl<'a> Sequence<'a> {
 
     /// The base at a position.
     #[inline]
-    pub(crate) fn base(self, at: usize) -> u8 {
+    pub fn base(self, at: usize) -> u8 {
+        debug_assert!(at < self.len);
         self.window(at as isize) as u8 & 3
+    }
+
+    /// The bases, from first to last.
+    #[inline]
+    pub fn bases(self) -> impl Iterator<Item = u8> + 'a {
+        self.words().flat_map(|word| (0..32).map(move |at| (word >> (2 * at)) as u8 & 3)).take(self.len)
     }
 
     /// The k-mer that starts at a position.
     #[inline]
-    pub(crate) fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
+    pub fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
+        debug_assert!(at + k <= self.len);
         Kmer(std::array::from_fn(|word| self.window((at + 32 * word) as isize))).prefix(k)
     }
 
-    /// Calls `visit` with every k-mer in turn, and its reverse complement.
+    /// Calls `visit` with each k-mer and its reverse complement, from the first k-mer to the last.
     #[inline]
-    pub(crate) fn for_each_kmer<const W: usize>(self, k: usize, mut visit: impl FnMut(Kmer<W>, Kmer<W>)) {
+    pub fn for_each_kmer<const W: usize>(self, k: usize, mut visit: impl FnMut(Kmer<W>, Kmer<W>)) {
+        if self.len < k {
+            return;
+        }
         let mut forward = self.kmer::<W>(0, k);
         let mut backward = forward.reverse_complement(k);
         visit(forward, backward);
@@ -74,11 +90,17 @@ impl<'a> Sequence<'a> {
 
     /// The packed form, 32 bases to a word with the first in the lowest bits. Bits past the end are zero.
     #[inline]
-    pub(crate) fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
+    pub fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
         (0..self.words.len()).map(move |word| self.window(32 * word as isize) & first_bases(self.len - 32 * word))
     }
 
-    /// Appends the letters.
+    /// The memory of a sequence that has not been reversed: four bases to a byte, with the first in the lowest bits.
+    pub(crate) fn packed(self) -> &'a [u8] {
+        assert!(!self.reversed, "only the forward strand is in memory");
+        self.words.as_flattened()
+    }
+
+    /// Appends the sequence to `out` as letters of ACGT.
     #[inline]
     pub fn write_letters(self, out: &mut Vec<u8>) {
         let end = out.len() + self.len;
@@ -88,7 +110,8 @@ impl<'a> Sequence<'a> {
         out.truncate(end);
     }
 
-    /// The packed form of this sequence followed by `next`, whose first `overlap` bases are this one's last.
+    /// Returns the packed form of this sequence followed by `next`. The first `overlap` bases of `next` must equal the
+    /// last of this sequence, and they appear only once.
     #[inline]
     pub(crate) fn followed_by(self, next: Self, overlap: usize) -> impl Iterator<Item = u64> + 'a {
         let offset = self.len - overlap;
@@ -101,15 +124,30 @@ impl<'a> Sequence<'a> {
     }
 }
 
-/// Packs bases one at a time.
-#[derive(Default)]
-pub(crate) struct Packer {
+/// A sequence is written as its length followed by its packed form.
+impl<'a> Record<'a> for Sequence<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.len as u64).write(out);
+        out.extend(self.words().map(u64::to_le_bytes));
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let len = u64::take(words) as usize;
+        Self::new(take_words(words, len.div_ceil(32)), len)
+    }
+}
+
+/// An owned sequence, to which bases can be appended.
+#[derive(Clone, Debug, Default)]
+pub struct SequenceBuf {
     words: Vec<Word>,
     len: usize,
 }
 
-impl Packer {
-    /// Begins again, with the bases of a k-mer.
+impl SequenceBuf {
+    /// Replaces the contents with the bases of a k-mer.
     #[inline]
     pub fn restart<const W: usize>(&mut self, kmer: Kmer<W>, k: usize) {
         self.words.clear();
@@ -117,6 +155,7 @@ impl Packer {
         self.len = k;
     }
 
+    /// Appends a base.
     #[inline]
     pub fn push(&mut self, base: u8) {
         if self.len.is_multiple_of(32) {
@@ -127,13 +166,22 @@ impl Packer {
         self.len += 1;
     }
 
+    /// Borrows the sequence.
     #[inline]
     pub fn sequence(&self) -> Sequence<'_> {
         Sequence::new(&self.words, self.len)
     }
 }
 
-/// The bits of a word's first `count` bases, or of all 32.
+impl FromIterator<u8> for SequenceBuf {
+    fn from_iter<I: IntoIterator<Item = u8>>(bases: I) -> Self {
+        let mut buffer = Self::default();
+        bases.into_iter().for_each(|base| buffer.push(base));
+        buffer
+    }
+}
+
+/// A mask that keeps the first `count` bases of a word. It keeps the whole word if `count` is 32 or more.
 #[inline]
 fn first_bases(count: usize) -> u64 {
     !u64::MAX.unbounded_shl(2 * count.min(32) as u32)

@@ -1,89 +1,120 @@
-//! Sends records to *buckets*: the cache-sized shares of a node in which the graph phases do all their work.
+//! An all-to-all exchange of flat records, which groups them into *buckets* on the receiving nodes.
 //!
-//! A sender fills one block with records for all destinations, sorts it by bucket, and cuts it into messages. A message
-//! is a series of *runs*, each a header word (bucket and length) and then records. The receiver never copies them: a
-//! bucket is the list of its runs. The order of records in a bucket is arbitrary.
+//! A bucket is a share of one node's data that is small enough to be worked on in a thread's cache. A stage chooses a
+//! [`BucketLayout`], sends records to buckets in [`all_to_all`], and then handles each [`Bucket`] of its [`Inbox`] on
+//! its own. The records of a bucket come in no particular order, so a stage must sort them or combine them in a way
+//! that does not depend on order.
 //!
-//! Most shuffles move next to nothing. Those that are known to do so take a light exchange.
+//! To send a record to the node and bucket that hold a unitig, use the layout and the bucket ids of the graph's
+//! [`IdRanges`](crate::IdRanges). To bring equal keys together, send them by hash:
+//!
+//! ```
+//! use thresh_dna::mix;
+//! use thresh_exchange::Team;
+//! use thresh_graph::shuffle::{BucketLayout, all_to_all};
+//!
+//! let sums = Team::run_in_memory(3, 2, |team| {
+//!     let layout = BucketLayout::for_words(team, 3 * 100 * 2);
+//!     let (_, inbox) = all_to_all(team, layout, vec![0..50, 50..100], |mut keys, outbox| {
+//!         keys.try_for_each(|key: u64| outbox.send_by_hash(mix(key), &(key, 1_u64)))
+//!     })?;
+//!     inbox.map(team, |bucket| Ok(bucket.records::<(u64, u64)>().map(|(_, count)| count).sum::<u64>()))
+//! });
+//! assert_eq!(sums.into_iter().flat_map(Result::unwrap).sum::<u64>(), 300);
+//! ```
+//!
+//! Each sending thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into
+//! messages. A message is a series of *runs*. A run is a header word, which holds a bucket's id and the run's length,
+//! followed by records for that bucket. The receiver does not copy them: a bucket is the list of its runs.
+//!
+//! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
+//! than a reduction.
 
 use parking_lot::Mutex;
 use thresh_exchange::{Message, Result, Team};
 
-use crate::sequence::Word;
+pub use crate::record::{Record, Word};
 
-/// A bucket aims at this many words: with its hash table and its output, it stays in the second-level cache.
+/// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.
 const BUCKET_WORDS: u64 = 24 << 10;
-/// With more buckets than this in all, a sender's counters would outgrow the block that they sort.
+/// The most buckets in a team. With more, a sender's counters would be larger than the block that they sort.
 const BUCKETS_MAX: u64 = 1 << 16;
-/// A thread sorts and sends when it has this many words.
+/// A thread sorts and sends its records when they fill this many words.
 const BLOCK_WORDS: usize = 128 << 10;
 /// A message is sent once it has this many words.
 const MESSAGE_WORDS: usize = 24 << 10;
 
-/// A bucket's number among those of all nodes. Each node has a contiguous range.
-pub(crate) type BucketId = u32;
+/// The number of a bucket among the buckets of all nodes. Each node has a contiguous range of them.
+pub type BucketId = u32;
 
-/// How many buckets there are, and how records get to them. Every node of a team must use the same.
+/// How many buckets there are, and which kind of exchange fills them. All nodes must use the same layout in a shuffle.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct BucketLayout {
+pub struct BucketLayout {
     nodes: usize,
+    /// The number of buckets on each node, which is at least one.
     pub buckets_per_node: usize,
-    /// Whether they are so few that one node can handle all.
-    pub is_light: bool,
+    /// Whether the records are so few that the light exchange can carry them. It may pass them all through one node.
+    pub(crate) is_light: bool,
 }
 
 impl BucketLayout {
-    /// Everything goes to the first node, so it had better be little.
-    pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true };
+    /// Sends everything to a single bucket on the first node. It is only for small amounts of data.
+    pub(crate) const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true };
 
-    /// Buckets that suit `words` words, over the whole team.
+    /// Chooses a layout for records that take about `words` words on all nodes together. See [`total`].
     pub fn for_words(team: &Team, words: u64) -> Self {
         let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
         Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false }
             .with_volume(team, words)
     }
 
-    /// The same buckets, for a shuffle of about `words` words over the whole team.
+    /// Keeps the buckets, and chooses the kind of exchange for about `words` words from all nodes together.
     pub fn with_volume(self, team: &Team, words: u64) -> Self {
         Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }
     }
 
-    /// Buckets that suit the records of all nodes, given this node's. It takes one reduction.
-    pub fn for_lists(team: &Team, lists: &[&[Word]]) -> Result<Self> {
+    /// Chooses a layout for these lists of records and those of the other nodes. This takes one reduction.
+    pub(crate) fn for_lists(team: &Team, lists: &[&[Word]]) -> Result<Self> {
         Ok(Self::for_words(team, total(team, lists.iter().map(|list| list.len()).sum())?))
     }
 
-    /// The bucket for a uniform hash. A greater hash never has a lesser address.
+    /// Maps a uniformly distributed hash to a bucket. The mapping keeps order: a greater hash never gets a lesser id.
     #[inline]
     fn bucket_of_hash(self, hash: u64) -> BucketId {
-        ((u128::from(hash) * self.addresses() as u128) >> 64) as BucketId
+        ((u128::from(hash) * self.bucket_count() as u128) >> 64) as BucketId
     }
 
-    /// The address of one node's bucket.
+    /// The id of one of the buckets of the node with this rank.
     #[inline]
     pub fn bucket_id(self, rank: usize, bucket: usize) -> BucketId {
         (rank * self.buckets_per_node + bucket) as BucketId
     }
 
-    fn addresses(self) -> usize {
+    /// The rank of the node that holds a bucket.
+    #[inline]
+    pub fn rank_of(self, bucket_id: BucketId) -> usize {
+        bucket_id as usize / self.buckets_per_node
+    }
+
+    fn bucket_count(self) -> usize {
         self.nodes * self.buckets_per_node
     }
 }
 
-/// The sum of one number from each node.
-pub(crate) fn total(team: &Team, own: usize) -> Result<u64> {
+/// Adds up one number from each node, and returns the sum on all of them.
+pub fn total(team: &Team, own: usize) -> Result<u64> {
     team.all_reduce(own as u64, |left, right| left + right)
 }
 
-/// Takes a message for the node of some rank.
+/// A function that sends a message to the node with the given rank.
 type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
 
-/// One thread's unsent records.
-pub(crate) struct Outbox<'a> {
+/// Collects the records that one thread sends. All of them are delivered before the shuffle ends.
+pub struct Outbox<'a> {
     layout: BucketLayout,
     send: Sender<'a>,
     words: Vec<Word>,
-    /// The address and the length of each record.
+    /// The destination and the length in words of each record in `words`.
     records: Vec<(BucketId, u32)>,
     sorted: Vec<Word>,
 }
@@ -93,18 +124,19 @@ impl<'a> Outbox<'a> {
         Self { layout, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
     }
 
-    /// Sends a record, sooner or later.
+    /// Sends a record to a bucket.
     #[inline]
-    pub fn push(&mut self, address: BucketId, record: &[Word]) -> Result<()> {
-        self.words.extend_from_slice(record);
-        self.records.push((address, record.len() as u32));
+    pub fn send<'r>(&mut self, bucket_id: BucketId, record: &impl Record<'r>) -> Result<()> {
+        let start = self.words.len();
+        record.write(&mut self.words);
+        self.records.push((bucket_id, (self.words.len() - start) as u32));
         if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
     }
 
-    /// Sends a record to the bucket that a uniform hash picks.
+    /// Sends a record to the bucket that the high bits of a uniformly distributed hash pick.
     #[inline]
-    pub fn push_by_hash(&mut self, hash: u64, record: &[Word]) -> Result<()> {
-        self.push(self.layout.bucket_of_hash(hash), record)
+    pub fn send_by_hash<'r>(&mut self, hash: u64, record: &impl Record<'r>) -> Result<()> {
+        self.send(self.layout.bucket_of_hash(hash), record)
     }
 
     #[inline(never)]
@@ -125,29 +157,30 @@ impl<'a> Outbox<'a> {
         Ok(())
     }
 
-    /// Moves the records into runs in `sorted`, and gives the end of each address's run.
+    /// Moves the records into runs in `sorted`, and returns the offset at which the run of each bucket ends.
     fn sort(&mut self) -> Vec<usize> {
-        // A counting sort: each place is first the length of its run, and then where the next record goes.
-        let mut places = vec![0; self.layout.addresses()];
-        for &(address, len) in &self.records {
-            places[address as usize] += len as usize;
+        // This is a counting sort. Each entry first counts the words for its bucket, and then says where the bucket's
+        // next record goes.
+        let mut places = vec![0; self.layout.bucket_count()];
+        for &(bucket_id, len) in &self.records {
+            places[bucket_id as usize] += len as usize;
         }
         let needed = self.words.len() + self.records.len().min(places.len());
         self.sorted.resize(needed.max(self.sorted.len()), Word::default());
         let mut next = 0;
-        for (address, place) in places.iter_mut().enumerate() {
+        for (bucket_id, place) in places.iter_mut().enumerate() {
             let len = *place;
             if len > 0 {
-                self.sorted[next] = ((address as u64) << 32 | len as u64).to_le_bytes();
+                self.sorted[next] = ((bucket_id as u64) << 32 | len as u64).to_le_bytes();
                 next += 1;
             }
             *place = next;
             next += len;
         }
         let mut words = &self.words[..];
-        for (address, len) in self.records.drain(..) {
+        for (bucket_id, len) in self.records.drain(..) {
             let (record, place) =
-                (words.split_off(..len as usize).expect("it was pushed"), &mut places[address as usize]);
+                (words.split_off(..len as usize).expect("it was pushed"), &mut places[bucket_id as usize]);
             self.sorted[*place..][..record.len()].copy_from_slice(record);
             *place += record.len();
         }
@@ -156,46 +189,85 @@ impl<'a> Outbox<'a> {
     }
 }
 
-/// What one node received.
-pub(crate) struct Inbox {
-    pub layout: BucketLayout,
+/// The records that one node received in a shuffle.
+pub struct Inbox {
+    pub(crate) layout: BucketLayout,
     messages: Vec<Message>,
-    /// What all nodes received, if the exchange has told.
+    /// The bytes that all nodes received. Only the light exchange reports this.
     team_bytes: Option<u64>,
 }
 
 impl Inbox {
+    /// Whether this node received nothing.
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
     }
 
-    /// Its size.
+    /// The number of words that this node received, including the headers of runs.
     pub fn words(&self) -> usize {
         self.messages.iter().map(|message| message.bytes.len() / size_of::<Word>()).sum()
     }
 
-    /// The size of all nodes' inboxes. It may take a reduction.
+    /// The number of words that all nodes received. All nodes must call this, because it may take a reduction.
     pub fn team_words(&self, team: &Team) -> Result<u64> {
         self.team_bytes.map_or_else(|| total(team, self.words()), |bytes| Ok(bytes / size_of::<Word>() as u64))
     }
 
-    /// The runs of each of this node's buckets.
-    pub fn buckets(&self) -> Vec<Vec<&[Word]>> {
-        let mut buckets = vec![Vec::new(); self.layout.buckets_per_node];
+    /// Handles each of this node's buckets on the node's threads, and returns the results in the order of the buckets.
+    /// No other node is involved.
+    pub fn map<T: Send>(&self, team: &Team, handle: impl Fn(Bucket) -> Result<T> + Sync) -> Result<Vec<T>> {
+        team.map(self.buckets(), handle)
+    }
+
+    /// This node's buckets in order, including the empty ones. They can be the items of a further [`all_to_all`].
+    pub fn buckets(&self) -> Vec<Bucket<'_>> {
+        let mut buckets: Vec<_> =
+            (0..self.layout.buckets_per_node).map(|index| Bucket { index, runs: Vec::new() }).collect();
         for message in &self.messages {
             let (mut words, _) = message.bytes.as_chunks();
             while let Some(&header) = words.split_off_first() {
                 let header = u64::from_le_bytes(header);
                 let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
-                buckets[(header >> 32) as usize % self.layout.buckets_per_node].push(run);
+                buckets[(header >> 32) as usize % self.layout.buckets_per_node].runs.push(run);
             }
         }
         buckets
     }
 }
 
-/// A shuffle among no nodes but this one, which has a single bucket.
-pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -> Result<(T, Inbox)> {
+/// The records that were sent to one bucket.
+pub struct Bucket<'a> {
+    /// The position of this bucket among those of its node.
+    pub index: usize,
+    runs: Vec<&'a [Word]>,
+}
+
+impl Bucket<'_> {
+    /// Whether nothing was sent to this bucket.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Reads the records, in no particular order. They must all have been sent as an `R`.
+    #[inline]
+    pub fn records<'b, R: Record<'b>>(&'b self) -> impl Iterator<Item = R> {
+        self.runs.iter().flat_map(|run| R::read_all(run))
+    }
+
+    /// The number of words in the records.
+    pub fn words(&self) -> usize {
+        self.runs.iter().map(|run| run.len()).sum()
+    }
+
+    /// Appends a copy of all the records to `out`.
+    pub fn copy_to(&self, out: &mut Vec<Word>) {
+        out.reserve_exact(self.words());
+        self.runs.iter().for_each(|run| out.extend_from_slice(run));
+    }
+}
+
+/// Runs a shuffle that involves only this node, and delivers all records to a single bucket.
+pub(crate) fn within_node<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -> Result<(T, Inbox)> {
     let messages = Mutex::new(Vec::new());
     let send = |from, bytes: &[u8]| {
         messages.lock().push(Message { from, tag: 0, bytes: bytes.to_vec() });
@@ -207,8 +279,11 @@ pub(crate) fn shuffle_alone<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -
     Ok((result, Inbox { layout: BucketLayout::ONE_BUCKET, messages: messages.into_inner(), team_bytes: None }))
 }
 
-/// One exchange: runs `produce` on every item on the node's threads, and delivers the records that it pushes.
-pub(crate) fn shuffle<I: Send, T: Send>(
+/// Calls `produce` for every item on this node's threads, and delivers the records that it sends.
+///
+/// All nodes must call this together, and it is a barrier. It returns what `produce` returned, in the order of the
+/// items, and the records that were sent to this node.
+pub fn all_to_all<I: Send, T: Send>(
     team: &Team,
     layout: BucketLayout,
     items: Vec<I>,

@@ -1,4 +1,4 @@
-//! The count of every k-mer, in ordinary hash maps behind locks.
+//! Counts every k-mer of the reads, in ordinary hash maps behind locks.
 
 use std::collections::HashMap;
 
@@ -11,10 +11,11 @@ use thresh_reads::Batch;
 use crate::reads::Reads;
 use crate::unitig::kmers;
 
-/// Enough maps that threads seldom wait for each other, and that growing one needs little spare memory.
+/// The number of hash maps. It is high enough that threads seldom wait for each other, and that growing one map needs
+/// little spare memory.
 const MAPS: usize = 256;
 
-/// Keyed by canonical k-mer.
+/// The count of each canonical k-mer.
 pub struct Counts<const W: usize> {
     maps: Vec<HashMap<Kmer<W>, u64, FixedState>>,
 }
@@ -22,13 +23,13 @@ pub struct Counts<const W: usize> {
 impl<const W: usize> Counts<W> {
     pub fn of(reads: &Reads, k: usize) -> Self {
         let maps: Vec<Mutex<HashMap<_, _, _>>> = (0..MAPS).map(|_| Mutex::default()).collect();
-        let empty_piles = || vec![Vec::new(); MAPS];
-        reads.batches.par_iter().enumerate().for_each_init(empty_piles, |piles, (ordinal, batch)| {
-            for_each_kmer(batch, k, |kmer| piles[map_of(kmer)].push(kmer));
-            // Threads start at different maps, or they would queue at each in turn.
+        let empty_bins = || vec![Vec::new(); MAPS];
+        reads.batches.par_iter().enumerate().for_each_init(empty_bins, |bins, (ordinal, batch)| {
+            for_each_kmer(batch, k, |kmer| bins[map_of(kmer)].push(kmer));
+            // Threads start at different maps, because they would otherwise queue for each map in turn.
             for index in (0..MAPS).map(|step| (97 * ordinal + step) % MAPS) {
                 let mut map = maps[index].lock();
-                piles[index].drain(..).for_each(|kmer| *map.entry(kmer).or_default() += 1);
+                bins[index].drain(..).for_each(|kmer| *map.entry(kmer).or_default() += 1);
             }
         });
         Self { maps: maps.into_iter().map(Mutex::into_inner).collect() }

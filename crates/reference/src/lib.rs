@@ -3,8 +3,14 @@
 //! It shares the parser and [`thresh_rules`] with the cluster, and nothing else. K-mers are counted one by one in
 //! ordinary hash maps, junctions are found by sorting, and unitigs are walked from end to end. It runs on rayon's
 //! current thread pool, whose size changes no result.
+//!
+//! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered, and its unitigs are written as the contigs.
+//! Writing does not depend on the graph: [`sort_contigs`] and [`fasta`] take any sequences.
 
+mod contigs;
 mod counts;
+mod gfa;
+mod graph;
 mod junctions;
 mod output;
 mod reads;
@@ -13,11 +19,15 @@ mod unitig;
 mod walk;
 
 use thresh_dna::with_width;
-use thresh_rules::Options;
+use thresh_rules::{Options, Rules};
 
+pub use crate::contigs::{Contig, fasta, sort_contigs};
+pub use crate::graph::{Flags, Links, UnitigGraph};
+pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
 pub use crate::reads::Reads;
 use crate::round::Outcome;
+pub use crate::unitig::Unitig;
 
 /// Assembles reads. Every k of `options` must be odd and from 15 to 127.
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
@@ -29,16 +39,18 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let mut rounds = Vec::new();
     for k in options.later_ks(occurrences, &spectrum) {
         rounds.push(figures(&outcome));
-        outcome = run(k, &outcome.contigs);
+        outcome = run(k, &outcome.graph.unitigs);
     }
     let k = outcome.rules.k;
     if !options.unitigs {
-        outcome.contigs = with_width!(k, W => round::written::<W>(outcome.contigs, &outcome.rules));
+        outcome.graph = outcome.graph.without_flagged(&outcome.rules);
     }
     rounds.push(figures(&outcome));
+    let gfa = options.gfa.then(|| gfa::gfa(&outcome.graph));
+    let contigs = sort_contigs(outcome.graph.unitigs.into_iter().map(Contig::from).collect(), k);
     Assembly {
-        contigs: output::fasta(&outcome.contigs, k),
-        gfa: options.gfa.then(|| with_width!(k, W => output::gfa::<W>(&outcome.contigs, k))),
+        contigs: fasta(&contigs, k),
+        gfa,
         spectrum,
         reads: reads.summary.reads,
         bases: reads.summary.bases,
@@ -46,7 +58,13 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     }
 }
 
-fn figures(Outcome { rules, spectrum, contigs }: &Outcome) -> Round {
+/// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.
+pub fn cleaned_graph(reads: &Reads, options: &Options, k: usize) -> (UnitigGraph, Rules) {
+    let Outcome { graph, rules, .. } = with_width!(k, W => round::run::<W>(reads, options, k, &[]));
+    (graph, rules)
+}
+
+fn figures(Outcome { rules, spectrum, graph }: &Outcome) -> Round {
     let solid = spectrum.at_least(rules.min_count);
-    Round { k: rules.k, min_count: rules.min_count, solid, contigs: contigs.len() as u64 }
+    Round { k: rules.k, min_count: rules.min_count, solid, contigs: graph.unitigs.len() as u64 }
 }

@@ -5,12 +5,8 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use rayon::prelude::*;
 use thresh_dna::Spectrum;
-use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader, spectrum_tsv};
-
-use crate::unitig::Unitig;
-use crate::walk::junctions;
+use thresh_rules::format::spectrum_tsv;
 
 /// What every correct run on the same reads and options produces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,24 +17,24 @@ pub struct Assembly {
     pub gfa: Option<Vec<u8>>,
     /// The spectrum of the first round.
     pub spectrum: Spectrum,
-    /// Records in the input.
+    /// The number of reads in the input.
     pub reads: u64,
-    /// Letters in those records, of any kind.
+    /// The number of letters in those reads, including any that are not ACGT.
     pub bases: u64,
-    /// One for each k.
+    /// The figures of each round.
     pub rounds: Vec<Round>,
 }
 
-/// The figures of one value of k.
+/// The figures of the round at one value of k.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Round {
     /// The length of its k-mers.
     pub k: usize,
     /// The least count of a solid k-mer, given or chosen.
     pub min_count: u64,
-    /// Distinct k-mers with at least that count.
+    /// The number of distinct k-mers with at least that count.
     pub solid: u64,
-    /// Contigs carried to the next round or, in the last, written.
+    /// The number of unitigs that were carried to the next round or, in the last round, written.
     pub contigs: u64,
 }
 
@@ -63,46 +59,4 @@ fn publish(path: &Path, bytes: &[u8]) -> Result<()> {
         fs::rename(&partial, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub(crate) fn fasta(contigs: &[Unitig], k: usize) -> Vec<u8> {
-    let mut out = Vec::new();
-    for (name, contig) in (0..).zip(contigs) {
-        label(name, contig, k).write_fasta_header(&mut out);
-        out.extend(contig.letters());
-        out.push(b'\n');
-    }
-    out
-}
-
-pub(crate) fn gfa<const W: usize>(contigs: &[Unitig], k: usize) -> Vec<u8> {
-    let mut links = links::<W>(contigs, k).into_iter().peekable();
-    let mut out = GFA_HEADER.to_vec();
-    for (name, contig) in (0..).zip(contigs) {
-        label(name, contig, k).write_segment(&mut out, &contig.letters());
-        while let Some(link) = links.next_if(|link| link.from.0 == name) {
-            link.write(&mut out, k);
-        }
-    }
-    out
-}
-
-/// The links that are written, ascending.
-fn links<const W: usize>(contigs: &[Unitig], k: usize) -> Vec<Link> {
-    let junctions = junctions::<W>(contigs, k);
-    let all = junctions.groups().flat_map_iter(|group| {
-        group.iter().flat_map(move |from| {
-            group.iter().filter(|to| from.leads_to(to)).map(|to| Link {
-                from: (from.end.path() as u64, !from.end.is_last()),
-                to: (to.end.path() as u64, to.end.is_last()),
-            })
-        })
-    });
-    let mut links: Vec<_> = all.filter(Link::is_written).collect();
-    links.par_sort_unstable();
-    links
-}
-
-fn label(name: u64, contig: &Unitig, k: usize) -> SequenceHeader {
-    SequenceHeader { name, len: contig.bases.len() as u64, total_count: contig.total_count, k }
 }

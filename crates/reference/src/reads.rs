@@ -3,7 +3,7 @@
 use parking_lot::Mutex;
 use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary};
 
-/// A batch is one thread's task, and all its k-mers are held at once.
+/// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
 
 /// The input of [`assemble`](crate::assemble).

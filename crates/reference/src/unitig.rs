@@ -1,4 +1,4 @@
-//! Paths of the graph, and their canonical form.
+//! Unitigs as plain vectors of bases, and the canonical form of a cycle.
 
 use thresh_dna::{Kmer, LETTERS};
 use thresh_rules::{Coverage, sort_key};
@@ -13,52 +13,53 @@ pub fn kmers<const W: usize>(bases: impl Iterator<Item = u8>, k: usize) -> impl 
     windows.skip(k - 1)
 }
 
-/// A path of k-mers that holds none twice.
+/// A path without branches, in which no k-mer occurs twice.
 #[derive(Clone, Debug, Default)]
 pub struct Unitig {
-    /// One base to a byte.
+    /// The bases, one to a byte.
     pub bases: Vec<u8>,
+    /// The sum of the counts of its k-mers.
     pub total_count: u64,
 }
 
 impl Unitig {
-    pub fn letters(&self) -> Vec<u8> {
+    pub(crate) fn letters(&self) -> Vec<u8> {
         self.bases.iter().map(|&base| LETTERS[usize::from(base)]).collect()
     }
 
-    pub fn weight(&self, k: usize) -> Coverage {
+    pub(crate) fn coverage(&self, k: usize) -> Coverage {
         Coverage { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
     }
 
-    pub fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
+    pub(crate) fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
         kmers(self.bases.iter().copied(), k)
     }
 
-    pub fn first<const W: usize>(&self, k: usize) -> Kmer<W> {
+    pub(crate) fn first<const W: usize>(&self, k: usize) -> Kmer<W> {
         self.kmers(k).next().expect("a unitig holds a k-mer")
     }
 
-    pub fn last<const W: usize>(&self, k: usize) -> Kmer<W> {
+    pub(crate) fn last<const W: usize>(&self, k: usize) -> Kmer<W> {
         let tail = &self.bases[self.bases.len() - k..];
         kmers(tail.iter().copied(), k).next().expect("the tail is one k-mer")
     }
 
-    /// Appends a path that overlaps this one by k-1, unless this one is empty.
-    pub fn append(&mut self, next: &Unitig, k: usize) {
+    /// Appends a path that overlaps this one by k-1 bases. If this path is empty, it becomes a copy of the other.
+    pub(crate) fn append(&mut self, next: &Unitig, k: usize) {
         let overlap = self.bases.len().min(k - 1);
         assert_eq!(self.bases[self.bases.len() - overlap..], next.bases[..overlap]);
         self.bases.extend(&next.bases[overlap..]);
         self.total_count += next.total_count;
     }
 
-    pub fn reversed(mut self) -> Self {
+    pub(crate) fn reversed(mut self) -> Self {
         self.bases.reverse();
         self.bases.iter_mut().for_each(|base| *base ^= 3);
         self
     }
 
     /// The canonical form of a path whose last k-mer leads back to its first.
-    pub fn into_canonical_cycle<const W: usize>(self, k: usize) -> Self {
+    pub(crate) fn into_canonical_cycle<const W: usize>(self, k: usize) -> Self {
         let least = |strand: &Self| strand.kmers::<W>(k).map(sort_key).zip(0..).min().expect("a unitig holds a k-mer");
         let strands = [self.clone().reversed(), self];
         let strand = strands.into_iter().min_by_key(least).expect("there are two strands");

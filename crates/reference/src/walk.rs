@@ -11,13 +11,14 @@ use crate::unitig::Unitig;
 
 /// A path that is part of one unitig.
 pub trait Piece<const W: usize>: Sync {
-    /// The first k-mer of a walk that enters by the last end, or by the first.
+    /// The first k-mer of a walk that enters this piece by its last end if `by_last` is set, and otherwise by its
+    /// first.
     fn inward(&self, by_last: bool, k: usize) -> Kmer<W>;
-    /// Extends a walk that enters by the last end, or by the first.
+    /// Appends this piece to a walk that enters it by its last end if `by_last` is set, and otherwise by its first.
     fn append_to(&self, walk: &mut Unitig, by_last: bool, k: usize);
 }
 
-/// A k-mer of the graph.
+/// A single k-mer of the graph, with its count.
 pub struct CountedKmer<const W: usize> {
     pub kmer: Kmer<W>,
     pub count: u64,
@@ -71,14 +72,14 @@ pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig
 
     let ends = (0..pieces.len()).into_par_iter().flat_map_iter(End::both);
     let mut unitigs: Vec<_> = ends.filter(is_canonical_start).map(spell).collect();
-    // What no walk from a free end has reached lies on a cycle.
+    // A piece that no walk from an end without a partner has reached lies on a cycle.
     let unreached = (0..pieces.len()).filter(|&piece| !visited[piece].load(Relaxed));
     unitigs.extend(unreached.map(|piece| spell(End::both(piece)[0]).into_canonical_cycle::<W>(k)));
     unitigs.par_sort_by_cached_key(|unitig| sort_key(unitig.first::<W>(k)));
     unitigs
 }
 
-/// For each end, the end by which its unitig goes on.
+/// For each end of a piece, the end of the next piece of the same unitig, if there is one.
 struct Partners(Vec<AtomicUsize>);
 
 impl Partners {
@@ -104,7 +105,7 @@ impl Partners {
         (partner != Self::NONE).then(|| End::both(partner / 2)[partner % 2])
     }
 
-    /// The end by which each piece is entered, until the unitig stops or comes round.
+    /// The end by which each piece is entered, until the unitig stops or returns to its start.
     fn walk(&self, start: End) -> impl Iterator<Item = End> {
         std::iter::successors(Some(start), move |entry| self.get(entry.opposite()).filter(|&next| next != start))
     }

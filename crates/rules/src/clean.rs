@@ -1,40 +1,38 @@
-//! Which unitigs are errors.
+//! Decides which unitigs are artifacts of sequencing errors.
 //!
-//! A unitig is removed only if it is short, below the spectrum's error threshold, *and* not the best way on at either
-//! end. Relative coverage alone would condemn any single-copy sequence next to a repeat, and shape alone would pop the
-//! bubbles that subgenomes make.
+//! Cleaning removes a unitig only if it is short, its mean count is low enough for an error, *and* it is a dead end or
+//! a weak branch at both of its ends. Relative coverage alone would remove any single-copy sequence next to a repeat,
+//! and the shape of the graph alone would pop the bubbles that the subgenomes of a polyploid make.
+//!
+//! The rules judge each end of a unitig by what is at its junction, the (k-1)-mer at that end:
+//!
+//! - The end is a *dead end* if no unitig ends on the other side of the junction. The two ends of a cycle are on
+//!   opposite sides of one junction. At a junction that is its own reverse complement, every end is on both sides.
+//! - The *branches* are the unitigs that end on the same side of the junction, including the unitig itself.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 
-/// A second pass costs as much as the first, and removes less than a thousandth as much.
+/// How many times artifacts are removed. A second pass costs as much as the first, and removes less than a thousandth
+/// as much.
 pub const CLEANING_PASSES: usize = 1;
 
-/// A short contig that leads nowhere is doubted up to this far above the ceiling for errors.
-const DEAD_END_TENTHS: u64 = 15;
+/// A short tip is a likely error if its mean count is at most this many tenths above [`Rules::error_tenths`].
+const TIP_MARGIN_TENTHS: u64 = 15;
 
-/// All that cleaning knows of a unitig.
+/// The length and the depth of a unitig, which is all that the rules know about it besides its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// Its length in k-mers.
+    /// The number of k-mers in the unitig.
     pub kmers: u64,
     /// The sum of their counts.
     pub total_count: u64,
 }
 
 impl Coverage {
-    /// Whether one end of this unitig keeps it in the graph.
-    ///
-    /// `leads_on` says whether any unitig ends on the other side of that end's junction. `rivals` are the unitigs that
-    /// end on the same side; it does not matter if this one is among them. At a junction that is its own reverse
-    /// complement, every end is on both sides. The two ends of a cycle face each other.
-    pub fn is_held(self, leads_on: bool, rivals: impl IntoIterator<Item = Self>) -> bool {
-        leads_on && !rivals.into_iter().any(|rival| rival.outweighs(self))
-    }
-
-    /// Whether the mean count is more than twice the other's.
-    fn outweighs(self, other: Self) -> bool {
+    /// Whether the mean count is more than twice that of `other`.
+    fn is_much_deeper_than(self, other: Self) -> bool {
         u128::from(self.total_count) * u128::from(other.kmers)
             > 2 * u128::from(other.total_count) * u128::from(self.kmers)
     }
@@ -44,38 +42,91 @@ impl Coverage {
     }
 }
 
+/// How one end of a unitig is attached to the rest of the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndKind {
+    /// No unitig continues from this end.
+    DeadEnd,
+    /// The graph continues, but another branch at the same place has more than twice the mean count.
+    WeakBranch,
+    /// The graph continues, and no other branch is much deeper. Such an end keeps its unitig in the graph.
+    Supported,
+}
+
+impl EndKind {
+    /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
+    pub fn of(unitig: Coverage, is_dead_end: bool, branches: impl IntoIterator<Item = Coverage>) -> Self {
+        if is_dead_end {
+            Self::DeadEnd
+        } else if branches.into_iter().any(|branch| branch.is_much_deeper_than(unitig)) {
+            Self::WeakBranch
+        } else {
+            Self::Supported
+        }
+    }
+}
+
+/// The kinds of unitig that cleaning removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Artifact {
+    /// It is attached to nothing.
+    Island,
+    /// It branches off a deeper path and leads nowhere. An error near the end of a read makes one.
+    Tip,
+    /// It branches off a deeper path at both ends. That is the weak side of a bubble if the two paths are the same, and
+    /// an erroneous connection if they are not. Both are removed, so there is no need to find out which it is.
+    BubbleOrErroneousConnection,
+}
+
 impl Rules {
-    /// Whether a unitig could be an error. One wrong base makes at most k false k-mers; this allows for two.
+    /// Says what kind of artifact a unitig is, given both of its ends, or returns `None` if it stays in the graph.
+    ///
+    /// The cluster classifies only the ends of unitigs that [`Rules::could_be_error`], so a new rule that removes other
+    /// unitigs must widen that test too.
+    pub fn artifact(&self, unitig: Coverage, ends: [EndKind; 2]) -> Option<Artifact> {
+        use EndKind::{DeadEnd, Supported, WeakBranch};
+        match ends {
+            [Supported, _] | [_, Supported] => None,
+            _ if !self.could_be_error(unitig) => None,
+            [DeadEnd, DeadEnd] => Some(Artifact::Island),
+            [DeadEnd, WeakBranch] | [WeakBranch, DeadEnd] => Some(Artifact::Tip),
+            [WeakBranch, WeakBranch] => Some(Artifact::BubbleOrErroneousConnection),
+        }
+    }
+
+    /// Whether a unitig is short enough and rare enough to come from errors. One wrong base makes at most k false
+    /// k-mers, and the limit on the length allows for two wrong bases.
     pub fn could_be_error(&self, unitig: Coverage) -> bool {
         unitig.kmers <= 2 * self.k as u64 && unitig.mean_is_at_most(self.error_tenths)
     }
 
-    /// Whether a contig of the last round is long enough to be written.
-    pub fn is_long_enough(&self, contig: Coverage) -> bool {
-        contig.kmers + self.k as u64 > self.min_contig_len as u64
+    /// Whether a unitig of the last round is long enough to be written.
+    pub fn is_long_enough(&self, unitig: Coverage) -> bool {
+        unitig.kmers + self.k as u64 > self.min_contig_len as u64
     }
 
-    /// Whether one end of a contig of the last round makes it too likely an error to be written. The arguments are
-    /// those of [`Coverage::is_held`], but the contig itself must be among the `rivals`.
+    /// Whether one end of a unitig that survived cleaning makes it too likely to be an error to be written. `branches`
+    /// are the unitigs that end on the same side of that end's junction, and must include the unitig itself.
     ///
-    /// In a repeat of a thousand copies, many reads share each error, and its count comes near the coverage. Removing
-    /// such a unitig would join its neighbours, wrongly if it is a true variant. So it stays in the graph, where it
-    /// stops walks, and is only left out of the files. The deeper the rival, the more counts its errors explain.
+    /// In a repeat of a thousand copies, the same error recurs in many reads, and its count comes near the coverage of
+    /// single-copy sequence. The deeper the repeat, the higher the count that an error in it can have. Removing such a
+    /// unitig from the graph would join its neighbours, which is wrong if it is a true variant. So it stays in the
+    /// graph, where its neighbours still stop at the branch, and is only left out of the files.
     pub fn is_likely_error(
         &self,
-        contig: Coverage,
-        leads_on: bool,
-        rivals: impl IntoIterator<Item = Coverage>,
+        unitig: Coverage,
+        is_dead_end: bool,
+        branches: impl IntoIterator<Item = Coverage>,
     ) -> bool {
-        let is_explained_by = |tenths| contig.mean_is_at_most(self.error_tenths.saturating_add(tenths));
-        contig.kmers <= self.k as u64
-            && (!leads_on && is_explained_by(DEAD_END_TENTHS)
-                || rivals.into_iter().any(|rival| is_explained_by(self.recurrent_error_tenths(rival))))
+        let is_within = |margin_tenths| unitig.mean_is_at_most(self.error_tenths.saturating_add(margin_tenths));
+        let is_weak_tip = || is_dead_end && is_within(TIP_MARGIN_TENTHS);
+        let is_recurrent_error = || branches.into_iter().any(|branch| is_within(self.recurrent_error_tenths(branch)));
+        unitig.kmers <= self.k as u64 && (is_weak_tip() || is_recurrent_error())
     }
 
-    /// The mean count that an error in a unitig may reach.
-    fn recurrent_error_tenths(&self, unitig: Coverage) -> u64 {
-        (u128::from(unitig.total_count) * u128::from(self.recurrent_error_millionths)
-            / (100_000 * u128::from(unitig.kmers))) as u64
+    /// The mean count, in tenths, that one particular error in the reads of a repeat can be expected to reach.
+    fn recurrent_error_tenths(&self, repeat: Coverage) -> u64 {
+        let millionths = u128::from(repeat.total_count) * u128::from(self.recurrent_error_millionths);
+        (millionths / (100_000 * u128::from(repeat.kmers))) as u64
     }
 }

@@ -1,15 +1,17 @@
-//! The text of `contigs.fa`, `graph.gfa` and `spectrum.tsv`. Only integer arithmetic is used.
+//! The text of `contigs.fa`, `graph.gfa` and `spectrum.tsv`. It is computed with integers only, so that every machine
+//! writes the same bytes.
 //!
-//! `graph.gfa` is [`GFA_HEADER`], then for each contig in order its segment followed by its links. Two contig ends
-//! are linked if they overlap by k-1. Each link is written once, in the form that [`Link::is_written`] picks, under
-//! its `from` contig and in ascending order.
+//! `graph.gfa` begins with [`GFA_HEADER`]. Then come the unitigs in order, each as a segment line followed by its
+//! links. Two ends are linked if they overlap by k-1 bases. Each link is written once, in the form that
+//! [`Link::is_written`] picks. It is written under its `from` segment, and the links of a segment are in ascending
+//! order.
 
 use thresh_dna::Spectrum;
 
 /// The first line of `graph.gfa`.
 pub const GFA_HEADER: &[u8] = b"H\tVN:Z:1.0\n";
 
-/// What is said of a contig besides its letters.
+/// The name and the tags of a contig in FASTA, or of a segment in GFA.
 #[derive(Clone, Copy, Debug)]
 pub struct SequenceHeader {
     /// Its position in the output, from 0.
@@ -30,7 +32,7 @@ impl SequenceHeader {
         self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
     }
 
-    /// The bytes of the FASTA header line and of the line of letters, without writing either.
+    /// Computes the length of the FASTA header line and of the line of letters together, without writing either.
     #[inline]
     pub fn fasta_bytes(&self) -> u64 {
         let digits = |number: u64| u64::from(number.max(1).ilog10() + 1);
@@ -62,17 +64,18 @@ impl SequenceHeader {
     }
 }
 
-/// The last k-1 bases of `from` are the first of `to`. Each is a name, and whether the contig is reversed.
+/// Says that the last k-1 bases of `from` are the first k-1 bases of `to`. Each is the name of a segment, together with
+/// whether the segment is reverse-complemented.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Link {
-    /// The contig that is left.
+    /// The segment that the link leaves.
     pub from: (u64, bool),
-    /// The contig that is entered.
+    /// The segment that the link enters.
     pub to: (u64, bool),
 }
 
 impl Link {
-    /// A link can be read from either strand. This picks one of its two forms.
+    /// A link can be read from either strand, so it has two forms. This holds for the one that is written.
     pub fn is_written(&self) -> bool {
         self.from <= (self.to.0, !self.to.1)
     }
@@ -89,7 +92,7 @@ impl Link {
     }
 }
 
-/// The whole of `spectrum.tsv`.
+/// Returns the whole text of `spectrum.tsv`.
 pub fn spectrum_tsv(spectrum: &Spectrum) -> String {
     spectrum.rows().map(|(count, kmers)| format!("{count}\t{kmers}\n")).collect()
 }

@@ -1,44 +1,53 @@
-//! What an assembly is: its options, canonical form, cleaning rules and file formats.
+//! Defines what an assembly is: its options, its canonical form, the cleaning rules and the file formats.
 //!
-//! These definitions are all that the reference and the cluster share, besides the parser.
+//! The cluster and the single-machine reference share these definitions and the parser, and nothing else.
 //!
 //! # Unitigs
 //!
-//! K-mers meet at *junctions*, their first and last k-1 bases, taken on either strand. A unitig runs through a
-//! junction if exactly one solid k-mer enters it, exactly one leaves it, and it is not its own reverse complement.
+//! The first k-1 bases of a k-mer and its last k-1 bases are its *junctions*, where it meets other k-mers. A junction
+//! and its reverse complement are the same junction. A unitig runs through a junction if exactly one k-mer of the graph
+//! enters it, exactly one leaves it, and it is not its own reverse complement.
 //!
 //! # Canonical form
 //!
-//! - A linear contig is written on the strand whose first k-mer has the lesser [`sort_key`].
-//! - A cycle of n k-mers is written as n + k - 1 letters, starting with the k-mer of least [`sort_key`] among all of its
-//!   k-mers on both strands.
-//! - Contigs are sorted by the [`sort_key`] of their first k-mer, and named 0, 1, 2 and so on. Sort keys are hashes, so equal
-//!   ranges of them hold equal shares of any assembly, and nodes can sort without sampling.
+//! - A linear unitig or contig is written on the strand whose first k-mer has the lesser [`sort_key`]. If both strands
+//!   begin with the same k-mer, it is written on the strand that comes first alphabetically.
+//! - A cycle of n k-mers is written as n + k - 1 letters. It starts with the k-mer that has the least [`sort_key`]
+//!   among all of its k-mers on both strands.
+//! - Sequences are sorted by the [`sort_key`] of their first k-mer, and alphabetically if they begin with the same
+//!   k-mer. They are then numbered from 0. That number is the id of a unitig in its graph, and the name of a contig.
+//! - Of contigs that are equal, only the one with the greatest total count is written.
+//!
+//! No k-mer is in two unitigs or twice in one, so the ties above can only occur among contigs that are longer paths.
+//! The sort key begins with a hash, so equal ranges of keys hold equal shares of any assembly, and nodes can sort
+//! without sampling.
 //!
 //! # Contigs
 //!
-//! An assembly is one *round* for each k: first [`Options::first_k`], then [`Options::later_ks`], which is known once
-//! the first spectrum is. A round goes as follows. With [`Options::unitigs`], steps 4, 5 and the filter of 6 are left
-//! out.
+//! An assembly has one *round* for each k. The first k is [`Options::first_k`]. The others are [`Options::later_ks`],
+//! which depend on the spectrum of the first round. A round goes as follows. With [`Options::unitigs`], steps 4 to 6
+//! are left out.
 //!
-//! 1. **Count** the k-mers of the reads. The round's [`Rules`] follow from their spectrum.
-//! 2. **Carry.** Every k-mer of every contig of the previous round, however short, is flagged as *carried*. Contigs
-//!    are read as they would be written, so no k-mer goes round a cycle's cut. Flags change no count and no spectrum.
-//! 3. **Compact** the *graph*, the k-mers that are solid or carried, into unitigs.
-//! 4. **Rescue.** A walk starts at the junction at each end of each unitig, facing away from it, and asks
-//!    [`Rules::step`] what to do there and at each junction that it comes to. All walks see the graph of step 3, and
-//!    not each other. The k-mers of those that end in [`RescueStep::Bridge`] join the graph with their counts, each once,
-//!    though several walks may find it. Then compact again. A bridge meets the graph only at the ends of unitigs, so
-//!    this joins unitigs and never splits one.
-//! 5. **Clean**, [`CLEANING_PASSES`] times: remove, all at once, the unitigs that are [`Rules::could_be_error`] and of
-//!    which neither end [`Coverage::is_held`]; then compact again. That one rule removes tips, the weak sides of
-//!    bubbles, false connections and islands.
-//! 6. The unitigs that remain are the round's contigs. **Write** those of the last round that pass
-//!    [`Rules::is_long_enough`] and of which neither end [`Rules::is_likely_error`], in canonical form, with links only among
-//!    them. Ends are judged among all of the contigs, written or not.
+//! 1. **Count** the k-mers of the reads. The thresholds in the round's [`Rules`] follow from their spectrum.
+//! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.
+//!    Unitigs are read as they would be written, so no k-mer spans the place where a cycle is cut open. The mark
+//!    changes neither the count of a k-mer nor the spectrum.
+//! 3. **Compact** the k-mers that are solid or carried into unitigs. These are the *graph*.
+//! 4. **Rescue.** A walk starts at each end of each unitig, facing away from it. It asks [`Rules::rescue_step`] what to
+//!    do there, and at each junction that it comes to. All walks see the graph of step 3, and do not see each other. If
+//!    a walk ends in [`RescueStep::Bridge`], its k-mers are added to the graph with their counts. A k-mer that several
+//!    walks find is added once. The graph is then compacted again. A bridge meets the graph only at the ends of
+//!    unitigs, so this joins unitigs and never splits one.
+//! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
+//!    the graph again. This is done [`CLEANING_PASSES`] times.
+//! 6. **Filter**, in the last round only. Leave out each unitig that fails [`Rules::is_long_enough`], or for which
+//!    [`Rules::is_likely_error`] holds at either end. All ends are judged before any unitig is left out, and the graph
+//!    is not compacted afterwards.
+//!
+//! The unitigs that remain after the last round are written as the contigs, and `graph.gfa` has the links among them.
 //!
 //! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
-//! never removed, whatever its neighbours' coverage: that keeps the subgenomes of a polyploid apart.
+//! never removed, however deep its neighbours are. That keeps the subgenomes of a polyploid apart.
 
 mod clean;
 pub mod format;
@@ -49,26 +58,27 @@ mod thresholds;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
-pub use crate::clean::{CLEANING_PASSES, Coverage};
+pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
 
 /// Everything that the result depends on, besides the reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
-    /// The k of each round, ascending. Empty means that it is chosen from the reads.
+    /// The k of each round, in ascending order. If the list is empty, they are chosen from the reads.
     pub ks: Vec<usize>,
     /// The least count of a solid k-mer. `None` means that it is chosen from the spectrum.
     pub min_count: Option<u64>,
-    /// Write every maximal unitig, with no cleaning and no length filter.
+    /// Whether to write every maximal unitig, with no cleaning and no length filter.
     pub unitigs: bool,
     /// The least length of a contig that is written, unless `unitigs` is set.
     pub min_contig_len: usize,
-    /// Write the graph as well.
+    /// Whether to write `graph.gfa` as well.
     pub gfa: bool,
 }
 
-/// The place of a k-mer, on the given strand, in the order that makes output canonical.
+/// The key by which k-mers are compared to choose the strand and the order of sequences. The two strands of a k-mer
+/// have different keys.
 #[inline]
 pub fn sort_key<const W: usize>(kmer: Kmer<W>) -> (u64, Kmer<W>) {
     (kmer.digest(), kmer)

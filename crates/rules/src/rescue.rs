@@ -1,7 +1,8 @@
-//! Bridges over gaps in coverage, made of k-mers below the threshold.
+//! Decides how gaps in coverage are bridged with k-mers that are too rare to be solid.
 //!
-//! An error usually leads away from a k-mer that has a solid successor, while a dip in coverage leaves two dead ends
-//! that face each other. So a walk starts only at a dead end, and counts only if it comes to another.
+//! A sequencing error usually branches off a k-mer that also has a solid successor. A dip in coverage instead leaves
+//! two dead ends that face each other. So a walk over rare k-mers starts only at a dead end, and its k-mers are rescued
+//! only if it reaches another.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,13 +11,13 @@ use crate::Rules;
 /// The most k-mers in a bridge.
 pub const RESCUE_STEPS: usize = 64;
 
-/// The eight k-mers that touch a junction, on the strand of the walk: the four that enter it, by their first base,
-/// then the four that leave it, by their last.
+/// What is known about the eight k-mers that can contain a junction, read on the strand of the walk. The first four
+/// enter the junction, and are indexed by their first base. The last four leave it, and are indexed by their last base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JunctionCounts {
-    /// Occurrences in the reads.
+    /// How often each k-mer occurs in the reads.
     pub counts: [u64; 8],
-    /// Whether a contig of the previous round holds it.
+    /// For each k-mer, whether it is in a unitig of the previous round.
     pub carried: [bool; 8],
 }
 
@@ -27,31 +28,32 @@ pub enum RescueStep {
     Take {
         /// The base that follows the junction in that k-mer.
         base: u8,
-        /// Its count.
+        /// The count of that k-mer.
         count: u64,
     },
-    /// The walk has come to a dead end that faces it. The k-mers that it took are rescued.
+    /// The walk has reached a dead end that faces it. The k-mers that it took are added to the graph.
     Bridge,
     /// The walk ends, and rescues nothing.
     Stop,
 }
 
 impl Rules {
-    /// Decides for a walk that has taken `taken` k-mers. One that does not start at a dead end stops at once.
-    pub fn step(&self, around: &JunctionCounts, taken: usize) -> RescueStep {
-        let in_graph = |at: usize| around.counts[at] >= self.min_count || around.carried[at];
+    /// Decides what a walk that has taken `taken` k-mers does at a junction. A walk that does not start at a dead end
+    /// stops at once.
+    pub fn rescue_step(&self, junction: &JunctionCounts, taken: usize) -> RescueStep {
+        let in_graph = |at: usize| junction.counts[at] >= self.min_count || junction.carried[at];
         let (graph_enters, graph_leaves) = ((0..4).any(in_graph), (4..8).any(in_graph));
         match (taken, graph_enters, graph_leaves) {
             (1.., false, true) => RescueStep::Bridge,
-            (0, _, false) | (..RESCUE_STEPS, false, false) => heaviest(&around.counts[4..]),
+            (0, _, false) | (..RESCUE_STEPS, false, false) => most_frequent(&junction.counts[4..]),
             _ => RescueStep::Stop,
         }
     }
 }
 
-/// Takes the k-mer that was seen more often than each of the others, if there is one.
-fn heaviest(counts: &[u64]) -> RescueStep {
-    let is_heaviest = |count| counts.iter().filter(|&&other| other >= count).count() == 1;
-    let found = (0..).zip(counts).find(|&(_, &count)| is_heaviest(count));
+/// Takes the k-mer that was seen more often than each of the others, or stops if there is no such k-mer.
+fn most_frequent(counts: &[u64]) -> RescueStep {
+    let is_greatest = |count| counts.iter().filter(|&&other| other >= count).count() == 1;
+    let found = (0..).zip(counts).find(|&(_, &count)| is_greatest(count));
     found.map_or(RescueStep::Stop, |(base, &count)| RescueStep::Take { base, count })
 }

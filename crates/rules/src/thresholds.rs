@@ -1,8 +1,9 @@
-//! What the spectrum says about errors and coverage.
+//! Derives the thresholds of a round from its k-mer spectrum.
 //!
 //! Errors make a spectrum fall steeply from count 1, and the genome makes it rise again. The *valley* between the two
-//! is where a k-mer becomes likelier true than false. Every threshold is bounded both by the valley and by a share of
-//! the coverage, so it stays below the lowest peak of a diploid or polyploid. Mean counts are in tenths.
+//! is the count at which a k-mer becomes more likely to be true than false. Every threshold is bounded both by the
+//! valley and by a share of the coverage, so that it stays below the lowest peak of a diploid or a polyploid. Mean
+//! counts are kept as whole numbers of tenths, so that every machine computes the same values.
 
 use std::ops::RangeBounds;
 
@@ -11,31 +12,33 @@ use thresh_dna::Spectrum;
 
 use crate::Options;
 
-/// Singletons are nearly all errors at any coverage that can be assembled, and rescue finds the others.
+/// The least threshold that is chosen automatically. At any coverage that can be assembled, nearly all k-mers that are
+/// seen once are errors, and rescue finds the ones that are not.
 pub const LEAST_MIN_COUNT: u64 = 2;
 
-/// The thresholds of one round. Its methods are all the decisions that the round makes.
+/// The thresholds of one round. Its methods make all of the decisions about the graph in that round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
     /// The length of the round's k-mers.
     pub k: usize,
-    /// The least count of a solid k-mer, given or chosen.
+    /// The least count of a solid k-mer, which is either given by the user or chosen from the spectrum.
     pub min_count: u64,
-    /// The greatest mean count of a unitig that cleaning may remove. Anything above is credible.
+    /// The greatest mean count, in tenths, of a unitig that cleaning may remove.
     pub error_tenths: u64,
-    /// The count that one error in a repeat may reach, in millionths of the repeat's own.
+    /// The count that one particular error in the reads of a repeat can reach, in millionths of the repeat's count.
     pub recurrent_error_millionths: u64,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
 }
 
 impl Rules {
-    /// The rules of the round whose reads have this spectrum.
+    /// Derives the rules of the round whose reads have this spectrum.
     pub fn new(options: &Options, k: usize, spectrum: &Spectrum) -> Self {
-        let shape = SpectrumPeak::of(spectrum);
-        let (valley, coverage) = shape.map_or((0, 0), |shape| (shape.valley, shape.coverage_tenths));
-        // The share of singletons is about that of misread k-mers. One wrong base can misread a k-mer in 3k ways, so
-        // each way gets a 3k-th of that share. A 2k-th allows for chance.
+        let peak = SpectrumPeak::of(spectrum);
+        let (valley, coverage) = peak.map_or((0, 0), |peak| (peak.valley, peak.coverage_tenths));
+        // The share of occurrences that are singletons is about the share of k-mers that are misread. One wrong base
+        // can change a k-mer in 3k ways, so each way accounts for 1/(3k) of that share. Using 1/(2k) leaves room for
+        // chance.
         let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Totals::of(spectrum, ..).occurrences.max(1);
         Self {
             k,
@@ -47,18 +50,20 @@ impl Rules {
     }
 }
 
-/// A spectrum in which errors and the genome can be told apart.
+/// Describes the genome's peak in a spectrum, and the valley that separates it from the errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SpectrumPeak {
-    /// The lowest point before the first rise; of a run of empty counts, the first.
+    /// The count at the lowest point before the spectrum first rises. If no k-mer has any of several counts there, it
+    /// is the first of them.
     pub valley: u64,
-    /// The mean count of the k-mers beyond the valley, without those of high-copy repeats.
+    /// The mean count, in tenths, of the k-mers beyond the valley, leaving out those of high-copy repeats.
     pub coverage_tenths: u64,
     /// The share of all occurrences that lie beyond the valley, in thousandths.
     pub true_permille: u64,
 }
 
 impl SpectrumPeak {
+    /// Finds the peak, or returns `None` if the coverage is too low for the genome to be told apart from the errors.
     pub fn of(spectrum: &Spectrum) -> Option<Self> {
         let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
         let (before, _) = spectrum.rows().take_while(|&(count, _)| count < rise).last().unwrap_or_default();
@@ -71,8 +76,9 @@ impl SpectrumPeak {
         })?;
         let peak = Totals::of(spectrum, valley..=2 * median);
 
-        // Where coverage is too low to make a peak, the first rise is a ripple far out in the tail. A real peak may be
-        // outnumbered by the errors of very deep reads, or outweighed by satellites, but hardly both.
+        // If the coverage is too low to make a peak, the first rise is only noise far out in the tail. A real peak may
+        // have fewer distinct k-mers than the errors of very deep reads, or fewer occurrences than satellite repeats,
+        // but hardly both.
         let repeated = Totals::of(spectrum, LEAST_MIN_COUNT..);
         let is_real = 4 * peak.kmers >= repeated.kmers || 2 * peak.occurrences >= repeated.occurrences;
         is_real.then(|| Self {
@@ -83,7 +89,7 @@ impl SpectrumPeak {
     }
 }
 
-/// The k-mers whose counts lie in some range.
+/// The number of distinct k-mers whose counts lie in some range, and the sum of their counts.
 #[derive(Default)]
 struct Totals {
     kmers: u128,

@@ -1,11 +1,12 @@
-//! Each decision, on spectra and neighbourhoods whose right answer is known.
+//! Tests each rule on spectra and neighbourhoods for which the right answer is known.
 
 use thresh_dna::Spectrum;
-use thresh_rules::{Coverage, JunctionCounts, Options, RESCUE_STEPS, RescueStep, Rules};
+use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, RescueStep, Rules};
 
 const DEFAULTS: Options = Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false };
 
-/// Each part is some k-mers, whose counts follow Poisson's law with a given mean.
+/// Makes a spectrum from parts. Each part is a number of k-mers, and the mean of the Poisson distribution of their
+/// counts.
 fn spectrum(parts: &[(f64, f64)]) -> Spectrum {
     let mut spectrum = Spectrum::default();
     for &(kmers, mean) in parts {
@@ -18,7 +19,8 @@ fn spectrum(parts: &[(f64, f64)]) -> Spectrum {
     spectrum
 }
 
-/// A megabase read at some depth with 0.2% errors: its occurrences at any k, and its spectrum at one.
+/// Models a genome of one megabase that is read at some depth with 0.2% errors. Returns the number of k-mer occurrences
+/// as a function of k, and the spectrum at the given k.
 fn sequenced(read_length: usize, depth: f64, k: usize) -> (impl Fn(usize) -> u64, Spectrum) {
     let reads = (1e6 * depth) as u64 / read_length as u64;
     let occurrences = move |k: usize| reads * (read_length + 1).saturating_sub(k) as u64;
@@ -37,7 +39,7 @@ fn rules(min_count: u64) -> Rules {
     Rules { k: 31, min_count, error_tenths: 40, recurrent_error_millionths: 1000, min_contig_len: 50 }
 }
 
-fn weight(kmers: u64, mean: u64) -> Coverage {
+fn unitig(kmers: u64, mean: u64) -> Coverage {
     Coverage { kmers, total_count: kmers * mean }
 }
 
@@ -62,8 +64,8 @@ fn without_a_valley_the_thresholds_are_the_least() {
 #[test]
 fn the_heterozygous_peak_of_a_diploid_is_credible() {
     let rules = Rules::new(&DEFAULTS, 31, &spectrum(&[(9e7, 0.02), (1e5, 15.0), (1e6, 30.0)]));
-    assert!(rules.could_be_error(weight(31, 3)));
-    assert!(!rules.could_be_error(weight(31, 7)));
+    assert!(rules.could_be_error(unitig(31, 3)));
+    assert!(!rules.could_be_error(unitig(31, 7)));
 }
 
 #[test]
@@ -89,50 +91,61 @@ fn a_given_series_is_kept() {
 }
 
 #[test]
-fn only_short_and_weak_unitigs_are_suspect() {
-    assert!(rules(2).could_be_error(weight(62, 4)));
-    assert!(!rules(2).could_be_error(weight(63, 4)));
+fn only_short_and_weak_unitigs_could_be_errors() {
+    assert!(rules(2).could_be_error(unitig(62, 4)));
+    assert!(!rules(2).could_be_error(unitig(63, 4)));
     assert!(!rules(2).could_be_error(Coverage { kmers: 62, total_count: 62 * 4 + 1 }));
 }
 
 #[test]
-fn an_end_holds_unless_it_is_dead_or_outweighed() {
-    let own = weight(10, 3);
-    assert!(own.is_held(true, [own, weight(500, 6)]));
-    assert!(!own.is_held(true, [own, weight(1, 7)]));
-    assert!(!own.is_held(false, [own]));
-    let unread = weight(10, 0);
-    assert!(unread.is_held(true, [unread, unread]));
+fn an_end_is_supported_unless_it_is_dead_or_another_branch_is_over_twice_as_deep() {
+    let own = unitig(10, 3);
+    assert_eq!(EndKind::of(own, false, [own, unitig(500, 6)]), EndKind::Supported);
+    assert_eq!(EndKind::of(own, false, [own, unitig(1, 7)]), EndKind::WeakBranch);
+    assert_eq!(EndKind::of(own, true, [own]), EndKind::DeadEnd);
+    let unread = unitig(10, 0);
+    assert_eq!(EndKind::of(unread, false, [unread, unread]), EndKind::Supported);
+}
+
+#[test]
+fn a_unitig_is_an_artifact_only_if_it_could_be_an_error_and_neither_end_is_supported() {
+    use EndKind::{DeadEnd, Supported, WeakBranch};
+    let artifact = |mean, ends| rules(2).artifact(unitig(31, mean), ends);
+    assert_eq!(artifact(3, [DeadEnd, DeadEnd]), Some(Artifact::Island));
+    assert_eq!(artifact(3, [WeakBranch, DeadEnd]), Some(Artifact::Tip));
+    assert_eq!(artifact(3, [WeakBranch, WeakBranch]), Some(Artifact::BubbleOrErroneousConnection));
+    assert_eq!(artifact(3, [DeadEnd, Supported]), None);
+    assert_eq!(artifact(5, [DeadEnd, DeadEnd]), None);
 }
 
 #[test]
 fn the_least_length_is_in_bases() {
-    assert_eq!([19, 20].map(|kmers| rules(2).is_long_enough(weight(kmers, 30))), [false, true]);
+    assert_eq!([19, 20].map(|kmers| rules(2).is_long_enough(unitig(kmers, 30))), [false, true]);
 }
 
 #[test]
-fn a_short_contig_is_doubted_as_far_as_a_dead_end_or_a_rival_explains_it() {
+fn a_short_unitig_is_a_likely_error_as_far_as_a_dead_end_or_a_deeper_branch_explains_it() {
     let is_likely_error =
-        |own, leads_on, rival_mean| rules(2).is_likely_error(own, leads_on, [own, weight(500, rival_mean)]);
-    assert_eq!([4, 5].map(|mean| is_likely_error(weight(31, mean), true, 20)), [true, false]);
-    assert_eq!([5, 6].map(|mean| is_likely_error(weight(31, mean), false, 20)), [true, false]);
-    assert_eq!([9, 10].map(|mean| is_likely_error(weight(31, mean), true, 5_000)), [true, false]);
-    assert!(!is_likely_error(weight(32, 1), false, 5_000), "one wrong base makes no more than k k-mers");
+        |own, is_dead_end, branch_mean| rules(2).is_likely_error(own, is_dead_end, [own, unitig(500, branch_mean)]);
+    assert_eq!([4, 5].map(|mean| is_likely_error(unitig(31, mean), false, 20)), [true, false]);
+    assert_eq!([5, 6].map(|mean| is_likely_error(unitig(31, mean), true, 20)), [true, false]);
+    assert_eq!([9, 10].map(|mean| is_likely_error(unitig(31, mean), false, 5_000)), [true, false]);
+    assert!(!is_likely_error(unitig(32, 1), true, 5_000), "one wrong base makes no more than k k-mers");
 }
 
 #[test]
-fn the_echo_of_a_repeat_follows_the_error_rate_with_or_without_a_valley() {
-    // Each wrong letter comes a third as often as errors do.
+fn the_count_of_a_recurrent_error_follows_the_error_rate_with_or_without_a_valley() {
+    // An error can give any of three wrong letters, so each of them occurs at a third of the error rate.
     let expected = 2000 / 3;
     for (depth, k) in [(40.0, 31), (40.0, 127), (25.0, 127)] {
-        let echo = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).recurrent_error_millionths;
-        assert!((expected..2 * expected).contains(&echo), "{echo} at {depth}x and k = {k}");
+        let millionths = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).recurrent_error_millionths;
+        assert!((expected..2 * expected).contains(&millionths), "{millionths} at {depth}x and k = {k}");
     }
 }
 
 #[test]
-fn a_walk_goes_from_one_dead_end_to_another_by_the_heaviest_kmers() {
-    let step = |counts, taken| rules(3).step(&JunctionCounts { counts, ..JunctionCounts::default() }, taken);
+fn a_walk_goes_from_one_dead_end_to_another_by_the_most_frequent_kmers() {
+    let step = |counts, taken| rules(3).rescue_step(&JunctionCounts { counts, ..JunctionCounts::default() }, taken);
     assert_eq!(step([9, 0, 0, 0, 0, 1, 2, 0], 0), RescueStep::Take { base: 2, count: 2 });
     assert_eq!(step([9, 0, 0, 0, 0, 1, 9, 0], 0), RescueStep::Stop, "not a dead end");
     assert_eq!(step([2, 0, 0, 0, 0, 1, 1, 0], 5), RescueStep::Stop, "ambiguous");
@@ -145,6 +158,6 @@ fn a_walk_goes_from_one_dead_end_to_another_by_the_heaviest_kmers() {
 
 #[test]
 fn a_carried_kmer_is_in_the_graph_whatever_its_count() {
-    let around = JunctionCounts { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
-    assert_eq!([0, 1].map(|taken| rules(3).step(&around, taken)), [RescueStep::Stop, RescueStep::Bridge]);
+    let junction = JunctionCounts { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
+    assert_eq!([0, 1].map(|taken| rules(3).rescue_step(&junction, taken)), [RescueStep::Stop, RescueStep::Bridge]);
 }

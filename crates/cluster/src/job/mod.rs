@@ -18,8 +18,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use thresh_assembly::{Assembly, Checkpoints, Context, Node, ServedShards, Tables, Tuning};
-use thresh_dna::with_width;
 use thresh_exchange::Result;
+use thresh_graph::Contigs;
 
 use self::checkpoints::DiskCheckpoints;
 use self::context::{EpochContext, QueryIndex};
@@ -49,9 +49,9 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
-        let Assembly { contigs, statistics } = thresh_assembly::assemble(&stages, &cache.tables)?;
+        let Assembly { graph, statistics, .. } = thresh_assembly::assemble(&stages, &cache.tables)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
-        with_width!(contigs.k(), W => publish::publish::<W>(context, &reads, &contigs, &statistics))
+        publish::publish(context, &reads, &Contigs::of_unitigs(&graph), &graph, &statistics)
     })
 }
 

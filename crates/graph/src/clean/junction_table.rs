@@ -1,137 +1,122 @@
-//! The junctions' side of cleaning: which unitig ends meet where, and what that means for each of them.
+//! Keeps track of which unitig ends meet at each junction while a graph is cleaned, and tells the unitigs what it finds.
 
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
-use thresh_rules::{Coverage, Rules};
+use thresh_rules::{EndKind, Rules};
 
 use crate::end_record::EndRecord;
-use crate::sequence::Word;
-use crate::shuffle::Outbox;
+use crate::shuffle::{Outbox, Record, Word};
 
-/// What is asked of the junctions that changed.
+/// What is to be done at the junctions that have changed.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Question {
-    /// Whether they hold the suspect unitigs that end there. Nothing is glued: the graph is compact, so the only
-    /// junction that could be passed is the cut of a cycle, which must stay.
-    Held,
-    /// Whether they can now be passed and, if not, whom they hold.
-    Passable,
-    /// Whom they doubt, now that the graph is final. This alone is asked of the junctions that did not change too.
-    Doubted,
+pub(super) enum Purpose {
+    /// Classify the ends there, and glue nothing. This is used when the graph is already compact. The only junctions
+    /// with one end on either side are then those at which cycles were cut open, and they must stay as they are.
+    ClassifyEnds,
+    /// Have the unitigs glued wherever there is one end on either side, and classify the ends at the other junctions.
+    Compact,
 }
 
-/// What a junction tells one end.
+/// What a junction table tells the unitig store about one end.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Answer {
-    /// It does not keep the unitig in the graph.
-    Loose,
-    /// It does.
-    Held,
-    /// The unitig is to be glued here.
-    Open,
-    /// The unitig is not to be written.
-    Doubted,
+pub(super) enum Reply {
+    /// The end stays where it is, and is of this kind.
+    Kind(EndKind),
+    /// The unitig is to be glued to its neighbour at this end.
+    Glue,
 }
 
-impl Answer {
-    fn send<const W: usize>(self, to: &EndRecord<W>, outbox: &mut Outbox) -> Result<()> {
-        outbox.push(to.home, &[(to.end << 2 | self as u64).to_le_bytes()])
+/// A reply, together with the number of the end that it is for.
+pub(super) struct ReplyRecord {
+    pub end: u64,
+    pub reply: Reply,
+}
+
+/// A reply is sent as its position in this list.
+const REPLIES: [Reply; 4] =
+    [Reply::Kind(EndKind::DeadEnd), Reply::Kind(EndKind::WeakBranch), Reply::Kind(EndKind::Supported), Reply::Glue];
+
+impl Record<'_> for ReplyRecord {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        let code = REPLIES.iter().position(|&reply| reply == self.reply).expect("every reply is listed");
+        (self.end << 2 | code as u64).write(out);
     }
 
-    /// Also gives the number of the end that it is for.
-    pub fn read(record: Word) -> (usize, Self) {
-        let word = u64::from_le_bytes(record) as usize;
-        (word >> 2, [Self::Loose, Self::Held, Self::Open, Self::Doubted][word & 3])
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        let word = u64::take(words);
+        Self { end: word >> 2, reply: REPLIES[word as usize & 3] }
     }
 }
 
-/// The unitig ends at one bucket's junctions.
+/// The unitig ends at the junctions that one bucket owns.
 #[derive(Clone, Default)]
 pub(super) struct JunctionTable<const W: usize> {
-    /// In the order of their junctions.
-    visits: Vec<EndRecord<W>>,
+    /// The ends, sorted by junction.
+    ends: Vec<EndRecord<W>>,
 }
 
 impl<const W: usize> JunctionTable<W> {
-    /// Takes in sorted news, and answers for each junction in it.
+    /// Applies changes that are sorted by junction, and sends replies for each junction that they affect.
     ///
-    /// An end is known by its k-mer. The outer ends of glued unitigs thus need no is_removed: the new unitig's replace
-    /// them.
+    /// An end is identified by its k-mer. When unitigs have been glued, the two ends of the new unitig therefore
+    /// replace the outer ends of the old ones, whose removal need not be announced.
     pub fn update(
         &mut self,
-        news: &[EndRecord<W>],
-        question: Question,
+        changes: &[EndRecord<W>],
+        purpose: Purpose,
         rules: &Rules,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let mut updated = Vec::with_capacity(self.visits.len().max(news.len()));
-        let mut old = &self.visits[..];
-        for news in news.chunk_by(EndRecord::meets) {
-            let junction = news[0].touch.junction;
-            updated.extend_from_slice(take_while(&mut old, |visit| visit.touch.junction < junction));
+        let mut updated = Vec::with_capacity(self.ends.len().max(changes.len()));
+        let mut old = &self.ends[..];
+        for changes in changes.chunk_by(EndRecord::is_at_same_junction) {
+            let junction = changes[0].side.junction;
+            updated.extend_from_slice(take_while(&mut old, |end| end.side.junction < junction));
             let start = updated.len();
-            let is_news = |old: &EndRecord<W>| {
-                news.iter().any(|new| (new.touch.enters, new.base) == (old.touch.enters, old.base))
+            let is_unchanged = |old: &&EndRecord<W>| {
+                changes.iter().all(|new| (new.side.enters, new.base) != (old.side.enters, old.base))
             };
-            updated.extend(
-                take_while(&mut old, |visit| visit.touch.junction == junction).iter().filter(|old| !is_news(old)),
-            );
-            updated.extend(news.iter().filter(|new| !new.is_removed));
+            updated.extend(take_while(&mut old, |end| end.side.junction == junction).iter().filter(is_unchanged));
+            updated.extend(changes.iter().filter(|new| !new.is_removed));
             match &updated[start..] {
-                pair @ [one, other] if question == Question::Passable && one.touch.enters != other.touch.enters => {
-                    pair.iter().try_for_each(|visit| Answer::Open.send(visit, outbox))?;
+                both @ [one, other] if purpose == Purpose::Compact && one.side.enters != other.side.enters => {
+                    both.iter().try_for_each(|end| send(end, Reply::Glue, outbox))?;
                     updated.truncate(start);
                 }
-                _ if question == Question::Doubted => {}
-                meeting => judge(meeting, rules, outbox)?,
+                ends => classify(ends, rules, outbox)?,
             }
         }
         updated.extend_from_slice(old);
-        self.visits = updated;
-        if question == Question::Doubted {
-            self.visits.chunk_by(EndRecord::meets).try_for_each(|meeting| doubt(meeting, rules, outbox))?;
-        }
+        self.ends = updated;
         Ok(())
     }
 
-    /// The junctions from which no unitig leads on, each on the strand that faces away from the graph.
+    /// Returns the junctions that have unitigs on one side only. Each is on the strand that points away from them.
     pub fn dead_ends(&self, k: usize) -> Vec<Kmer<W>> {
-        let is_dead = |meeting: &&[EndRecord<W>]| !meeting.iter().any(|other| meeting[0].touch.faces(&other.touch));
-        let touches = self.visits.chunk_by(EndRecord::meets).filter(is_dead).map(|meeting| meeting[0].touch);
-        touches
-            .map(|touch| if touch.enters { touch.junction } else { touch.junction.reverse_complement(k - 1) })
+        let dead_ends = self.ends.chunk_by(EndRecord::is_at_same_junction).filter(|ends| ends[0].is_dead_end(ends));
+        dead_ends
+            .map(|ends| ends[0].side)
+            .map(|side| if side.enters { side.junction } else { side.junction.reverse_complement(k - 1) })
             .collect()
     }
 }
 
-/// Tells the suspects at one junction whether it holds them. The others stay whatever it says.
-fn judge<const W: usize>(meeting: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    for suspect in meeting.iter().filter(|visit| rules.could_be_error(visit.weight)) {
-        let held = suspect.weight.is_held(leads_on(suspect, meeting), rivals(suspect, meeting));
-        let answer = if held { Answer::Held } else { Answer::Loose };
-        answer.send(suspect, outbox)?;
+/// Tells the ends at one junction what kind they are. A unitig that could not be an error is never removed, so it is
+/// not told.
+fn classify<const W: usize>(ends: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    for end in ends.iter().filter(|end| rules.could_be_error(end.coverage)) {
+        send(end, Reply::Kind(EndKind::of(end.coverage, end.is_dead_end(ends), end.branches(ends))), outbox)?;
     }
     Ok(())
 }
 
-/// Tells the contigs that one junction doubts. Those that are too short are left out whatever it says.
-fn doubt<const W: usize>(meeting: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    let is_likely_error = |visit: &&EndRecord<W>| {
-        rules.is_long_enough(visit.weight)
-            && rules.is_likely_error(visit.weight, leads_on(visit, meeting), rivals(visit, meeting))
-    };
-    meeting.iter().filter(is_likely_error).try_for_each(|visit| Answer::Doubted.send(visit, outbox))
+fn send<const W: usize>(to: &EndRecord<W>, reply: Reply, outbox: &mut Outbox) -> Result<()> {
+    outbox.send(to.reply_to, &ReplyRecord { end: to.end, reply })
 }
 
-fn leads_on<const W: usize>(visit: &EndRecord<W>, meeting: &[EndRecord<W>]) -> bool {
-    meeting.iter().any(|other| visit.touch.faces(&other.touch))
-}
-
-/// The unitigs on the same side of the junction, this one too.
-fn rivals<const W: usize>(visit: &EndRecord<W>, meeting: &[EndRecord<W>]) -> impl Iterator<Item = Coverage> {
-    meeting.iter().filter(|other| other.touch.enters == visit.touch.enters).map(|rival| rival.weight)
-}
-
+/// Splits off the leading items that are wanted.
 fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
     let (taken, rest) = items.split_at(items.iter().take_while(|item| wanted(item)).count());
     *items = rest;

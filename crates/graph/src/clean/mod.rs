@@ -1,38 +1,44 @@
-//! Rescue, the removal of errors and the filter: steps 4 to 6 of a round, as [`thresh_rules`] defines them.
+//! Cleans a unitig graph: bridges gaps in coverage, and then removes tips, bubbles, erroneous connections and islands.
 //!
-//! The graph is held twice over. Each unitig lives in a [`UnitigStore`], and each of its ends is registered at the
-//! [`JunctionTable`] that owns its junction. Homes announce the unitigs that came and went, and junctions answer for the
-//! junctions that this touched, so only the first announcement costs in proportion to the graph.
+//! The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
 //!
-//! Every decision is made after a barrier, from all that was announced before it. None depends on the order of
-//! arrival, or on where a unitig lives.
+//! Ids are positions in a sorted order, so they would all change whenever a unitig is added, removed or glued. While
+//! it is being cleaned, the graph is therefore kept in a form that can be edited. Each unitig is in a [`UnitigStore`],
+//! and each of its ends is registered in the [`JunctionTable`] that owns its junction. The stores announce which
+//! unitigs have been added or removed, and the tables reply only for the junctions that this affects. So only the first
+//! announcement takes time in proportion to the whole graph. The unitigs are sorted and numbered again at the end.
+//!
+//! Every decision is made after a barrier, from all that was announced before it. No decision depends on the order in
+//! which records arrive, or on which node holds a unitig.
 
 mod junction_table;
 mod rescue;
 mod unitig_store;
 
 use std::ops::Add;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_rules::{CLEANING_PASSES, Rules};
 
-use self::junction_table::{JunctionTable, Question};
+use self::junction_table::{JunctionTable, Purpose};
 pub use self::rescue::KmerTable;
 use self::unitig_store::UnitigStore;
 use crate::checksum::KmerChecksum;
-use crate::contigs::Contigs;
 use crate::end_record::EndRecord;
 use crate::glue::{Gluing, OverlapLength};
-use crate::sequence::Word;
-use crate::shuffle::{self, BucketLayout};
+use crate::graph::UnitigGraph;
+use crate::shuffle::{self, BucketLayout, Word};
+use crate::sorted::SortedSequences;
 
-/// What cleaning did on one node. Over the team, the k-mers before and the rescued are those after and the removed.
+/// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
+/// plus the rescued ones equal the k-mers after cleaning plus the removed ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// The k-mers that joined the graph.
+    /// The k-mers that were added to bridge gaps.
     pub rescued: KmerChecksum,
-    /// The k-mers that left it.
+    /// The k-mers that were removed.
     pub removed: KmerChecksum,
 }
 
@@ -44,117 +50,109 @@ impl Add for Changes {
     }
 }
 
-/// Turns a round's unitigs into its contigs. Of the last round's, only those that are written remain, and the others
-/// count as removed.
+/// Returns the cleaned graph, whose unitigs are maximal again, and what this node changed. Short unitigs and likely
+/// errors are still in it: see [`UnitigGraph::flags`].
 pub fn clean<const W: usize>(
     team: &Team,
-    unitigs: Contigs,
+    graph: UnitigGraph,
     rules: &Rules,
-    counts: &impl KmerTable<W>,
-    is_last: bool,
-) -> Result<(Contigs, Changes)> {
-    let join_rounds = unitigs.join_rounds;
-    let mut graph = Graph::<W>::new(team, unitigs, rules)?;
-    let mut changes = Changes { rescued: graph.rescue(counts)?, removed: KmerChecksum::default() };
+    table: &impl KmerTable<W>,
+) -> Result<(UnitigGraph, Changes)> {
+    let mut graph = EditableGraph::<W>::new(team, graph, rules)?;
+    let mut changes = Changes { rescued: graph.bridge_gaps(table)?, removed: KmerChecksum::default() };
     graph.compact()?;
     for _ in 0..CLEANING_PASSES {
-        changes.removed = changes.removed + graph.remove_errors()?;
+        changes.removed = changes.removed + graph.remove_artifacts()?;
         graph.compact()?;
     }
-    if is_last {
-        changes.removed = changes.removed + graph.remove_unwritten()?;
-    }
-    drop(graph.junctions);
-    let lists = team.map(graph.stores, |home| Ok(home.into_records()))?;
-    Ok((Contigs::sort::<W>(team, rules.k, lists.iter().map(Vec::as_slice).collect(), join_rounds)?, changes))
+    Ok((graph.finish()?, changes))
 }
 
-/// One node's share of the graph of unitigs.
-struct Graph<'a, const W: usize> {
+/// One node's share of a graph that is being cleaned.
+struct EditableGraph<'a, const W: usize> {
     team: &'a Team,
     rules: &'a Rules,
+    /// One store for each of this node's buckets in `store_layout`.
     stores: Vec<UnitigStore>,
     store_layout: BucketLayout,
+    /// One table for each of this node's buckets in `junction_layout`.
     junctions: Vec<JunctionTable<W>>,
     junction_layout: BucketLayout,
 }
 
-impl<'a, const W: usize> Graph<'a, W> {
-    fn new(team: &'a Team, unitigs: Contigs, rules: &'a Rules) -> Result<Self> {
-        assert_eq!(unitigs.k, rules.k, "the rules are this round's");
-        let total = team.all_reduce(unitigs.count(), |left, right| left + right)?;
-        let (store_layout, junction_layout) =
-            (unitigs.layout, BucketLayout::for_words(team, 2 * total * EndRecord::<W>::WORDS as u64));
-        let stores = team.map(unitigs.chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
-            Ok(UnitigStore::new(store_layout.bucket_id(team.rank(), bucket), chunk.records))
+impl<'a, const W: usize> EditableGraph<'a, W> {
+    fn new(team: &'a Team, graph: UnitigGraph, rules: &'a Rules) -> Result<Self> {
+        let SortedSequences { k, ids, chunks } = Arc::unwrap_or_clone(graph.unitigs);
+        assert_eq!(k, rules.k, "the rules are those of this graph's round");
+        let stores = team.map(chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
+            Ok(UnitigStore::new(ids.local_bucket_id(bucket), chunk.into_records()))
         })?;
+        let junction_layout = BucketLayout::for_words(team, 2 * ids.total() * EndRecord::<W>::WORDS as u64);
         let junctions = vec![JunctionTable::default(); junction_layout.buckets_per_node];
-        Ok(Self { team, rules, stores, store_layout, junctions, junction_layout })
+        Ok(Self { team, rules, stores, store_layout: ids.bucket_layout(), junctions, junction_layout })
     }
 
-    /// Adds the k-mers of all bridges between dead ends, each as a unitig of its own.
-    fn rescue(&mut self, counts: &impl KmerTable<W>) -> Result<KmerChecksum> {
+    /// Finds the paths of rare k-mers that connect two dead ends, and adds each of their k-mers as a unitig of its own.
+    fn bridge_gaps(&mut self, table: &impl KmerTable<W>) -> Result<KmerChecksum> {
         let (team, k) = (self.team, self.rules.k);
-        self.consult(Question::Held)?;
+        self.update_junctions(Purpose::ClassifyEnds)?;
         let starts = team.map(self.junctions.iter().collect(), |junctions| Ok(junctions.dead_ends(k)))?;
-        let found = rescue::bridges(team, self.rules, counts, starts, self.store_layout)?;
-        let added = team.map(self.stores.iter_mut().zip(found.buckets()).collect(), |(home, runs)| {
-            Ok(home.adopt_distinct::<W>(&runs, k))
+        let found = rescue::bridges(team, self.rules, table, starts, self.store_layout)?;
+        let added = team.map(self.stores.iter_mut().zip(found.buckets()).collect(), |(store, bucket)| {
+            Ok(store.add_distinct::<W>(&bucket, k))
         })?;
         Ok(added.into_iter().sum())
     }
 
-    /// Removes, all at once, the suspect unitigs that neither end holds.
-    fn remove_errors(&mut self) -> Result<KmerChecksum> {
-        self.consult(Question::Held)?;
-        let removed =
-            self.team.map(self.stores.iter_mut().collect(), |home| Ok(home.remove_loose::<W>(self.rules.k)))?;
-        Ok(removed.into_iter().sum())
+    /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once.
+    fn remove_artifacts(&mut self) -> Result<KmerChecksum> {
+        self.update_junctions(Purpose::ClassifyEnds)?;
+        let stores = self.stores.iter_mut().collect();
+        Ok(self.team.map(stores, |store| Ok(store.remove_artifacts::<W>(self.rules)))?.into_iter().sum())
     }
 
-    /// Removes the contigs that are short or doubted. Nothing is glued afterwards, so they still stop walks.
-    fn remove_unwritten(&mut self) -> Result<KmerChecksum> {
-        self.consult(Question::Doubted)?;
-        let removed =
-            self.team.map(self.stores.iter_mut().collect(), |home| Ok(home.remove_unwritten::<W>(self.rules)))?;
-        Ok(removed.into_iter().sum())
-    }
-
-    /// Glues the unitigs that the last additions or removals left alone at a junction, face to face.
+    /// Glues unitigs together at each junction where the latest changes have left just one on either side.
     fn compact(&mut self) -> Result<()> {
-        let opened = self.consult(Question::Passable)?;
-        let gluing = Gluing::begin::<W>(
-            self.team,
-            OverlapLength::junctions(self.rules.k),
-            opened.iter().map(Vec::as_slice).collect(),
-        )?;
-        drop(opened);
+        let to_glue = self.update_junctions(Purpose::Compact)?;
+        let lists = to_glue.iter().map(Vec::as_slice).collect();
+        let gluing = Gluing::begin::<W>(self.team, OverlapLength::junctions(self.rules.k), lists)?;
+        drop(to_glue);
         let (glued, _) = gluing.finish::<W>(self.team)?;
         let stores = self.stores.len();
-        self.team.map(self.stores.iter_mut().enumerate().collect(), |(index, home)| {
-            glued.iter().skip(index).step_by(stores).for_each(|records| home.adopt(records));
+        self.team.map(self.stores.iter_mut().enumerate().collect(), |(index, store)| {
+            glued.iter().skip(index).step_by(stores).for_each(|records| store.add(records));
             Ok(())
         })?;
         Ok(())
     }
 
-    /// Announces what changed, and takes in the answers. Gives the records of the unitigs that left to be glued.
-    fn consult(&mut self, question: Question) -> Result<Vec<Vec<Word>>> {
+    /// Tells the junction tables which unitigs have been added or removed, and passes their replies to the stores.
+    /// Returns the records of the unitigs that have been taken out of the stores to be glued.
+    fn update_junctions(&mut self, purpose: Purpose) -> Result<Vec<Vec<Word>>> {
         let (team, rules) = (self.team, self.rules);
-        let words =
-            shuffle::total(team, 2 * EndRecord::<W>::WORDS * self.stores.iter().map(UnitigStore::news).sum::<usize>())?;
-        let out = self.junction_layout.with_volume(team, words);
-        // An answer is so much shorter than a visit that the answers to news are seldom longer than the news.
-        let back =
-            if question == Question::Doubted { self.store_layout } else { self.store_layout.with_volume(team, words) };
-        let stores = self.stores.iter_mut().collect();
-        let (_, news) = shuffle::shuffle(team, out, stores, |home, outbox| home.announce::<W>(rules.k, outbox))?;
-        let is_asked = |runs: &[&[Word]]| question == Question::Doubted || !runs.is_empty();
-        let work = self.junctions.iter_mut().zip(news.buckets()).filter(|(_, runs)| is_asked(runs)).collect();
-        let (_, answers) = shuffle::shuffle(team, back, work, |(junctions, runs), outbox| {
-            junctions.update(&EndRecord::sorted(&runs), question, rules, outbox)
+        let changed: usize = self.stores.iter().map(UnitigStore::unannounced).sum();
+        let words = shuffle::total(team, 2 * EndRecord::<W>::WORDS * changed)?;
+
+        let (layout, stores) = (self.junction_layout.with_volume(team, words), self.stores.iter_mut().collect());
+        let (_, ends) =
+            shuffle::all_to_all(team, layout, stores, |store, outbox| store.announce::<W>(rules.k, outbox))?;
+
+        // A reply is much shorter than the record of an end, so the replies seldom take more words than the records.
+        let layout = self.store_layout.with_volume(team, words);
+        let tables = self.junctions.iter_mut().zip(ends.buckets()).filter(|(_, bucket)| !bucket.is_empty()).collect();
+        let (_, replies) = shuffle::all_to_all(team, layout, tables, |(table, bucket), outbox| {
+            table.update(&EndRecord::sorted(&bucket), purpose, rules, outbox)
         })?;
-        drop(news);
-        team.map(self.stores.iter_mut().zip(answers.buckets()).collect(), |(home, runs)| Ok(home.hear(&runs)))
+        drop(ends);
+
+        let stores = self.stores.iter_mut().zip(replies.buckets()).collect();
+        team.map(stores, |(store, bucket)| Ok(store.receive_replies(&bucket)))
+    }
+
+    /// Sorts and numbers the unitigs that are left.
+    fn finish(self) -> Result<UnitigGraph> {
+        drop(self.junctions);
+        let lists = self.team.map(self.stores, |store| Ok(store.into_records()))?;
+        UnitigGraph::new::<W>(self.team, self.rules.k, lists.iter().map(Vec::as_slice).collect())
     }
 }

@@ -1,189 +1,181 @@
-//! Walks from dead ends over the k-mers below the threshold, which only the table knows.
+//! Bridges gaps in coverage by walking from dead ends over k-mers that are too rare to be in the graph.
 //!
-//! A walk travels to the partition that owns its junction, takes all the steps that it can there, and travels on. All
-//! walks move at once, with one exchange for each hop, and a partition is opened once a hop for all that are in it.
-//! Among split junctions every step is a hop, so there are dozens, but few walks last long and their hops are light.
-//! Walks only read, so they cannot conflict. Those that find the same k-mer send it to the same bucket.
+//! Only the k-mer table knows those k-mers. A walk is therefore sent to the partition of the table that owns its
+//! junction, takes all the steps that it can there, and is sent on. All walks move at once, with one exchange for each
+//! such hop, and a partition is opened once in each hop for all the walks that are in it. In a deep repeat, whose
+//! junctions the table spreads over many partitions, every step is a hop. So there can be dozens of hops, but few walks
+//! last that long, and the later exchanges are light.
+//!
+//! Walks only read the table, so they cannot conflict. Walks that find the same k-mer send it to the same bucket, which
+//! keeps one copy.
 
 use std::io;
 
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
-use thresh_rules::{JunctionCounts, RescueStep, Rules};
+use thresh_rules::{JunctionCounts, RescueStep, Rules, sort_key};
 
 use crate::piece::{self, Piece};
-use crate::sequence::Word;
-use crate::shuffle::{self, BucketLayout, Inbox, Outbox};
+use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, Word};
 
-/// The table of a round, as rescue sees it.
+/// What the search for bridges needs from the distributed k-mer table of a round.
 pub trait KmerTable<const W: usize>: Sync {
-    /// The partition that owns a junction, given on either strand. Numbers are the same on every node.
+    /// The number of the partition that owns a junction, which may be given on either strand. All nodes must agree.
     fn partition_of(&self, junction: Kmer<W>) -> u64;
 
     /// The rank of the node that holds a partition.
     fn holder_of(&self, partition: u64) -> usize;
 
-    /// Calls `visit` with a way to look around the junctions of one of this node's partitions.
+    /// Opens one of this node's partitions, and calls `visit` with a function that returns the counts of the k-mers at
+    /// any junction of that partition.
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
 
-    /// Called on every node when the walks are over, with a node's share of the k-mers that they found, as bytes of
-    /// fragments. In patchy coverage those can outweigh the graph that they join. It may stop the round.
+    /// Reserves memory for the k-mers of the bridges, or fails if there is not enough. It is called on every node once
+    /// the walks are over, with the bytes of fragments that each node is about to receive. Where coverage is patchy,
+    /// these can be larger than the graph that they are added to.
     fn reserve_memory(&self, fragment_bytes: u64) -> Result<()>;
 }
 
-/// Walks from each junction of `starts`. Gives the k-mers of the bridges, as pieces in canonical form, by bucket.
+/// Walks from each junction in `starts`. Returns the k-mers of the bridges that the walks find, each as a piece of its
+/// own in canonical form, in the buckets of `layout`. A k-mer that several walks found is in its bucket several times.
 pub(super) fn bridges<const W: usize>(
     team: &Team,
     rules: &Rules,
-    counts: &impl KmerTable<W>,
+    table: &impl KmerTable<W>,
     starts: Vec<Vec<Kmer<W>>>,
     layout: BucketLayout,
 ) -> Result<Inbox> {
-    let walker = Walker { rules, counts, layout };
+    let walker = Walker { rules, table, layout };
     let words = shuffle::total(team, starts.iter().map(Vec::len).sum::<usize>() * Walk::<W>::LEAST_WORDS)?;
-    let (_, mut arrived) = shuffle::shuffle(team, layout.with_volume(team, words), starts, |starts, outbox| {
-        let mut record = Vec::new();
+    let (_, mut arrived) = shuffle::all_to_all(team, layout.with_volume(team, words), starts, |starts, outbox| {
         starts.into_iter().try_for_each(|start| {
-            record.clear();
-            Walk { partition: counts.partition_of(start), start, junction: start, steps: &[] }.write(&[], &mut record);
-            walker.send(&record, outbox)
+            walker.send(&Walk { partition: table.partition_of(start), start, junction: start, steps: &[] }, outbox)
         })
     })?;
+
     let mut found = Vec::new();
     while let words @ 1.. = arrived.team_words(team)? {
-        let buckets = arrived.buckets().into_iter().filter(|runs| !runs.is_empty()).collect();
-        let (lists, next) =
-            shuffle::shuffle(team, layout.with_volume(team, words), buckets, |runs, outbox| walker.hop(&runs, outbox))?;
+        let buckets = arrived.buckets().into_iter().filter(|bucket| !bucket.is_empty()).collect();
+        let (lists, next) = shuffle::all_to_all(team, layout.with_volume(team, words), buckets, |bucket, outbox| {
+            walker.hop(&bucket, outbox)
+        })?;
         found.extend(lists);
         arrived = next;
     }
-    let steps: usize = found.iter().flat_map(|list| Walk::<W>::take_all(list)).map(|walk| walk.steps.len()).sum();
+
+    let steps: usize = found.iter().flat_map(|list| Walk::<W>::read_all(list)).map(|walk| walk.steps.len()).sum();
     let words = shuffle::total(team, steps * (1 + W))?;
-    counts.reserve_memory(words * size_of::<Word>() as u64 / team.size() as u64)?;
-    let (_, kmers) = shuffle::shuffle(team, layout.with_volume(team, words), found, |list, outbox| {
-        let hash = |piece: &Piece| piece.inward::<W>(0, rules.k).digest();
+    table.reserve_memory(words * size_of::<Word>() as u64 / team.size() as u64)?;
+    let (_, kmers) = shuffle::all_to_all(team, layout.with_volume(team, words), found, |list, outbox| {
+        let hash = |piece: &Piece| mix(piece.inward::<W>(0, rules.k).digest());
         let mut kmers = Vec::new();
-        Walk::<W>::take_all(&list).try_for_each(|bridge| {
+        Walk::<W>::read_all(&list).try_for_each(|bridge| {
             kmers.clear();
             write_kmers(bridge.start, bridge.steps, rules.k, &mut kmers);
-            Piece::read_all(&kmers).try_for_each(|piece| outbox.push_by_hash(mix(hash(&piece)), piece.record))
+            Piece::read_all(&kmers).try_for_each(|piece| outbox.send_by_hash(hash(&piece), &piece))
         })
     })?;
     Ok(kmers)
 }
 
-/// A walk on its way to a partition.
+/// A walk that is being sent to a partition.
 #[derive(Clone, Copy)]
 struct Walk<'a, const W: usize> {
+    /// The partition that owns `junction`.
     partition: u64,
+    /// The dead end at which the walk began.
     start: Kmer<W>,
-    /// Where it has come to.
+    /// The junction that the walk has reached.
     junction: Kmer<W>,
-    /// For each k-mer taken, four times its count plus its last base.
+    /// One word for each k-mer that the walk has taken: four times the k-mer's count, plus its last base.
     steps: &'a [Word],
 }
 
-impl<'a, const W: usize> Walk<'a, W> {
-    /// The length of its record before the first step.
+impl<const W: usize> Walk<'_, W> {
+    /// The length of the record of a walk that has taken no step.
     const LEAST_WORDS: usize = 2 + 2 * W;
+}
 
-    /// Appends its record, with some further steps.
-    fn write(&self, further: &[Word], out: &mut Vec<Word>) {
-        let header = [self.partition, (self.steps.len() + further.len()) as u64];
-        out.extend(header.into_iter().chain(self.start.0).chain(self.junction.0).map(u64::to_le_bytes));
-        out.extend(self.steps.iter().chain(further));
+impl<'a, const W: usize> Record<'a> for Walk<'a, W> {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.partition, self.start, self.junction, self.steps).write(out);
     }
 
-    fn take_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || Self::take(&mut words))
-    }
-
-    /// Takes the next record off `words`.
-    fn take(words: &mut &'a [Word]) -> Option<Self> {
-        let mut next = || words.split_off_first().map(|&word| u64::from_le_bytes(word));
-        let (partition, steps) = (next()?, next()? as usize);
-        let mut next_kmer = || Kmer(std::array::from_fn(|_| next().expect("records are whole")));
-        let (start, junction) = (next_kmer(), next_kmer());
-        Some(Self { partition, start, junction, steps: words.split_off(..steps)? })
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (partition, start, junction, steps) = Record::take(words);
+        Self { partition, start, junction, steps }
     }
 }
 
-struct Walker<'a, C, const W: usize> {
+struct Walker<'a, T, const W: usize> {
     rules: &'a Rules,
-    counts: &'a C,
+    table: &'a T,
     layout: BucketLayout,
 }
 
-/// What the walks of one hop leave behind.
+/// The results of one hop in one bucket.
 #[derive(Default)]
-struct Trails {
-    /// The walks that became bridges.
-    found: Vec<Word>,
-    /// The walks that go on in other partitions.
+struct HopOutput {
+    /// The records of the walks that have become bridges.
+    bridges: Vec<Word>,
+    /// The records of the walks that continue in other partitions.
     onward: Vec<Word>,
-    /// The steps of the present walk in this hop.
+    /// A buffer for the steps of the walk that is being advanced.
     steps: Vec<Word>,
 }
 
-impl<C: KmerTable<W>, const W: usize> Walker<'_, C, W> {
-    /// Sends walks to their partitions. All that are bound for one partition come to one bucket.
-    fn send(&self, mut records: &[Word], outbox: &mut Outbox) -> Result<()> {
-        let mut rest = records;
-        while let Some(Walk::<W> { partition, .. }) = Walk::take(&mut rest) {
-            let bucket = mix(partition) as usize % self.layout.buckets_per_node;
-            outbox.push(
-                self.layout.bucket_id(self.counts.holder_of(partition), bucket),
-                &records[..records.len() - rest.len()],
-            )?;
-            records = rest;
-        }
-        Ok(())
+impl<T: KmerTable<W>, const W: usize> Walker<'_, T, W> {
+    /// Sends a walk to the node that holds its partition. All walks for one partition go to the same bucket.
+    fn send(&self, walk: &Walk<W>, outbox: &mut Outbox) -> Result<()> {
+        let bucket = mix(walk.partition) as usize % self.layout.buckets_per_node;
+        outbox.send(self.layout.bucket_id(self.table.holder_of(walk.partition), bucket), walk)
     }
 
-    /// Advances the walks that came to one bucket. Gives those that became bridges.
-    fn hop(&self, runs: &[&[Word]], outbox: &mut Outbox) -> Result<Vec<Word>> {
-        let mut walks: Vec<_> = runs.iter().flat_map(|run| Walk::<W>::take_all(run)).collect();
+    /// Advances the walks that have arrived in one bucket, and returns those that have become bridges.
+    fn hop(&self, bucket: &Bucket, outbox: &mut Outbox) -> Result<Vec<Word>> {
+        let mut walks: Vec<Walk<W>> = bucket.records().collect();
         walks.sort_unstable_by_key(|walk| walk.partition);
-        let mut trails = Trails::default();
+        let mut output = HopOutput::default();
         for walks in walks.chunk_by(|left, right| left.partition == right.partition) {
-            self.counts.open(walks[0].partition, |around| {
-                walks.iter().for_each(|&walk| self.advance(walk, around, &mut trails))
+            self.table.open(walks[0].partition, |counts_at| {
+                walks.iter().for_each(|&walk| self.advance(walk, counts_at, &mut output))
             })?;
-            self.send(&trails.onward, outbox)?;
-            trails.onward.clear();
+            Walk::read_all(&output.onward).try_for_each(|walk| self.send(&walk, outbox))?;
+            output.onward.clear();
         }
-        Ok(trails.found)
+        Ok(output.bridges)
     }
 
-    /// Takes a walk as far as it goes within its partition.
-    fn advance(&self, mut walk: Walk<W>, around: &mut dyn FnMut(Kmer<W>) -> JunctionCounts, trails: &mut Trails) {
-        let (k, partition) = (self.rules.k, walk.partition);
-        trails.steps.clear();
+    /// Takes a walk as far as it can go within its partition.
+    fn advance(&self, mut walk: Walk<W>, counts_at: &mut dyn FnMut(Kmer<W>) -> JunctionCounts, output: &mut HopOutput) {
+        let (k, partition, steps) = (self.rules.k, walk.partition, &mut output.steps);
+        steps.clear();
+        steps.extend_from_slice(walk.steps);
         while walk.partition == partition {
-            match self.rules.step(&around(walk.junction), walk.steps.len() + trails.steps.len()) {
+            match self.rules.rescue_step(&counts_at(walk.junction), steps.len()) {
                 RescueStep::Take { base, count } => {
-                    trails.steps.push((count << 2 | u64::from(base)).to_le_bytes());
+                    (count << 2 | u64::from(base)).write(steps);
                     walk.junction = extended(walk.junction, base, k).suffix();
-                    walk.partition = self.counts.partition_of(walk.junction);
+                    walk.partition = self.table.partition_of(walk.junction);
                 }
-                RescueStep::Bridge => return walk.write(&trails.steps, &mut trails.found),
+                RescueStep::Bridge => return Walk { steps, ..walk }.write(&mut output.bridges),
                 RescueStep::Stop => return,
             }
         }
-        walk.write(&trails.steps, &mut trails.onward);
+        Walk { steps, ..walk }.write(&mut output.onward);
     }
 }
 
-/// The k-mer that leaves a junction by a base.
+/// The k-mer that consists of a junction and one more base.
 fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
     junction.predecessor(0, k).successor(base, k)
 }
 
-/// Appends each k-mer of a walk as a whole piece, on the strand that a unitig of that k-mer alone is written on.
+/// Appends each k-mer of a walk as a unitig of its own, on its canonical strand.
 fn write_kmers<const W: usize>(mut junction: Kmer<W>, steps: &[Word], k: usize, out: &mut Vec<Word>) {
-    for step in steps.iter().map(|&step| u64::from_le_bytes(step)) {
+    for step in u64::read_all(steps) {
         let kmer = extended(junction, step as u8 & 3, k);
-        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| thresh_rules::sort_key(strand));
+        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| sort_key(strand));
         piece::write(out, [false; 2], step >> 2, k, written.0.into_iter());
         junction = kmer.suffix();
     }

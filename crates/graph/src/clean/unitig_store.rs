@@ -1,128 +1,124 @@
-//! The unitigs' side of cleaning: their records, and what their junctions last said of them.
+//! Holds the unitigs of one bucket while a graph is cleaned, with what the junction tables last said about their ends.
 
 use thresh_exchange::Result;
-use thresh_rules::{Coverage, Rules};
+use thresh_rules::{EndKind, Rules};
 
-use super::junction_table::Answer;
+use super::junction_table::{Reply, ReplyRecord};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::piece::{self, Piece};
-use crate::sequence::Word;
-use crate::shuffle::{BucketId, Outbox};
+use crate::shuffle::{Bucket, BucketId, Outbox, Record, Word};
 
-/// The unitigs of one bucket. They keep their numbers, so those that leave are only marked.
+/// The unitigs of one bucket. Junction tables refer to a unitig by its position here, so positions never change, and a
+/// unitig that is removed is only marked as absent.
 pub(super) struct UnitigStore {
-    address: BucketId,
+    bucket_id: BucketId,
     records: Vec<Word>,
-    unitigs: Vec<Unitig>,
-    /// The unitigs before this one have been announced.
+    entries: Vec<Entry>,
+    /// The junction tables have been told about the unitigs before this position.
     announced: usize,
-    /// Those that were removed since the last announcement.
+    /// The positions of the unitigs that have been removed since the last announcement.
     removed: Vec<usize>,
 }
 
-struct Unitig {
-    /// Of its record.
+struct Entry {
+    /// Where the unitig's record begins.
     offset: u32,
-    /// By end. A unitig that is not suspect is never told, and stays held.
-    answers: [Answer; 2],
-    present: bool,
+    /// The latest reply for each end. An end that has had no reply counts as supported.
+    replies: [Reply; 2],
+    is_present: bool,
 }
 
 impl UnitigStore {
-    pub fn new(address: BucketId, records: Vec<Word>) -> Self {
-        let mut home = Self { address, records, unitigs: Vec::new(), announced: 0, removed: Vec::new() };
-        home.number_from(0);
-        home
+    pub fn new(bucket_id: BucketId, records: Vec<Word>) -> Self {
+        let mut store = Self { bucket_id, records, entries: Vec::new(), announced: 0, removed: Vec::new() };
+        store.add_entries_from(0);
+        store
     }
 
-    /// Takes in whole unitigs.
-    pub fn adopt(&mut self, records: &[Word]) {
+    /// Adds the records of whole unitigs.
+    pub fn add(&mut self, records: &[Word]) {
         let start = self.records.len();
         self.records.extend_from_slice(records);
-        self.number_from(start);
+        self.add_entries_from(start);
     }
 
-    /// Takes in one of each of the records that came, and gives their k-mers.
-    pub fn adopt_distinct<const W: usize>(&mut self, runs: &[&[Word]], k: usize) -> KmerChecksum {
-        let mut pieces: Vec<_> = runs.iter().flat_map(|run| Piece::read_all(run)).collect();
+    /// Adds one copy of each distinct unitig in a bucket, and returns the checksum of their k-mers.
+    pub fn add_distinct<const W: usize>(&mut self, bucket: &Bucket, k: usize) -> KmerChecksum {
+        let mut pieces: Vec<Piece> = bucket.records().collect();
         pieces.sort_unstable_by_key(|piece| piece.record);
         pieces.dedup_by_key(|piece| piece.record);
-        pieces.iter().for_each(|piece| self.adopt(piece.record));
+        pieces.iter().for_each(|piece| self.add(piece.record));
         KmerChecksum::of::<W>(pieces, k)
     }
 
-    /// The number of unitigs that are to be announced.
-    pub fn news(&self) -> usize {
-        self.removed.len() + self.unitigs.len() - self.announced
+    /// The number of unitigs that have been added or removed since the last announcement.
+    pub fn unannounced(&self) -> usize {
+        self.removed.len() + self.entries.len() - self.announced
     }
 
-    /// Tells the junctions of the unitigs that came or were removed since the last time.
+    /// Tells the junction tables about the unitigs that have been added or removed since the last announcement.
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
-        for number in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.unitigs.len()) {
-            let is_removed = !self.unitigs[number].present;
-            EndRecord::<W>::send_both(&self.piece(number), k, self.address, number as u64, is_removed, outbox)?;
+        for index in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.entries.len()) {
+            let is_removed = !self.entries[index].is_present;
+            EndRecord::<W>::send_both(&self.piece(index), k, self.bucket_id, index as u64, is_removed, outbox)?;
         }
-        self.announced = self.unitigs.len();
+        self.announced = self.entries.len();
         Ok(())
     }
 
-    /// Notes the junctions' answers. The unitigs with an open end leave, and their records are given.
-    pub fn hear(&mut self, runs: &[&[Word]]) -> Vec<Word> {
-        let mut opened = Vec::new();
-        for (end, answer) in runs.iter().flat_map(|run| run.iter().copied()).map(Answer::read) {
-            let unitig = &mut self.unitigs[end / 2];
-            unitig.answers[end % 2] = answer;
-            if answer == Answer::Open && std::mem::take(&mut unitig.present) {
-                opened.push(end / 2);
+    /// Notes the replies of the junction tables. The unitigs that are to be glued are taken out of the store, and
+    /// returned as pieces that are open at the ends to be glued.
+    pub fn receive_replies(&mut self, bucket: &Bucket) -> Vec<Word> {
+        let mut to_glue = Vec::new();
+        bucket.records().for_each(|ReplyRecord { end, reply }| {
+            let entry = &mut self.entries[end as usize / 2];
+            entry.replies[end as usize % 2] = reply;
+            if reply == Reply::Glue && std::mem::take(&mut entry.is_present) {
+                to_glue.push(end as usize / 2);
             }
-        }
+        });
         let mut records = Vec::new();
-        for number in opened {
-            let Piece { sequence, total_count, .. } = self.piece(number);
-            let open = self.unitigs[number].answers.map(|answer| answer == Answer::Open);
+        for index in to_glue {
+            let Piece { sequence, total_count, .. } = self.piece(index);
+            let open = self.entries[index].replies.map(|reply| reply == Reply::Glue);
             piece::write(&mut records, open, total_count, sequence.len(), sequence.words());
         }
         records
     }
 
-    /// Removes the unitigs that are loose at both ends, and gives their k-mers.
-    pub fn remove_loose<const W: usize>(&mut self, k: usize) -> KmerChecksum {
-        self.remove::<W>(k, |_, answers| answers == [Answer::Loose; 2])
+    /// Removes the tips, bubbles, erroneous connections and islands, and returns the checksum of their k-mers.
+    pub fn remove_artifacts<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
+        assert!(self.removed.is_empty(), "earlier removals have been announced");
+        for (index, entry) in self.entries.iter_mut().enumerate().filter(|(_, entry)| entry.is_present) {
+            let [Reply::Kind(first), Reply::Kind(last)] = entry.replies else {
+                unreachable!("a unitig that is to be glued has left the store")
+            };
+            let coverage = Piece::read(&self.records[entry.offset as usize..]).coverage(rules.k);
+            if rules.artifact(coverage, [first, last]).is_some() {
+                entry.is_present = false;
+                self.removed.push(index);
+            }
+        }
+        KmerChecksum::of::<W>(self.removed.iter().map(|&index| self.piece(index)), rules.k)
     }
 
-    /// Removes the contigs that are not to be written, and gives their k-mers.
-    pub fn remove_unwritten<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
-        self.remove::<W>(rules.k, |weight, answers| !rules.is_long_enough(weight) || answers.contains(&Answer::Doubted))
-    }
-
-    /// The records of the unitigs that are still here.
+    /// Returns the records of the unitigs that are still present.
     pub fn into_records(self) -> Vec<Word> {
         let mut records = Vec::new();
-        let present = (0..self.unitigs.len()).filter(|&number| self.unitigs[number].present);
-        present.for_each(|number| records.extend_from_slice(self.piece(number).record));
+        let present = (0..self.entries.len()).filter(|&index| self.entries[index].is_present);
+        present.for_each(|index| self.piece(index).write(&mut records));
         records
     }
 
-    fn remove<const W: usize>(&mut self, k: usize, goes: impl Fn(Coverage, [Answer; 2]) -> bool) -> KmerChecksum {
-        assert!(self.removed.is_empty(), "earlier removals have been announced");
-        for (number, unitig) in self.unitigs.iter_mut().enumerate().filter(|(_, unitig)| unitig.present) {
-            if goes(Piece::read(&self.records[unitig.offset as usize..]).weight(k), unitig.answers) {
-                unitig.present = false;
-                self.removed.push(number);
-            }
-        }
-        KmerChecksum::of::<W>(self.removed.iter().map(|&number| self.piece(number)), k)
+    fn piece(&self, index: usize) -> Piece<'_> {
+        Piece::read(&self.records[self.entries[index].offset as usize..])
     }
 
-    fn piece(&self, number: usize) -> Piece<'_> {
-        Piece::read(&self.records[self.unitigs[number].offset as usize..])
-    }
-
-    fn number_from(&mut self, mut offset: usize) {
+    fn add_entries_from(&mut self, mut offset: usize) {
         for piece in Piece::read_all(&self.records[offset..]) {
             let start = u32::try_from(offset).expect("a bucket is far smaller than 32 GiB");
-            self.unitigs.push(Unitig { offset: start, answers: [Answer::Held; 2], present: true });
+            self.entries.push(Entry { offset: start, replies: [Reply::Kind(EndKind::Supported); 2], is_present: true });
             offset += piece.record.len();
         }
     }

@@ -1,4 +1,4 @@
-//! Rescued and cleaned contigs are the reference's, however the work is spread.
+//! Tests that rescue, cleaning and the filter give the reference's contigs, however the work is spread.
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
@@ -10,7 +10,7 @@ use crate::hostile::{KS, hostile_read, random_letters};
 use crate::toy::{self, Assembly, Layout, Table};
 
 /// Reads of uneven depth with errors, so that there are gaps to bridge and tips and bubbles to remove.
-fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
+pub fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
     let mut reads = Vec::new();
     for molecule in genome {
         let depth = [1, 3, 6, 12][rng.usize(..4)];
@@ -39,7 +39,7 @@ fn round<const W: usize>(reads: &[Vec<u8>], options: &Options, k: usize, previou
     toy::assemble_clean(&table, &Rules::new(options, k, &spectrum), options.ks.last() == Some(&k), layout)
 }
 
-/// Gives what the last round changed.
+/// Compares the files with those of the reference, and returns what the last round changed.
 fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
     let (mut files, mut changes) = ([Vec::new(), Vec::new()], Changes::default());
     for &k in &options.ks {
@@ -52,7 +52,7 @@ fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
     changes
 }
 
-fn options(ks: &[usize], min_count: Option<u64>, min_contig_len: usize) -> Options {
+pub fn options(ks: &[usize], min_count: Option<u64>, min_contig_len: usize) -> Options {
     Options { ks: ks.to_vec(), min_count, unitigs: false, min_contig_len, gfa: true }
 }
 
@@ -77,7 +77,7 @@ fn hostile_graphs_are_cleaned_as_the_reference_cleans_them() {
 }
 
 #[test]
-fn a_variant_is_left_out_only_if_errors_in_its_rival_explain_it() {
+fn a_variant_is_left_out_only_if_errors_in_the_deeper_branch_explain_it() {
     let mut rng = Rng::with_seed(1);
     let (repeat, singletons) = (random_letters(&mut rng, 200), random_letters(&mut rng, 10_000));
     let mut variant = repeat[70..131].to_vec();

@@ -5,7 +5,7 @@ use thresh_dna::LETTERS;
 
 use crate::naive::reverse_complement;
 
-/// Every width, on both sides of its word boundary.
+/// Values of k for every number of words in a k-mer, on both sides of each boundary between words.
 pub const KS: [usize; 9] = [15, 21, 31, 33, 63, 65, 95, 97, 127];
 
 pub fn random_letters(rng: &mut Rng, len: usize) -> Vec<u8> {
@@ -21,7 +21,7 @@ fn hairpin(stem: &[u8], tip: &[u8]) -> Vec<u8> {
     [stem, tip, &reverse_complement(stem)].concat()
 }
 
-/// A read that is hostile alone, or through what it shares with earlier reads.
+/// Makes a read that gives an awkward graph, either alone or through what it shares with earlier reads.
 pub fn hostile_read(rng: &mut Rng, k: usize, earlier: &[Vec<u8>]) -> Vec<u8> {
     let mut letters = |most: usize| {
         let len = rng.usize(1..=most);

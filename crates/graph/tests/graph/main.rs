@@ -1,7 +1,8 @@
-//! The graph phases on teams in memory, against their naive twin and against the reference.
+//! Runs the graph on teams in memory, and compares it with a naive implementation and with the reference.
 
 mod contigs;
 mod hostile;
 mod naive;
+mod public_graph;
 mod toy;
 mod unitigs;

@@ -1,4 +1,4 @@
-//! The graph's naive twin: unitigs and their files, straight from the definitions, on strings of letters.
+//! A naive implementation of unitigs and their files, which follows the definitions on strings of letters.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,7 +38,8 @@ fn unitigs<const W: usize>(counts: &Counts) -> Vec<Vec<u8>> {
     let mut sorted: Vec<_> = counts.keys().collect();
     sorted.sort_by_cached_key(|kmer| sort_key(Kmer::<W>::from_letters(kmer).unwrap()));
     let (mut seen, mut found) = (BTreeSet::new(), BTreeMap::new());
-    // Once the linear unitigs are taken, each from its lesser end, what is left are cycles.
+    // The linear unitigs are taken first, each from the end with the lesser sort key. The k-mers that are left form
+    // cycles.
     for cycles in [false, true] {
         for (place, &first) in sorted.iter().enumerate() {
             if seen.contains(first) || (!cycles && step(counts, &reverse_complement(first)).is_some()) {

@@ -1,4 +1,5 @@
-//! A toy table: it partitions junctions by a seeded hash, and drives the graph phases as the cluster does.
+//! A small stand-in for the k-mer table. It partitions junctions by a seeded hash, and builds the graph as the cluster
+//! does.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,7 +7,8 @@ use std::io;
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Chunk, Compactor, Contigs, Fragments, KmerChecksum, KmerTable, Printer, clean, join, link,
+    Changes, Compactor, Contigs, FastaWriter, Fragments, GfaWriter, KmerChecksum, KmerTable, UnitigGraph, clean, join,
+    link,
 };
 use thresh_rules::{JunctionCounts, Rules};
 
@@ -27,11 +29,11 @@ impl Layout {
     fn partition<const W: usize>(self, kmers: &[(Kmer<W>, u64)], k: usize) -> Vec<Vec<Solid<W>>> {
         let mut partitions = vec![Vec::new(); self.partitions];
         for &(kmer, count) in kmers {
-            let homes = [kmer.prefix(k - 1), kmer.suffix()].map(|junction| self.partition_of(junction, k));
-            let owner = homes[(mix(kmer.digest() ^ self.seed) & 1) as usize];
-            for &home in &homes[..if homes[0] == homes[1] { 1 } else { 2 }] {
-                let foreign = homes.map(|other| other != home);
-                partitions[home].push(Solid { kmer, count, foreign, owned: home == owner, carried: false });
+            let owners = [kmer.prefix(k - 1), kmer.suffix()].map(|junction| self.partition_of(junction, k));
+            let owner = owners[(mix(kmer.digest() ^ self.seed) & 1) as usize];
+            for &partition in &owners[..if owners[0] == owners[1] { 1 } else { 2 }] {
+                let foreign = owners.map(|other| other != partition);
+                partitions[partition].push(Solid { kmer, count, foreign, owned: partition == owner, carried: false });
             }
         }
         partitions
@@ -41,15 +43,15 @@ impl Layout {
 /// The count of each canonical k-mer, and whether it is carried.
 pub type Table<const W: usize> = BTreeMap<Kmer<W>, (u64, bool)>;
 
-/// One node's view of a table. It refuses what only another node or partition would know.
-struct Holder<'a, const W: usize> {
+/// One node's view of a table. It panics if it is asked what only another node or another partition would know.
+struct NodeTable<'a, const W: usize> {
     table: &'a Table<W>,
     k: usize,
     layout: Layout,
     rank: usize,
 }
 
-impl<const W: usize> KmerTable<W> for Holder<'_, W> {
+impl<const W: usize> KmerTable<W> for NodeTable<'_, W> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
         self.layout.partition_of(junction, self.k) as u64
     }
@@ -91,23 +93,52 @@ pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layo
     run(kmers, k, layout, |_, unitigs| (unitigs, Changes::default()))
 }
 
-/// The contigs of one round. What the filter of a `last` round drops counts as removed.
+/// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
-    let graph = table.iter().filter(|(_, (count, carried))| *count >= rules.min_count || *carried);
-    let kmers: Vec<_> = graph.map(|(&kmer, &(count, _))| (kmer, count)).collect();
-    run(&kmers, rules.k, layout, |team, unitigs| {
-        let holder = Holder { table, k: rules.k, layout, rank: team.rank() };
-        clean(team, unitigs, rules, &holder, last).unwrap()
+    run(&graph_kmers(table, rules), rules.k, layout, |team, graph| {
+        let (graph, changes) = clean_on_node(team, graph, table, rules, layout);
+        if !last {
+            return (graph, changes);
+        }
+        let (graph, left_out) = graph.without_flagged(team, rules).unwrap();
+        (graph, Changes { removed: changes.removed + left_out, ..changes })
     })
 }
 
-/// Checks the conservation of k-mers on the way.
-fn run<const W: usize>(
+/// Calls `inspect` on each node with its share of the cleaned graph, and returns the results in the order of ranks.
+pub fn with_cleaned_graph<const W: usize, T: Send>(
+    table: &Table<W>,
+    rules: &Rules,
+    layout: Layout,
+    inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
+) -> Vec<T> {
+    with_graph(&graph_kmers(table, rules), rules.k, layout, |team, graph, _| {
+        inspect(team, clean_on_node(team, graph, table, rules, layout).0)
+    })
+}
+
+fn graph_kmers<const W: usize>(table: &Table<W>, rules: &Rules) -> Vec<(Kmer<W>, u64)> {
+    let in_graph = table.iter().filter(|(_, (count, carried))| *count >= rules.min_count || *carried);
+    in_graph.map(|(&kmer, &(count, _))| (kmer, count)).collect()
+}
+
+fn clean_on_node<const W: usize>(
+    team: &Team,
+    graph: UnitigGraph,
+    table: &Table<W>,
+    rules: &Rules,
+    layout: Layout,
+) -> (UnitigGraph, Changes) {
+    clean(team, graph, rules, &NodeTable { table, k: rules.k, layout, rank: team.rank() }).unwrap()
+}
+
+/// Builds the graph of distinct canonical k-mers, and calls `next` on each node with its share and the rounds of gluing.
+fn with_graph<const W: usize, T: Send>(
     kmers: &[(Kmer<W>, u64)],
     k: usize,
     layout: Layout,
-    refine: impl Fn(&Team, Contigs) -> (Contigs, Changes) + Sync,
-) -> Assembly {
+    next: impl Fn(&Team, UnitigGraph, u32) -> T + Sync,
+) -> Vec<T> {
     let mut shards = vec![Fragments::default(); 3 * layout.nodes];
     let mut compactor = Compactor::<W>::new(k);
     for (index, solids) in layout.partition(kmers, k).iter().enumerate() {
@@ -115,10 +146,25 @@ fn run<const W: usize>(
     }
     let shards: Vec<_> = shards.iter().map(|shard| Fragments::from_bytes(&shard.to_bytes())).collect();
 
-    let nodes = Team::run_in_memory(layout.nodes, layout.threads, |team| {
+    Team::run_in_memory(layout.nodes, layout.threads, |team| {
         let own: Vec<_> = shards.iter().skip(team.rank()).step_by(team.size()).collect();
-        let (contigs, changes) = refine(team, join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap());
-        (print::<W>(team, &contigs), contigs.kmer_checksum(team).unwrap(), changes, contigs)
+        let (graph, join_rounds) = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
+        next(team, graph, join_rounds)
+    })
+}
+
+/// Builds the graph, refines it and writes it. Also checks that no k-mer is lost or invented on the way.
+fn run<const W: usize>(
+    kmers: &[(Kmer<W>, u64)],
+    k: usize,
+    layout: Layout,
+    refine: impl Fn(&Team, UnitigGraph) -> (UnitigGraph, Changes) + Sync,
+) -> Assembly {
+    let nodes = with_graph(kmers, k, layout, |team, graph, join_rounds| {
+        let (graph, changes) = refine(team, graph);
+        let contigs = Contigs::of_unitigs(&graph);
+        let files = [fasta(&contigs), gfa(team, &graph)];
+        (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.count() as usize)
     });
 
     let changes = nodes.iter().fold(Changes::default(), |sum, node| sum + node.2);
@@ -127,21 +173,26 @@ fn run<const W: usize>(
     assert_eq!(before + changes.rescued, after + changes.removed);
     Assembly {
         files: [0, 1].map(|file| nodes.iter().flat_map(|node| node.0[file].clone()).collect()),
-        join_rounds: nodes[0].3.join_rounds(),
-        shares: nodes.iter().map(|node| node.3.chunks().iter().flat_map(Chunk::contigs).count()).collect(),
+        join_rounds: nodes[0].3,
+        shares: nodes.iter().map(|node| node.4).collect(),
         changes,
     }
 }
 
-/// This node's part of both files. Checks the announced sizes on the way.
-fn print<const W: usize>(team: &Team, contigs: &Contigs) -> [Vec<u8>; 2] {
-    let printer = Printer::new::<W>(team, contigs, true).unwrap();
-    let (mut fasta, mut gfa) = (Vec::new(), Vec::new());
-    for piece in 0..printer.pieces() {
-        let before = fasta.len();
-        printer.write_fasta(piece, &mut fasta);
-        assert_eq!((fasta.len() - before) as u64, printer.fasta_bytes(piece));
-        printer.write_gfa(piece, &mut gfa);
+/// This node's part of `contigs.fa`. Also checks that each piece has the length that was predicted for it.
+pub fn fasta(contigs: &Contigs) -> Vec<u8> {
+    let (writer, mut text) = (FastaWriter::new(contigs), Vec::new());
+    for piece in 0..writer.pieces() {
+        let before = text.len();
+        writer.write(piece, &mut text);
+        assert_eq!((text.len() - before) as u64, writer.bytes(piece));
     }
-    [fasta, gfa]
+    text
+}
+
+/// This node's part of `graph.gfa`.
+fn gfa(team: &Team, graph: &UnitigGraph) -> Vec<u8> {
+    let (writer, mut text) = (GfaWriter::new(team, graph).unwrap(), Vec::new());
+    (0..writer.pieces()).for_each(|piece| writer.write(piece, &mut text));
+    text
 }

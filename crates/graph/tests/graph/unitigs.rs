@@ -1,4 +1,4 @@
-//! The distributed unitigs are those of the definition, however the work is spread.
+//! Tests that the distributed unitigs are those of the definition, however the work is spread.
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, base_of, with_width};
@@ -51,7 +51,8 @@ fn many_contigs_are_in_order_and_spread_evenly() {
     assert!(assembly.shares.iter().all(|share| share.abs_diff(20_000) < 1_000), "{:?}", assembly.shares);
 }
 
-/// Assembles a read without repeats, cut at nearly every k-mer. Gives the letters of the only contig.
+/// Assembles a read without repeats, in so many partitions that nearly every k-mer is a fragment of its own. Returns
+/// the letters of the only contig.
 fn only_contig(read: &[u8], k: usize) -> Vec<u8> {
     let mut kmer = Kmer::<1>([0]);
     let kmers = read.iter().map(|&letter| {

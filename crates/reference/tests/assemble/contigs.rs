@@ -1,4 +1,4 @@
-//! Each rule, from reads to contigs.
+//! Tests each rule, from reads to contigs.
 
 use std::collections::BTreeSet;
 

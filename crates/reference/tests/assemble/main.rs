@@ -1,4 +1,4 @@
-//! The reference against its definition, spelled out on strings.
+//! Compares the reference with its definition, which is spelled out here on strings.
 
 mod contigs;
 mod letters;

@@ -15,7 +15,7 @@ mod writing;
 use thresh_assembly::Statistics;
 use thresh_dna::Spectrum;
 use thresh_exchange::Result;
-use thresh_graph::{Contigs, Printer};
+use thresh_graph::{Contigs, FastaWriter, GfaWriter, UnitigGraph};
 use thresh_report::Run;
 
 pub(crate) use self::confirm::Publication;
@@ -28,31 +28,33 @@ use crate::job::ingest::Reads;
 use crate::out::{CONTIGS, GRAPH};
 use crate::protocol::messages::Phase;
 
-pub(super) fn publish<const W: usize>(
+pub(super) fn publish(
     context: &EpochContext,
     reads: &Reads,
     contigs: &Contigs,
+    graph: &UnitigGraph,
     statistics: &Statistics,
 ) -> Result<()> {
     context.enter(contigs.k(), Phase::PUBLISH);
-    let manifest = write_drafts::<W>(context, contigs)?;
+    let manifest = write_drafts(context, contigs, graph)?;
     context.team.wait_for_self(context.node.store.sync())??;
     let run = record::describe(context, reads, statistics, contigs, manifest[CONTIGS].crc32)?;
     put_in_place(context, &manifest, &run, &statistics.tally.spectrum)?;
     confirm::remember(context, &manifest)
 }
 
-fn write_drafts<const W: usize>(context: &EpochContext, contigs: &Contigs) -> Result<Manifest> {
+fn write_drafts(context: &EpochContext, contigs: &Contigs, graph: &UnitigGraph) -> Result<Manifest> {
     let (team, with_graph) = (&*context.team, context.config().spec.options.gfa);
-    let printer = Printer::new::<W>(team, contigs, with_graph)?;
-    let pieces = || (0..printer.pieces()).collect::<Vec<_>>();
-
-    let sizes = team.map(pieces(), |piece| Ok(printer.fasta_bytes(piece)))?;
-    let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| printer.write_fasta(piece, out) };
+    let writer = FastaWriter::new(contigs);
+    let sizes = team.map((0..writer.pieces()).collect(), |piece| Ok(writer.bytes(piece)))?;
+    let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| writer.write(piece, out) };
     let mut manifest = Manifest::from([(CONTIGS, writing::write(context, &fasta)?)]);
     if with_graph {
-        let write_piece = &|piece, out: &mut Vec<u8>| printer.write_gfa(piece, out);
-        let sizes = team.map(pieces(), |piece| Ok(rendered(write_piece, piece, &mut Vec::new()).len() as u64))?;
+        let writer = GfaWriter::new(team, graph)?;
+        let write_piece = &|piece, out: &mut Vec<u8>| writer.write(piece, out);
+        let sizes = team.map((0..writer.pieces()).collect(), |piece| {
+            Ok(rendered(write_piece, piece, &mut Vec::new()).len() as u64)
+        })?;
         manifest.insert(GRAPH, writing::write(context, &Text { name: GRAPH, sizes, write_piece })?);
     }
     Ok(manifest)

@@ -1,0 +1,110 @@
+//! The unitig graph, spread over the nodes of a team.
+//!
+//! The unitigs are in the canonical form and order of [`thresh_rules`], and the id of a unitig is its position in that
+//! order. Each node holds a contiguous range of ids, divided into buckets, which are the tasks of its threads. The
+//! order comes from a hash, so the nodes hold equal shares, and neighbouring unitigs are usually on different nodes.
+//!
+//! Two ends are linked if they overlap by k-1 bases, so the links follow from the sequences. Finding them takes two
+//! exchanges that most graphs never need, so they are found on request, by [`UnitigGraph::links`].
+
+use std::sync::Arc;
+
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_rules::Coverage;
+
+use crate::checksum::KmerChecksum;
+use crate::ids::{IdRanges, UnitigEnd, UnitigId};
+use crate::piece::Piece;
+use crate::sequence::Sequence;
+use crate::shuffle::Word;
+use crate::sorted::{Chunk, SortedSequences};
+
+/// One node's share of a graph of unitigs. No k-mer is in the graph twice.
+pub struct UnitigGraph {
+    /// This is shared with the [`Contigs`](crate::Contigs) that are made from the graph, to save a copy.
+    pub(crate) unitigs: Arc<SortedSequences>,
+}
+
+/// A unitig that this node holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Unitig<'a> {
+    /// Its position in the graph's order.
+    pub id: UnitigId,
+    /// Its bases, on the canonical strand.
+    pub sequence: Sequence<'a>,
+    /// The sum of the counts of its k-mers.
+    pub total_count: u64,
+}
+
+impl<'a> Unitig<'a> {
+    #[inline]
+    pub(crate) fn new(id: UnitigId, Piece { sequence, total_count, .. }: Piece<'a>) -> Self {
+        Self { id, sequence, total_count }
+    }
+
+    /// The sequence on the strand that runs out of the unitig through one of its ends.
+    #[inline]
+    pub fn towards(&self, end: UnitigEnd) -> Sequence<'a> {
+        assert_eq!(end.unitig(), self.id, "the end is one of this unitig's");
+        self.sequence.reversed_if(!end.is_last())
+    }
+
+    /// The number of k-mers and their total count.
+    #[inline]
+    pub fn coverage(&self, k: usize) -> Coverage {
+        Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
+    }
+}
+
+impl UnitigGraph {
+    /// Makes a graph of the whole unitigs in the lists of all nodes, which must be records in canonical form.
+    pub(crate) fn new<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>) -> Result<Self> {
+        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, lists)?) })
+    }
+
+    /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node passes any share of those. The unitigs
+    /// get the same ids as before, even if the team is of another size.
+    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
+        Ok(Self { unitigs: Arc::new(SortedSequences::restore(team, k, chunks)?) })
+    }
+
+    /// The contents of each of this node's buckets, for saving.
+    pub fn chunks(&self) -> &[Chunk] {
+        &self.unitigs.chunks
+    }
+
+    /// The length of the graph's k-mers.
+    pub fn k(&self) -> usize {
+        self.unitigs.k
+    }
+
+    /// Says how many unitigs there are, and which node and bucket hold each.
+    pub fn ids(&self) -> &IdRanges {
+        &self.unitigs.ids
+    }
+
+    /// Looks up one of this node's unitigs. Panics if another node holds it.
+    #[inline]
+    pub fn unitig(&self, id: UnitigId) -> Unitig<'_> {
+        let (bucket, index) = self.ids().locate_locally(id);
+        Unitig::new(id, self.unitigs.chunks[bucket].piece(index))
+    }
+
+    /// The positions of this node's buckets, as a list of tasks for [`Team::map`] or for a shuffle.
+    pub fn buckets(&self) -> Vec<usize> {
+        (0..self.ids().local_buckets()).collect()
+    }
+
+    /// The unitigs in one of this node's buckets, in the order of their ids.
+    pub fn unitigs_in(&self, bucket: usize) -> impl Iterator<Item = Unitig<'_>> {
+        self.unitigs.numbered(bucket).map(|(id, piece)| Unitig::new(id, piece))
+    }
+
+    /// Computes the checksum of the k-mers in this node's unitigs from their sequences. No other node is involved.
+    pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
+        let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
+        let sums = team.map(chunks, |chunk| Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.pieces(), k))))?;
+        Ok(sums.into_iter().sum())
+    }
+}

@@ -1,0 +1,166 @@
+//! The ids of unitigs and of their ends, and how to find the node that holds a unitig.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use thresh_exchange::{Result, Team};
+
+use crate::shuffle::{BucketId, BucketLayout, Record, Word};
+
+/// The position of a unitig in the canonical order of its graph, from 0 and without gaps. It depends only on the
+/// graph's sequences, and not on the number of nodes or threads.
+pub type UnitigId = u64;
+
+/// One of the two ends of a unitig. Ends are ordered by the unitig's id, with the first end before the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UnitigEnd(u64);
+
+impl UnitigEnd {
+    /// The first end of a unitig, where its sequence begins, and the last end, where its sequence stops.
+    #[inline]
+    pub fn both(unitig: UnitigId) -> [Self; 2] {
+        [Self(2 * unitig), Self(2 * unitig + 1)]
+    }
+
+    /// The unitig that this is an end of.
+    #[inline]
+    pub fn unitig(self) -> UnitigId {
+        self.0 / 2
+    }
+
+    /// Whether this is the end at which the unitig's sequence stops.
+    #[inline]
+    pub fn is_last(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// The other end of the same unitig.
+    #[inline]
+    pub fn opposite(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    /// Twice the unitig's id, plus one for the last end. This numbers all ends from 0 without gaps.
+    #[inline]
+    pub fn number(self) -> u64 {
+        self.0
+    }
+
+    /// The end that has this [`number`](Self::number).
+    #[inline]
+    pub fn from_number(number: u64) -> Self {
+        Self(number)
+    }
+}
+
+impl Record<'_> for UnitigEnd {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        self.0.write(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        Self(u64::take(words))
+    }
+}
+
+/// Says where each id is held. Every bucket holds a contiguous range of ids, and so does every node.
+///
+/// Each node knows the first id of all buckets in the team, which takes at most half a megabyte. It can therefore
+/// address a record to any unitig without asking another node. Cloning this is cheap.
+#[derive(Clone, Debug)]
+pub struct IdRanges {
+    layout: BucketLayout,
+    rank: usize,
+    /// The first id in each bucket of the team, followed by the number of ids.
+    starts: Arc<[u64]>,
+}
+
+impl IdRanges {
+    /// Numbers the items of all buckets in order, given how many there are in each of this node's buckets.
+    pub(crate) fn new(team: &Team, layout: BucketLayout, counts: Vec<u64>) -> Result<Self> {
+        assert_eq!(counts.len(), layout.buckets_per_node);
+        let mut starts = vec![0];
+        for count in team.all_gather(counts)?.into_iter().flatten() {
+            starts.push(starts[starts.len() - 1] + count);
+        }
+        Ok(Self { layout, rank: team.rank(), starts: starts.into() })
+    }
+
+    /// The number of ids on all nodes together.
+    pub fn total(&self) -> u64 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    /// The layout for a shuffle to the buckets of [`bucket_of`](Self::bucket_of), whose records take about `words`
+    /// words on all nodes together.
+    pub fn layout(&self, team: &Team, words: u64) -> BucketLayout {
+        self.layout.with_volume(team, words)
+    }
+
+    /// The bucket that holds an id. This is a binary search.
+    #[inline]
+    pub fn bucket_of(&self, id: u64) -> BucketId {
+        assert!(id < self.total(), "there is no id {id}");
+        (self.starts.partition_point(|&start| start <= id) - 1) as BucketId
+    }
+
+    /// The rank of the node that holds an id, and the position of the id among those of that node.
+    #[inline]
+    pub fn locate(&self, id: u64) -> (usize, usize) {
+        let rank = self.layout.rank_of(self.bucket_of(id));
+        (rank, (id - self.of_node(rank).start) as usize)
+    }
+
+    /// The ids that the node with this rank holds.
+    #[inline]
+    pub fn of_node(&self, rank: usize) -> Range<u64> {
+        let buckets = self.layout.buckets_per_node;
+        self.starts[rank * buckets]..self.starts[(rank + 1) * buckets]
+    }
+
+    /// The ids that this node holds.
+    #[inline]
+    pub fn local(&self) -> Range<u64> {
+        self.of_node(self.rank)
+    }
+
+    /// The position of one of this node's ids among them. Panics if another node holds the id.
+    #[inline]
+    pub fn local_index(&self, id: u64) -> usize {
+        let local = self.local();
+        assert!(local.contains(&id), "id {id} is not on this node");
+        (id - local.start) as usize
+    }
+
+    /// The number of buckets on this node.
+    pub fn local_buckets(&self) -> usize {
+        self.layout.buckets_per_node
+    }
+
+    /// The ids in one of this node's buckets, given its position among them.
+    #[inline]
+    pub fn of_local_bucket(&self, bucket: usize) -> Range<u64> {
+        let bucket = self.local_bucket_id(bucket) as usize;
+        self.starts[bucket]..self.starts[bucket + 1]
+    }
+
+    #[inline]
+    pub(crate) fn local_bucket_id(&self, bucket: usize) -> BucketId {
+        self.layout.bucket_id(self.rank, bucket)
+    }
+
+    /// Which of this node's buckets holds an id, and the position of the id in it. Panics if another node holds it.
+    #[inline]
+    pub(crate) fn locate_locally(&self, id: u64) -> (usize, usize) {
+        assert!(self.local().contains(&id), "id {id} is not on this node");
+        let starts = &self.starts[self.local_bucket_id(0) as usize..][..self.local_buckets()];
+        let bucket = starts.partition_point(|&start| start <= id) - 1;
+        (bucket, (id - starts[bucket]) as usize)
+    }
+
+    pub(crate) fn bucket_layout(&self) -> BucketLayout {
+        self.layout
+    }
+}

@@ -1,0 +1,103 @@
+//! The flat form in which values are sent between nodes and kept in buckets.
+
+use thresh_dna::Kmer;
+
+/// Eight little-endian bytes. Records are made of these rather than of `u64`s, so that they can be read in place from
+/// a message that is not aligned in memory.
+pub type Word = [u8; 8];
+
+/// A value that can be written as one or more words and read back. It may borrow from the words that it is read from.
+///
+/// Numbers, k-mers, sequences, unitig ends and tuples of them are records already, so most stages need not implement
+/// this. Records come only from other nodes of the same job, so reading a malformed one panics.
+pub trait Record<'a>: Sized {
+    /// Appends the record to `out`.
+    fn write(&self, out: &mut Vec<Word>);
+
+    /// Reads the record at the start of `words`, and advances `words` past it.
+    fn take(words: &mut &'a [Word]) -> Self;
+
+    /// Reads records that follow one another.
+    #[inline]
+    fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || (!words.is_empty()).then(|| Self::take(&mut words)))
+    }
+}
+
+/// Splits the first `count` words off a record that is being read.
+#[inline]
+pub(crate) fn take_words<'a>(words: &mut &'a [Word], count: usize) -> &'a [Word] {
+    words.split_off(..count).expect("a record is never cut short")
+}
+
+impl Record<'_> for u64 {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        out.push(self.to_le_bytes());
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        Self::from_le_bytes(take_words(words, 1)[0])
+    }
+}
+
+impl<const N: usize> Record<'_> for [u64; N] {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        out.extend_from_slice(&self.map(u64::to_le_bytes));
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        let taken = take_words(words, N);
+        std::array::from_fn(|at| u64::from_le_bytes(taken[at]))
+    }
+}
+
+impl<const W: usize> Record<'_> for Kmer<W> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        self.0.write(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        Self(Record::take(words))
+    }
+}
+
+/// A list of words of any length is written as its length followed by the words.
+impl<'a> Record<'a> for &'a [Word] {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.len() as u64).write(out);
+        out.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let count = u64::take(words) as usize;
+        take_words(words, count)
+    }
+}
+
+macro_rules! tuple_record {
+    ($($field:tt: $type:ident),+) => {
+        impl<'a, $($type: Record<'a>),+> Record<'a> for ($($type,)+) {
+            #[inline]
+            fn write(&self, out: &mut Vec<Word>) {
+                $(self.$field.write(out);)+
+            }
+
+            #[inline]
+            fn take(words: &mut &'a [Word]) -> Self {
+                ($($type::take(words),)+)
+            }
+        }
+    };
+}
+
+tuple_record!(0: A, 1: B);
+tuple_record!(0: A, 1: B, 2: C);
+tuple_record!(0: A, 1: B, 2: C, 3: D);

@@ -1,0 +1,147 @@
+//! Sorts sequences over all nodes and numbers them. A graph keeps its unitigs this way, and so does a set of contigs.
+//!
+//! The order is the canonical one of [`thresh_rules`]. It begins with a hash of the first k-mer, so no sampling is
+//! needed to divide it evenly. One shuffle sends each sequence to a bucket that covers a fixed range of hashes, and
+//! each bucket is then sorted on its own. The buckets are in order from the first node's first to the last node's last.
+
+use std::cmp::Reverse;
+use std::sync::OnceLock;
+
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_rules::sort_key;
+
+use crate::contigs::Contig;
+use crate::ids::IdRanges;
+use crate::piece::Piece;
+use crate::shuffle::{self, Bucket, BucketLayout, Record, Word};
+
+/// One node's contiguous range of the sorted sequences.
+#[derive(Clone)]
+pub(crate) struct SortedSequences {
+    pub k: usize,
+    pub ids: IdRanges,
+    /// The contents of each of this node's buckets.
+    pub chunks: Vec<Chunk>,
+}
+
+impl SortedSequences {
+    /// Sorts the records in the lists of all nodes, each of which must be on its canonical strand already. Of equal
+    /// sequences, only the one with the greatest total count is kept.
+    pub fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>) -> Result<Self> {
+        let layout = BucketLayout::for_lists(team, &lists)?;
+        let (_, inbox) = shuffle::all_to_all(team, layout, lists, |list, outbox| {
+            Piece::read_all(list).try_for_each(|piece| {
+                let (digest, _) = sort_key::<W>(piece.sequence.kmer(0, k));
+                outbox.send_by_hash(spread_evenly(digest), &piece)
+            })
+        })?;
+        let chunks = inbox.map(team, |bucket| Ok(Chunk::sorted::<W>(&bucket, k)))?;
+        drop(inbox);
+        Self::number(team, k, layout, chunks)
+    }
+
+    /// Sorts the sequences of saved chunks over the team, which need not be the team that saved them.
+    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
+        let lists = chunks.iter().map(|bytes| bytes.as_chunks().0).collect();
+        with_width!(k, W => Self::sort::<W>(team, k, lists))
+    }
+
+    /// Numbers sequences that are already in order.
+    pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<Chunk>) -> Result<Self> {
+        let ids = IdRanges::new(team, layout, chunks.iter().map(|chunk| chunk.count as u64).collect())?;
+        Ok(Self { k, ids, chunks })
+    }
+
+    /// The sequences in one of this node's buckets, in order and with their ids.
+    pub fn numbered(&self, bucket: usize) -> impl Iterator<Item = (u64, Piece<'_>)> {
+        self.ids.of_local_bucket(bucket).zip(self.chunks[bucket].pieces())
+    }
+}
+
+/// The consecutive sequences that one bucket holds. They take a few hundred kilobytes, and are one thread's task.
+#[derive(Clone, Default)]
+pub struct Chunk {
+    records: Vec<Word>,
+    count: usize,
+    /// The offset of each record. It is built on the first lookup by id, because most chunks are only read in order.
+    offsets: OnceLock<Vec<u32>>,
+}
+
+impl Chunk {
+    /// Copies pieces that are already in order.
+    pub(crate) fn of<'a>(pieces: impl Iterator<Item = Piece<'a>>, most_words: usize) -> Self {
+        let mut chunk = Self { records: Vec::with_capacity(most_words), ..Self::default() };
+        for piece in pieces {
+            piece.write(&mut chunk.records);
+            chunk.count += 1;
+        }
+        chunk.records.shrink_to_fit();
+        chunk
+    }
+
+    fn sorted<const W: usize>(bucket: &Bucket, k: usize) -> Self {
+        let mut unsorted = Vec::new();
+        bucket.copy_to(&mut unsorted);
+        let piece_at = |offset: usize| Piece::read(&unsorted[offset..]);
+        let (mut order, mut offset) = (Vec::new(), 0);
+        for piece in Piece::read_all(&unsorted) {
+            order.push((sort_key::<W>(piece.sequence.kmer(0, k)).0, offset));
+            offset += piece.record.len();
+        }
+        order.sort_unstable_by_key(|&(digest, _)| digest);
+        // Unitigs almost never tie on the digest, but contigs that begin in the same repeat do.
+        for tied in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|tied| tied.len() > 1) {
+            tied.sort_by_cached_key(|&(_, offset)| {
+                let Piece { sequence, total_count, .. } = piece_at(offset);
+                (sort_key::<W>(sequence.kmer(0, k)), sequence.bases().collect::<Vec<_>>(), Reverse(total_count))
+            });
+        }
+        let bases_at = |offset| piece_at(offset).sequence.bases();
+        order.dedup_by(|later, earlier| later.0 == earlier.0 && bases_at(later.1).eq(bases_at(earlier.1)));
+        Self::of(order.iter().map(|&(_, offset)| piece_at(offset)), unsorted.len())
+    }
+
+    /// Encodes the chunk so that it can be saved, and later passed to [`UnitigGraph::restore`](crate::UnitigGraph::restore)
+    /// or [`Contigs::restore`](crate::Contigs::restore).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.records.as_flattened().to_vec()
+    }
+
+    /// The sequences, in order.
+    pub fn contigs(&self) -> impl Iterator<Item = Contig<'_>> {
+        self.pieces().map(|Piece { sequence, total_count, .. }| Contig { sequence, total_count })
+    }
+
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {
+        Piece::read_all(&self.records)
+    }
+
+    /// The sequence at a position in this chunk.
+    #[inline]
+    pub(crate) fn piece(&self, index: usize) -> Piece<'_> {
+        let offsets = self.offsets.get_or_init(|| {
+            let (mut offsets, mut offset) = (Vec::with_capacity(self.count), 0);
+            for piece in self.pieces() {
+                offsets.push(u32::try_from(offset).expect("a bucket is far smaller than 32 GiB"));
+                offset += piece.record.len();
+            }
+            offsets
+        });
+        Piece::read(&self.records[offsets[index] as usize..])
+    }
+
+    pub(crate) fn into_records(self) -> Vec<Word> {
+        self.records
+    }
+}
+
+/// Makes the digests of first k-mers uniformly distributed, and keeps their order.
+///
+/// A sequence is written on the strand whose first k-mer has the lesser digest, so its digest is the lesser of two.
+/// The share of such digests below x is 1 - (1 - x)^2, which is what this computes. Without it, the first node would
+/// get twice its share of the sequences.
+#[inline]
+fn spread_evenly(digest: u64) -> u64 {
+    !((u128::from(!digest).pow(2) >> 64) as u64)
+}

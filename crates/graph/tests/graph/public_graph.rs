@@ -1,0 +1,152 @@
+//! Tests what later stages rely on: ids, links, flags, sending records to a unitig, and writing contigs that are paths.
+
+use fastrand::Rng;
+use thresh_dna::{Kmer, Spectrum, base_of, with_width};
+use thresh_exchange::Team;
+use thresh_graph::shuffle::all_to_all;
+use thresh_graph::{Chunk, ContigList, Contigs, Sequence, SequenceBuf, UnitigEnd, UnitigGraph};
+use thresh_reference::{Contig, End, Reads};
+use thresh_rules::Rules;
+
+use crate::contigs::{options, sequence};
+use crate::hostile::{KS, hostile_read, random_letters};
+use crate::naive::reverse_complement;
+use crate::toy::{self, Layout, Table};
+
+/// Compares every unitig of the cleaned graph with the reference's. Returns how many were flagged as likely errors.
+fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
+    let options = options(&[k], Some(2), 2 * k);
+    let (expected, expected_rules) = thresh_reference::cleaned_graph(&Reads::from_letters(reads), &options, k);
+    let (expected_links, expected_flags) = (expected.links(), expected.flags(&expected_rules));
+
+    let (mut table, mut spectrum) = (Table::<W>::new(), Spectrum::default());
+    for letters in reads.iter().flat_map(|read| read.windows(k)) {
+        table.entry(Kmer::from_letters(letters).unwrap().canonical(k)).or_default().0 += 1;
+    }
+    table.values().for_each(|&(count, _)| spectrum.add(count, 1));
+    let rules = Rules::new(&options, k, &spectrum);
+
+    let saved = toy::with_cleaned_graph(&table, &rules, layout, |team, graph| {
+        let (links, flags) = (graph.links(team).unwrap(), graph.flags(team, &rules).unwrap());
+        assert_same_unitigs(team, &graph, &expected);
+        for (id, flags) in graph.ids().local().zip(&flags) {
+            let wanted = expected_flags[id as usize];
+            assert_eq!((flags.is_short, flags.is_likely_error), (wanted.is_short, wanted.is_likely_error));
+            for (end, expected_end) in UnitigEnd::both(id).into_iter().zip(End::both(id as usize)) {
+                let wanted: Vec<_> = expected_links.of(expected_end).iter().map(|to| to.index() as u64).collect();
+                assert_eq!(links.of(end).iter().map(|to| to.number()).collect::<Vec<_>>(), wanted);
+            }
+        }
+        assert_linked_ends_overlap(team, &graph);
+        graph.chunks().iter().map(Chunk::to_bytes).collect::<Vec<_>>()
+    });
+
+    // A team of another size gives the same ids to a graph that it restores.
+    let saved = saved.concat();
+    Team::run_in_memory(layout.nodes + 1, 1, |team| {
+        let own: Vec<_> = saved.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
+        assert_same_unitigs(team, &UnitigGraph::restore(team, k, &own).unwrap(), &expected);
+    });
+    expected_flags.iter().filter(|flags| flags.is_likely_error).count()
+}
+
+fn assert_same_unitigs(team: &Team, graph: &UnitigGraph, expected: &thresh_reference::UnitigGraph) {
+    assert_eq!(graph.ids().total(), expected.unitigs.len() as u64);
+    let in_buckets = graph.buckets().into_iter().flat_map(|bucket| graph.unitigs_in(bucket));
+    assert!(in_buckets.map(|unitig| unitig.id).eq(graph.ids().local()));
+    for (index, id) in graph.ids().local().enumerate() {
+        let (unitig, wanted) = (graph.unitig(id), &expected.unitigs[id as usize]);
+        assert_eq!((&unitig.sequence.bases().collect(), unitig.total_count), (&wanted.bases, wanted.total_count));
+        assert_eq!((graph.ids().locate(id), graph.ids().local_index(id)), ((team.rank(), index), index));
+    }
+}
+
+/// Sends each unitig along its links, as a stage would, and checks where it arrives that the two overlap by k-1 bases.
+fn assert_linked_ends_overlap(team: &Team, graph: &UnitigGraph) {
+    let (ids, links, overlap) = (graph.ids(), graph.links(team).unwrap(), graph.k() - 1);
+    let (sent, inbox) = all_to_all(team, ids.layout(team, 10 * ids.total()), graph.buckets(), |bucket, outbox| {
+        let mut sent = 0;
+        for unitig in graph.unitigs_in(bucket) {
+            for (from, &to) in
+                UnitigEnd::both(unitig.id).into_iter().flat_map(|from| links.of(from).iter().map(move |to| (from, to)))
+            {
+                outbox.send(ids.bucket_of(to.unitig()), &(from, to, unitig.towards(from)))?;
+                sent += 1;
+            }
+        }
+        Ok(sent)
+    })
+    .unwrap();
+    let received = inbox.map(team, |bucket| {
+        let mut received = 0;
+        for (from, to, before) in bucket.records::<(UnitigEnd, UnitigEnd, Sequence)>() {
+            assert!(ids.of_local_bucket(bucket.index).contains(&to.unitig()) && links.of(to).contains(&from));
+            let after = graph.unitig(to.unitig()).towards(to.opposite());
+            assert!(before.bases().skip(before.len() - overlap).eq(after.bases().take(overlap)));
+            received += 1;
+        }
+        Ok(received)
+    });
+    assert_eq!(sent.iter().sum::<usize>(), received.unwrap().iter().sum(), "a link is listed at both of its ends");
+}
+
+#[test]
+fn hostile_graphs_have_the_ids_links_and_flags_of_the_reference() {
+    let mut likely_errors = 0;
+    for seed in 0..180 {
+        let (mut rng, k) = (Rng::with_seed(seed), KS[seed as usize % KS.len()]);
+        let mut genome = Vec::new();
+        for _ in 0..rng.usize(1..6) {
+            genome.push(hostile_read(&mut rng, k, &genome));
+        }
+        let layout = Layout { partitions: 5, nodes: [1, 3, 8][rng.usize(..3)], threads: rng.usize(1..=2), seed };
+        likely_errors += with_width!(k, W => check::<W>(&sequence(&mut rng, &genome, k), k, layout));
+    }
+    assert!(likely_errors > 20, "only {likely_errors} unitigs were flagged as likely errors");
+}
+
+#[test]
+fn a_graph_of_many_buckets_has_the_ids_links_and_flags_of_the_reference() {
+    let mut rng = Rng::with_seed(1);
+    let mut reads = Vec::new();
+    for _ in 0..25_000 {
+        // The two reads differ only in their last base, so they make a fork of three unitigs.
+        let stem = random_letters(&mut rng, 22);
+        reads.extend([b"A", b"C"].repeat(3).iter().map(|last| [&stem[..], &last[..]].concat()));
+    }
+    check::<1>(&reads, 21, Layout { partitions: 50, nodes: 2, threads: 2, seed: 1 });
+}
+
+#[test]
+fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
+    for (seed, k) in (0..).zip(KS) {
+        let mut rng = Rng::with_seed(seed);
+        let repeat = random_letters(&mut rng, k + 3);
+        let mut contigs = Vec::new();
+        // The middles are so short that many contigs come twice, on either strand and with different counts.
+        for _ in 0..300 {
+            let (len, ends) = (rng.usize(..4), [Vec::new(), repeat.clone(), reverse_complement(&repeat)]);
+            let letters = [&repeat[..], &random_letters(&mut rng, len), &ends[rng.usize(..3)]].concat();
+            let letters = if rng.bool() { reverse_complement(&letters) } else { letters };
+            let bases = letters.iter().map(|&letter| base_of(letter).unwrap()).collect();
+            contigs.push(Contig { bases, total_count: rng.u64(..1000) });
+        }
+        let expected = thresh_reference::sort_contigs(contigs.clone(), k);
+        let distinct: std::collections::BTreeSet<_> = contigs
+            .iter()
+            .map(|contig| contig.bases.clone().min(contig.bases.iter().rev().map(|base| base ^ 3).collect()))
+            .collect();
+        assert!(expected.len() == distinct.len() && distinct.len() < contigs.len());
+
+        for nodes in [1, 3, 8] {
+            let texts = Team::run_in_memory(nodes, 2, |team| {
+                let mut list = ContigList::new(k);
+                for contig in contigs.iter().skip(team.rank()).step_by(nodes) {
+                    list.push(SequenceBuf::from_iter(contig.bases.iter().copied()).sequence(), contig.total_count);
+                }
+                toy::fasta(&Contigs::sort(team, k, &[list]).unwrap())
+            });
+            assert_eq!(str::from_utf8(&texts.concat()), str::from_utf8(&thresh_reference::fasta(&expected, k)));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Puts the sequences that are to be written in canonical form and order, and gives the text of `contigs.fa`.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use thresh_dna::{LETTERS, with_width};
+use thresh_rules::format::SequenceHeader;
+use thresh_rules::sort_key;
+
+use crate::unitig::{Unitig, kmers};
+
+/// A sequence of at least k bases that is to be written. Unlike unitigs, contigs may share k-mers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contig {
+    /// The bases, one to a byte and on either strand.
+    pub bases: Vec<u8>,
+    /// The sum of the counts of its k-mers.
+    pub total_count: u64,
+}
+
+impl From<Unitig> for Contig {
+    fn from(Unitig { bases, total_count }: Unitig) -> Self {
+        Self { bases, total_count }
+    }
+}
+
+/// Turns each contig to its canonical strand, and sorts them. Of contigs that are equal, only the one with the greatest
+/// total count is kept.
+pub fn sort_contigs(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
+    with_width!(k, W => sorted::<W>(contigs, k))
+}
+
+fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
+    let key = |bases: &[u8]| sort_key(kmers::<W>(bases.iter().copied(), k).next().expect("a contig holds a k-mer"));
+    let keyed = |Contig { bases, total_count }| {
+        let other: Vec<u8> = bases.iter().rev().map(|base| base ^ 3).collect();
+        ((key(&bases), bases).min((key(&other), other)), Reverse(total_count))
+    };
+    let mut contigs: Vec<_> = contigs.into_par_iter().map(keyed).collect();
+    contigs.par_sort_unstable();
+    contigs.dedup_by(|later, earlier| later.0 == earlier.0);
+    contigs.into_iter().map(|((_, bases), Reverse(total_count))| Contig { bases, total_count }).collect()
+}
+
+/// Returns the text of `contigs.fa` for sorted contigs, which are named by their positions.
+pub fn fasta(contigs: &[Contig], k: usize) -> Vec<u8> {
+    let mut out = Vec::new();
+    for (name, Contig { bases, total_count }) in (0..).zip(contigs) {
+        SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k }.write_fasta_header(&mut out);
+        out.extend(bases.iter().map(|&base| LETTERS[usize::from(base)]));
+        out.push(b'\n');
+    }
+    out
+}

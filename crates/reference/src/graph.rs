@@ -1,0 +1,98 @@
+//! The unitig graph of a round, with its links, and the steps that remove unitigs from it.
+
+use rayon::prelude::*;
+use thresh_dna::with_width;
+use thresh_rules::{Coverage, EndKind, Rules};
+
+use crate::junctions::End;
+use crate::unitig::Unitig;
+use crate::walk::{junctions, unitigs};
+
+/// A graph of unitigs, in which no k-mer occurs twice.
+#[derive(Clone, Debug, Default)]
+pub struct UnitigGraph {
+    /// The length of its k-mers.
+    pub k: usize,
+    /// The unitigs in canonical form and order. The id of a unitig is its position here.
+    pub unitigs: Vec<Unitig>,
+}
+
+/// The links of a graph. Two ends are linked if a path that leaves one unitig by the first can enter a unitig by the
+/// second, with an overlap of k-1 bases.
+pub struct Links(Vec<Vec<End>>);
+
+impl Links {
+    /// The ends that are linked to an end, in ascending order. A dead end has none.
+    pub fn of(&self, end: End) -> &[End] {
+        &self.0[end.index()]
+    }
+}
+
+/// The reasons not to write a unitig as a contig of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flags {
+    /// It fails [`Rules::is_long_enough`].
+    pub is_short: bool,
+    /// [`Rules::is_likely_error`] holds at one of its ends or at both.
+    pub is_likely_error: bool,
+}
+
+impl UnitigGraph {
+    /// Finds the links at every end.
+    pub fn links(&self) -> Links {
+        Links(self.map_ends(|_, neighbours, _| neighbours))
+    }
+
+    /// Returns the flags of each unitig, indexed by id.
+    pub fn flags(&self, rules: &Rules) -> Vec<Flags> {
+        let is_error =
+            self.map_ends(|own, neighbours, branches| rules.is_likely_error(own, neighbours.is_empty(), branches));
+        let flags = |(id, unitig): (usize, &Unitig)| Flags {
+            is_short: !rules.is_long_enough(unitig.coverage(self.k)),
+            is_likely_error: End::both(id).iter().any(|end| is_error[end.index()]),
+        };
+        self.unitigs.iter().enumerate().map(flags).collect()
+    }
+
+    /// Leaves out the unitigs that have a flag. The others are not compacted again.
+    pub fn without_flagged(self, rules: &Rules) -> Self {
+        let flags = self.flags(rules);
+        self.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
+    }
+
+    /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.
+    pub(crate) fn without_artifacts(self, rules: &Rules) -> Self {
+        let k = self.k;
+        let kinds = self.map_ends(|own, neighbours, branches| EndKind::of(own, neighbours.is_empty(), branches));
+        let left = self.subgraph(|id, unitig| {
+            rules.artifact(unitig.coverage(k), End::both(id).map(|end| kinds[end.index()])).is_none()
+        });
+        Self { k, unitigs: with_width!(k, W => unitigs::<W>(&left.unitigs, k)) }
+    }
+
+    fn subgraph(self, keep: impl Fn(usize, &Unitig) -> bool) -> Self {
+        let kept = self.unitigs.into_iter().enumerate().filter(|(id, unitig)| keep(*id, unitig));
+        Self { k: self.k, unitigs: kept.map(|(_, unitig)| unitig).collect() }
+    }
+
+    /// Computes a value for each end, and returns the values indexed by [`End::index`]. `value` is given the coverage
+    /// of the end's unitig, the ends that it is linked to, and the coverage of each unitig on its own side of the
+    /// junction.
+    fn map_ends<T: Send>(&self, value: impl Fn(Coverage, Vec<End>, Vec<Coverage>) -> T + Sync) -> Vec<T> {
+        let (k, value) = (self.k, &value);
+        let coverage = |end: End| self.unitigs[end.path()].coverage(k);
+        let mut values: Vec<(End, T)> = with_width!(k, W => {
+            let junctions = junctions::<W>(&self.unitigs, k);
+            let values = junctions.groups().flat_map_iter(|group| {
+                group.iter().map(move |own| {
+                    let neighbours = group.iter().filter(|other| own.leads_to(other)).map(|other| other.end);
+                    let branches = group.iter().filter(|other| own.is_beside(other)).map(|other| coverage(other.end));
+                    (own.end, value(coverage(own.end), neighbours.collect(), branches.collect()))
+                })
+            });
+            values.collect()
+        });
+        values.par_sort_unstable_by_key(|&(end, _)| end);
+        values.into_iter().map(|(_, value)| value).collect()
+    }
+}
