@@ -2,6 +2,13 @@
 
 One file for each decision: the problem, the options with their numbers, and what went wrong on the way.
 
+Many entries measure on **the yardstick**. That is a read generator and a scorer which were written apart from thresh, so
+that it could not be tuned to its own tests. They are not in this repository, and nothing here needs them. The profiles
+`wheat`, `skew` and `noisy` of `thresh simulate` have the same proportions as the generator's, and `wheat` and `skew`
+[give k-mer statistics within 3% of it](simulator.md#is-it-as-hard-as-the-yardstick-at-every-size), though not the same
+reads. `thresh score` [gives the same figures](fewer-harnesses.md#the-scorer) as the scorer. A command `reads PROFILE
+MEGABASES SEED` in an entry is that generator.
+
 | Topic | Entries |
 |---|---|
 | Where we started | [What we took from PGAS assemblers](pgas-assemblers.md), [the baseline](baseline.md), [the reference](reference.md), [the genome simulator](simulator.md) |
@@ -9,7 +16,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [fewer super-k-mers](sparser-minimizers.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
 | The graph | [Joining](joining.md), [the cleaning rules](cleaning.md), [cleaning on the cluster](distributed-cleaning.md), [the series of k](series-of-k.md), [going beyond unitigs](beyond-unitigs.md) |
 | Surviving faults | [Epochs](epochs.md), [restoring lost shards](recovery.md), [embedded Raft](embedded-raft.md), [who may vote](identities-and-amnesia.md), [two councils](two-councils.md), [old disks](old-disks.md), [witnesses](witnesses.md), [versions of a batch, which replaced them](batch-versions.md), [when a job may report success](confirming-contigs.md) |
-| Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [checks before publishing](checks-before-publishing.md) |
+| Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [fewer harnesses](fewer-harnesses.md), [checks before publishing](checks-before-publishing.md) |
 | Speed and scale | [Where the time goes](speed.md), [TLS](tls-cost.md), [routing and buffers](routing.md), [memory](memory.md), [fresh memory](fresh-memory.md), [the default assembly](default-assembly.md) and [its speed](default-speed.md), [1,000 nodes](thousand-nodes.md), [400 hosts](separate-hosts.md), [slow hosts](slow-hosts.md), [the final measurements](final-measurements.md) |
 | For users | [Meeting under Slurm](slurm-rendezvous.md), [what `thresh plan` says](plan.md) |
 | The code | [An independent reading](code-review.md), [stages and checkpoints](stages.md) |

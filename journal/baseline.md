@@ -1,7 +1,16 @@
 # The baseline
 
-The tag `baseline` is commit `cfd9efd`: the first that took FASTQ to unitigs on real processes, with batches saved on two
-nodes, mutual TLS and Raft. It has no cleaning, and its fault handling had not been tested.
+The baseline is commit `cfd9efd`: the first that took FASTQ to unitigs on real processes, with batches saved on two
+nodes, mutual TLS and Raft. Its fault handling had not been tested.
+
+It already had the series of k, and the rules for cleaning and rescue were written. `thresh reference` applied those
+rules, but `thresh assemble` did not yet call them, so the two agreed only on `--unitigs`. The README's figures for
+this commit, from another seed, match those of `assemble`. On `wheat` at 20 Mb, `thresh score` gives:
+
+| Default options, at `cfd9efd` | Genome fraction, % | Exact auNG | Cuts per Mb |
+|---|---|---|---|
+| `thresh assemble` | 85.9 | 1,153 | 18.4 |
+| `thresh reference` | 85.7 | 1,448 | 7.1 |
 
 Its first runs, on a 100 Mb hexaploid at 40x with `--unitigs -k 31 --min-count 2`, state on tmpfs, on 32 cores that had a
 load of 60 to 75 from other work:

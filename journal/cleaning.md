@@ -8,8 +8,8 @@ describe real sequence. On `wheat`, Minia at k=95 keeps only 42% of the genome, 
 All figures here are for `wheat` at 20 Mb and 40x, seed 1, unless they say otherwise. They come from exact matching of
 contigs of 200 bases or more: *fraction* is the percentage of the genome covered, *auNG* the mean length of the
 error-free piece that covers a base, and *cuts* the places per megabase where a contig departs from the genome. The
-options were switches in a scratch harness around the reference, which was not kept. `bench/quality/polyploid.sh`
-reproduces the rows for what was kept, given a scorer.
+options were switches in a scratch harness around the reference, which was not kept. `bench/run polyploid`
+reproduces the rows for what was kept, with `thresh score`.
 
 ## One rule
 

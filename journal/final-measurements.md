@@ -1,6 +1,6 @@
 # Final measurements
 
-Against `baseline` (`cfd9efd`), in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
+Against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
 are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
 
 ## At `a8e951e`
@@ -10,7 +10,7 @@ equals `thresh reference`. CPU time and memory are medians. This machine was slo
 
 | | Warm-up, s | Runs, s | Median, s | CPU s | GB |
 |---|---|---|---|---|---|
-| `baseline` | 3.29, 3.31 | 3.23, 3.27, 3.32, 3.24, 3.33, 3.25 | 3.26 | 84.2 | 5.9 |
+| `cfd9efd` | 3.29, 3.31 | 3.23, 3.27, 3.32, 3.24, 3.33, 3.25 | 3.26 | 84.2 | 5.9 |
 | `a8e951e` | 2.98, 2.80 | 3.00, 2.82, 2.92, 2.92, 2.91, 2.84 | 2.92 | 71.9 | 5.1 |
 | Cuttlefish 3.1 | 20.7 | 22.5, 22.6, 21.6 | 22.5 | 297 | 1.8 |
 | 16 nodes | 2.88 | 2.79, 2.96, 2.79 | 2.79 | 70.7 | 5.3 |
@@ -20,7 +20,7 @@ equals `thresh reference`. CPU time and memory are medians. This machine was slo
 | 2 gzip files | 5.91 | 5.90, 5.91, 5.62 | 5.90 | 81.3 | 5.1 |
 | Default assembly | 9.78 | 10.01, 9.78, 9.37 | 9.78 | 235 | 5.1 |
 
-That is 11% less time than `baseline`, and 7.7 times Cuttlefish's speed on 0.24 of its CPU time. Losing a node costs 1.24
+That is 11% less time than `cfd9efd`, and 7.7 times Cuttlefish's speed on 0.24 of its CPU time. Losing a node costs 1.24
 times (bar 1.5), two gzip files 1.90 times sixteen (bar 2), and the default 3.4 times unitigs (bar 6).
 
 `wheat` 500 Mb, seed 1, on 16 nodes and another machine, with the losses of `bench/timing/losses.py`. All equal the reference.
@@ -41,7 +41,7 @@ Three small commits earlier, with seed 61, on a faster machine.
 
 | | Warm-up, s | Runs, s | Median, s | CPU s | GB |
 |---|---|---|---|---|---|
-| `baseline` | 2.22, 2.30 | 2.39, 2.34, 2.36, 2.28, 2.29, 2.41 | 2.35 | 59.9 | 5.8 |
+| `cfd9efd` | 2.22, 2.30 | 2.39, 2.34, 2.36, 2.28, 2.29, 2.41 | 2.35 | 59.9 | 5.8 |
 | `fb04019` | 2.06, 1.99 | 2.05, 2.00, 2.06, 2.07, 2.05, 2.00 | 2.05 | 50.1 | 5.1 |
 | Cuttlefish 3.1 | 15.6 | 15.2, 15.6, 15.4 | 15.4 | 212 | 1.8 |
 | 16 nodes | 2.10 | 2.05, 2.07, 2.05 | 2.05 | 51.0 | 5.2 |
@@ -75,7 +75,7 @@ equals `thresh reference`. CPU time and memory are medians.
 
 | | Warm-up, s | Runs, s | Median, s | CPU s | GB |
 |---|---|---|---|---|---|
-| `baseline` | 2.51, 2.44 | 2.41, 2.46, 2.50, 2.48, 2.35, 2.37 | 2.44 | 62.2 | 5.8 |
+| `cfd9efd` | 2.51, 2.44 | 2.41, 2.46, 2.50, 2.48, 2.35, 2.37 | 2.44 | 62.2 | 5.8 |
 | `7577be5` | 2.29, 2.17 | 2.28, 2.21, 2.32, 2.28, 2.26, 2.26 | 2.27 | 54.9 | 5.7 |
 | Cuttlefish 3.1 | 16.6 | 16.8, 16.9, 16.0 | 16.8 | 232 | 1.8 |
 | 16 nodes | 2.25 | 2.34, 2.31, 2.29 | 2.31 | 56.9 | 6.0 |
@@ -85,7 +85,7 @@ equals `thresh reference`. CPU time and memory are medians.
 | 2 gzip files | 4.43 | 4.53, 4.37, 4.49 | 4.49 | 62.9 | 5.8 |
 | Default assembly | 7.59 | 7.71, 7.63, 7.74 | 7.71 | 188 | 7.0 |
 
-That is 7% less time than `baseline` and 12% less CPU, nearly all of it in the scatter (0.75 s against 0.87) and counting
+That is 7% less time than `cfd9efd` and 12% less CPU, nearly all of it in the scatter (0.75 s against 0.87) and counting
 (0.58 against 0.63). The greater gain is on [separate hosts](fresh-memory.md).
 
 `wheat` 500 Mb, seed 1, by `bench/scale/scale.py curve`, with state on ext4. The first run met memory that the machine had
@@ -121,7 +121,7 @@ tmpfs are counted for neither tool. The medians leave out the warm-up.
 
 | | Warm-up | Run 1 | Run 2 | Run 3 | Median, s |
 |---|---|---|---|---|---|
-| `baseline` | 3.36 / 80.9 / 5.91 | 3.10 / 76.8 / 5.85 | 2.99 / 74.9 / 5.85 | 3.11 / 78.5 / 5.89 | 3.10 |
+| `cfd9efd` | 3.36 / 80.9 / 5.91 | 3.10 / 76.8 / 5.85 | 2.99 / 74.9 / 5.85 | 3.11 / 78.5 / 5.89 | 3.10 |
 | `0e9579a` | 3.41 / 82.6 / 5.94 | 2.83 / 71.0 / 5.89 | 3.11 / 77.8 / 5.87 | 3.06 / 74.9 / 5.83 | 3.06 |
 | Cuttlefish 3.1.0 | 19.7 / 265 / 1.79 | 19.4 / 258 / 1.79 | 20.8 / 269 / 1.79 | 18.6 / 248 / 1.79 | 19.4 |
 | 16 nodes | 2.81 / 68.3 / 6.11 | 2.63 / 64.6 / 6.15 | 3.70 / 84.7 / 6.11 | 3.02 / 73.5 / 6.14 | 3.02 |
@@ -182,7 +182,7 @@ Wall / CPU seconds, with output on tmpfs and no warm-up. All six runs of ours eq
 | The default against MEGAHIT's | 1/46; our slowest against its fastest 1/42 | 1/20 |
 | Largest node of 1,000, MiB | 93.9 at worst | 96 |
 
-- **No gain on `baseline` shows.** The median is 1% lower, and inside the baseline's range. The 5% in `speed.md` was not
+- **No gain on `cfd9efd` shows.** The median is 1% lower, and inside the baseline's range. The 5% in `speed.md` was not
   reproduced.
 - **These times are longer than those in `speed.md`**, 3.06 s against 2.14, but so are the baseline's (3.10 against 2.42)
   and Cuttlefish's (19.4 against 15.4). The machine and the seed both differ. The lead over Cuttlefish is 6.3 here and was 7.2.

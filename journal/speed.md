@@ -43,9 +43,9 @@ saturated, so the latency is mostly queueing.
 ## Phase by phase
 
 `wheat` 100 Mb has 3.2 billion k-mers. A phase's cost is its wall time times 32 cores, so idle cores count. Medians of five
-runs of each version, in turns, of `baseline` and of commit `346b3a9`.
+runs of each version, in turns, of `cfd9efd` and of commit `346b3a9`.
 
-| Phase | `baseline`, s | ns a k-mer | Now, s | ns a k-mer | Busy cores |
+| Phase | `cfd9efd`, s | ns a k-mer | Now, s | ns a k-mer | Busy cores |
 |---|---|---|---|---|---|
 | Start and elect | 0.07 | 0.7 | 0.07 | 0.7 | under 10 |
 | Ingest: parse, save twice | 0.40 | 4.0 | 0.37 | 3.7 | 30 |
@@ -57,8 +57,8 @@ runs of each version, in turns, of `baseline` and of commit `346b3a9`.
 | Exit, remove the state | 0.09 | 0.9 | 0.09 | 0.9 | under 10 |
 | All | 2.42 (2.38 to 2.46) | 24.2 | 2.31 (2.22 to 2.38) | 23.1 | 26 |
 
-So the gain on `baseline` is 5%, at the edge of the noise, and `final-measurements.md` did not reproduce it. I had expected much more, because the first whole run took 6 s,
-but that was a busy machine. The speed was won before `baseline`, in the parts: see `table-kernels.md`, `parsing.md` and
+So the gain on `cfd9efd` is 5%, at the edge of the noise, and `final-measurements.md` did not reproduce it. I had expected much more, because the first whole run took 6 s,
+but that was a busy machine. The speed was won before `cfd9efd`, in the parts: see `table-kernels.md`, `parsing.md` and
 `joining.md`. The job is bound by CPU time, and overlapping its phases could gain at most the idle fifth.
 
 By profile, the CPU time goes: 40% to the kernels that cut and count, 4% to compaction, 15% to copies in user space, 5% to
@@ -68,7 +68,7 @@ reading files, 5% to writing them, 7% to the sockets and 3% to the cipher.
 
 - **Touching a hash table's pages before use.** A probe reads before it writes, so each page was first the kernel's shared
   page of zeros, and replacing that interrupts the node's other threads. Counting took 0.76 s without and 0.62 s with,
-  side by side; against `baseline`, in the table above, the difference was far less.
+  side by side; against `cfd9efd`, in the table above, the difference was far less.
 - **Believing a gzip block only after 16 KiB** (`gzip.md`). A fresh seed found that one.
 - Batches are encoded into a buffer of the right size, and state is removed file by file in parallel. Both follow the
   profile, and neither shows in the wall time.

@@ -33,7 +33,7 @@ Each contig of 200 bases or more is cut into the longest pieces that occur exact
   exact_aung       the mean of the same lengths
   cuts_per_mb      the cuts in each megabase of contigs; wrong bases, misjoins and Ns cause them
   duplication      the bases in contigs for each base that is covered
-It needs about 22 bytes of memory for each base of the genome. For a larger simulated genome, use
+It needs about 26 bytes of memory for each base of the genome. For a larger simulated genome, use
 `thresh simulate --verify-contigs`.";
 
 /// The options of `thresh score`.
