@@ -1,9 +1,9 @@
 //! The promises, tested on real processes that talk TLS over loopback.
 //!
 //! Each node is the `thresh` command on a [`rig`], which can hold it at a chosen [`rig::Spot`] and make its network and
-//! disk fail. A test holds a node there, strikes, and compares the result with the reference byte for byte. Since it
-//! waits for the node to be held, it cannot pass unless the fault landed where it says. No test waits for a fixed time
-//! in the hope that something has happened by then.
+//! disk fail. A test holds a node there, injects a fault, and compares the result with the reference byte for byte.
+//! Since it waits for the node to be held, it cannot pass unless the fault landed where it says. No test waits for a
+//! fixed time in the hope that something has happened by then.
 //!
 //! The tests in [`recorded`] instead inject faults at random times into unmodified executables, and check all five
 //! promises against what clients saw. Those in [`slurm`] run under a real Slurm.

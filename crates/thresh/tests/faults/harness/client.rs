@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::{Job, PATIENCE, SAMPLE, STREAM};
 
-/// For what must not be answered. Many attempts are made in this time.
+/// The time to wait for a request that must not be answered. A client makes many attempts in this time.
 const BRIEFLY: Duration = Duration::from_secs(2);
 
 /// A client of the job's stream.
@@ -25,7 +25,7 @@ impl Job {
         Stream { patient: self.client(PATIENCE), hasty: self.client(BRIEFLY), runtime: self.runtime.handle().clone() }
     }
 
-    /// Asks until it has an answer, as any client does.
+    /// Gives a function that looks up the k-mers, and retries until it has an answer, as any client does.
     pub fn counts(&self, kmers: &[Kmer<1>]) -> impl FnOnce() -> Vec<u64> + Send + use<> {
         let (client, runtime, kmers) = (self.client(PATIENCE), self.runtime.handle().clone(), kmers.to_vec());
         move || runtime.block_on(client.counts(&kmers)).unwrap()
@@ -39,7 +39,7 @@ impl Job {
         self.runtime.block_on(self.client(PATIENCE).stop()).unwrap();
     }
 
-    /// A client that takes the job to be huge, with `outsider` at all the further addresses.
+    /// Gives a function that stops the job. Its client is given 2,000 more peers, all with the address of `outsider`.
     pub fn stop_among_many(&self, outsider: usize) -> impl FnOnce() + Send + use<> {
         let peers = [self.peers(), &vec![self.peers()[outsider].clone(); 2000]].concat();
         let (client, runtime) = (Client::new(self.endpoint.clone(), &peers, PATIENCE), self.runtime.handle().clone());
@@ -52,13 +52,13 @@ impl Job {
 }
 
 impl Stream {
-    /// The ordinals of its first and second half.
+    /// Gives the ordinals of the batches in the first and the second half of the stream.
     pub fn halves() -> [Range<usize>; 2] {
         let all = SAMPLE.batches.len();
         [0..all / 2, all / 2..all]
     }
 
-    /// Returns once each has been acknowledged.
+    /// Submits these batches, and returns once each has been acknowledged.
     #[track_caller]
     pub fn save(&self, ordinals: impl IntoIterator<Item = usize>) {
         for ordinal in ordinals {
@@ -70,12 +70,12 @@ impl Stream {
         self.runtime.block_on(submit(&self.patient, ordinal, batch))
     }
 
-    /// Gives the answer, if one comes soon.
+    /// Submits a batch, and gives the answer if one comes soon. Otherwise the request is dropped.
     pub fn submit_and_abandon(&self, ordinal: usize, batch: &Batch) -> Option<Result<(), ClientError>> {
         self.runtime.block_on(async { tokio::time::timeout(BRIEFLY, submit(&self.patient, ordinal, batch)).await.ok() })
     }
 
-    /// Tries them all at once, for a short time. Gives those that were acknowledged.
+    /// Submits these batches all at once, for a short time, and gives the ordinals of those that were acknowledged.
     pub fn try_to_save(&self, ordinals: impl IntoIterator<Item = usize>) -> Vec<usize> {
         let attempt = async |ordinal: usize| match submit(&self.hasty, ordinal, &SAMPLE.batches[ordinal]).await {
             Ok(()) => Some(ordinal),
@@ -86,12 +86,12 @@ impl Stream {
         self.runtime.block_on(attempts).into_iter().flatten().collect()
     }
 
-    /// Of its first `batches`.
+    /// Gives the checksum of a stream that consists of the first `batches` batches.
     pub fn digests(batches: usize) -> BatchDigests {
         SAMPLE.batches[..batches].iter().map(Batch::digest).collect()
     }
 
-    /// Says that the stream consists of its first `batches`.
+    /// Closes the stream, claiming that it consists of its first `batches` batches.
     pub fn close_after(&self, batches: usize) -> Result<(), ClientError> {
         self.close_with(&Self::digests(batches))
     }

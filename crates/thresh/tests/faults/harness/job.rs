@@ -1,4 +1,4 @@
-//! A job of rigged nodes.
+//! Starts the nodes of a job as real processes, kills them, and checks how the job ends.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -18,7 +18,7 @@ use super::sample::BATCH_BYTES;
 use super::{Assembly, FILE, PATIENCE, Process, SAMPLE, STREAM, eventually, thresh};
 use crate::rig::{Board, Event, Rig, Script, Spot};
 
-/// Below the ports that the kernel hands out.
+/// This is below the range of ports that the kernel assigns to outgoing connections.
 const FIRST_PORT: usize = 17_400;
 
 /// How a job's nodes are started.
@@ -40,7 +40,7 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Each on a host of its own. Half of the reads are in a file, and half are streamed.
+    /// Puts each node on a host of its own. Half of the reads are in a file, and half are streamed.
     pub fn nodes(nodes: usize) -> Self {
         let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM]);
         Self {
@@ -55,7 +55,7 @@ impl Setup {
         }
     }
 
-    /// All reads are in files.
+    /// Gives the nodes all reads as files, so that no client is needed.
     pub fn without_stream(self) -> Self {
         Self { args: vec![FILE, STREAM], ..self }
     }
@@ -73,7 +73,7 @@ impl Setup {
         job
     }
 
-    /// Starts no node.
+    /// Makes the job's folder, and starts no node.
     pub fn prepare(self) -> Job {
         let job = Job::new(self);
         job.change(|script| script.holds = job.all().map(|node| (node, Spot::START)).collect());
@@ -88,13 +88,13 @@ impl Setup {
     }
 }
 
-/// Everything of it is in one folder, which is the working directory of its processes.
+/// A job under test. All of its files are in one temporary folder, which is the working directory of its processes.
 pub struct Job {
-    /// Applies to nodes that are started from now on.
+    /// A change to this applies to the nodes that are started afterwards.
     pub setup: Setup,
     nodes: BTreeMap<usize, Process>,
     submitter: Option<Process>,
-    /// Kept for their logs.
+    /// Processes that have ended are kept, so that their logs can be shown.
     killed: Vec<Process>,
     peers: Vec<String>,
     pub(super) runtime: Runtime,
@@ -103,7 +103,7 @@ pub struct Job {
     folder: TempDir,
 }
 
-/// The processes then show their logs.
+/// If the test is failing, this prints the job's state. Each process then prints its log as it is dropped.
 impl Drop for Job {
     fn drop(&mut self) {
         if std::thread::panicking() {
@@ -215,7 +215,7 @@ impl Job {
         self.killed.iter().map(|process| (process.log.display().to_string(), process.output())).collect()
     }
 
-    /// SIGKILL for them all at once.
+    /// Kills the nodes. All are stopped first, so that none of them sees another die.
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
         let mut victims: Vec<_> = nodes.into_iter().map(|node| (node, self.nodes.remove(&node).unwrap())).collect();
         victims
@@ -251,7 +251,7 @@ impl Job {
         holds.into_keys().map(|node| self.await_hold(node)).max().unwrap()
     }
 
-    /// Starts the job's one client, unless it needs none or has it.
+    /// Starts the client that submits the stream, unless the job has no stream or that client has been started.
     pub fn supply_stream(&mut self) {
         if self.submitter.is_none() && self.setup.args.contains(&"--stream") {
             self.submitter = Some(self.submitter(STREAM));
@@ -276,7 +276,7 @@ impl Job {
         self.change(|script| script.holds.clear());
     }
 
-    /// Gives the epoch in which the node has come to the spot that it is to be held at.
+    /// Waits until the node has reached the spot at which it is to be held, and gives the epoch in which it did.
     #[track_caller]
     pub fn await_hold(&self, node: usize) -> u64 {
         let spot = Board(self.folder.path()).script().holds[&node];
@@ -324,7 +324,7 @@ impl Job {
         self.await_whole_raft_group();
     }
 
-    /// Until then, one more loss may be one too many.
+    /// Waits until every Raft voter is running and can vote. Before that, losing one more node may cost the quorum.
     #[track_caller]
     pub fn await_whole_raft_group(&self) -> Status {
         let is_running = |voter: &usize| self.nodes.contains_key(voter);
@@ -335,7 +335,7 @@ impl Job {
         self.await_status("there is a leader", |_| true).leader
     }
 
-    /// The nodes that do not lead, ascending.
+    /// Gives all nodes but the leader, in ascending order.
     pub fn followers(&self) -> Vec<usize> {
         let leader = self.leader();
         self.all().filter(|&node| node != leader).collect()
@@ -346,7 +346,7 @@ impl Job {
         self.await_status(&format!("node {node} is {role:?}"), |status| status.nodes[node].role == role)
     }
 
-    /// Gives the reason.
+    /// Waits until the job has paused for a reason that contains these words, and gives the whole reason.
     #[track_caller]
     pub fn await_pause(&self, saying: &str) -> String {
         let says = |status: &Status| status.pause.as_ref().is_some_and(|pause| pause.reason.contains(saying));
@@ -355,13 +355,13 @@ impl Job {
 
     // How it ends
 
-    /// Every node that has not been killed exits with 0.
+    /// Asserts that every node that has not been killed exits with 0.
     #[track_caller]
     pub fn ends_well(&mut self) {
         self.nodes.values_mut().for_each(Process::succeeds);
     }
 
-    /// The job ends well, with the reference's results.
+    /// Asserts that the job ends without error, and with the reference's results.
     #[track_caller]
     pub fn succeeds(&mut self) -> Run {
         self.ends_well();
@@ -375,7 +375,7 @@ impl Job {
         serde_json::from_slice(&read("run.json")).unwrap()
     }
 
-    /// The job succeeds, and its record shows that it lost these nodes.
+    /// Asserts that the job succeeds, and that its run.json reports the loss of these nodes.
     #[track_caller]
     pub fn survives_losing(&mut self, nodes: &[usize]) -> Run {
         let run = self.succeeds();
@@ -384,7 +384,7 @@ impl Job {
         run
     }
 
-    /// Every node that has not been killed ends with an error that says all of `words`, and nothing is published.
+    /// Asserts that each running node ends with an error that contains all of `words`, and that nothing is published.
     #[track_caller]
     pub fn fails_saying(&mut self, words: &[&str]) {
         self.nodes.values_mut().for_each(|node| node.fails_saying(words));

@@ -1,4 +1,5 @@
-//! What runs in the test's own process: it starts a [`Job`], strikes it, and checks what comes of it.
+//! The part of the harness that runs in the test's own process. It starts a [`Job`], injects faults, and checks
+//! results.
 
 mod client;
 mod job;
@@ -34,7 +35,7 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Makes a module of tests, one for each phase, of a function that takes a spot.
+/// Turns a function that takes a [`crate::rig::Spot`] into a module with one test for each phase.
 macro_rules! in_every_phase {
     ($scenario:ident) => {
         in_every_phase!($scenario: in_ingest INGEST, in_scatter SCATTER, in_count COUNT, in_link LINK, in_join JOIN,

@@ -16,7 +16,7 @@ pub fn thresh(command: &str) -> Command {
     thresh
 }
 
-/// It is killed when dropped, and what it said is shown if the test is failing.
+/// A child process. It is killed when this is dropped, and its output is shown if the test is failing.
 pub struct Process {
     child: Child,
     pub(super) log: PathBuf,
@@ -48,7 +48,7 @@ impl Process {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
-    /// Returns once it is dead.
+    /// Kills the process, and returns once it is dead.
     pub fn kill(&mut self) {
         self.child.kill().and_then(|()| self.child.wait()).unwrap();
     }
@@ -62,7 +62,7 @@ impl Process {
         assert_eq!(self.await_exit(), Some(0), "see {}", self.log.display());
     }
 
-    /// It ends with an error, not a panic, that says all of `words`.
+    /// Asserts that the process ends with an error, and not a panic, that contains all of `words`.
     #[track_caller]
     pub fn fails_saying(&mut self, words: &[&str]) {
         assert_eq!(self.await_exit(), Some(1), "see {}", self.log.display());

@@ -18,7 +18,7 @@ pub const BATCH_BYTES: u64 = 16 << 10;
 
 const RESULTS: [&str; 3] = ["contigs.fa", "graph.gfa", "spectrum.tsv"];
 
-/// What to make of the reads.
+/// The kind of assembly that a job is asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Assembly {
     /// Several rounds, with cleaning.
@@ -39,7 +39,7 @@ impl Assembly {
 pub struct Sample {
     texts: BTreeMap<&'static str, Vec<u8>>,
     answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
-    /// Those of [`STREAM`].
+    /// The batches into which a client packs [`STREAM`].
     pub batches: Vec<Batch>,
 }
 

@@ -1,4 +1,4 @@
-//! What can befall a node's folder.
+//! Inspects the state folders of nodes, and wipes, rolls back or corrupts them.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -39,7 +39,7 @@ impl Job {
         snapshot.0.iter().for_each(|(name, bytes)| fs::write(self.disk(node).join(name), bytes).unwrap());
     }
 
-    /// Kills every node at once, and takes back all that they had written of batches but not synced.
+    /// Kills every node at once, and truncates each file of batches to the size at which it was last synced.
     pub fn cut_power(&mut self) {
         self.kill(self.all());
         let synced = self.synced_sizes();

@@ -1,4 +1,5 @@
-//! What runs inside each node's process: the `thresh` command, on a platform that follows the test's [`Script`].
+//! The *rig* is the part of the harness that runs inside each node's process. It runs the `thresh` command with a
+//! network, a disk and a scheduler that inject the faults that the test's [`Script`] asks for.
 //!
 //! The script is a file that is read anew before every frame, disk call and step, so a change holds for all nodes from
 //! the moment that it is made. What the rig then does to a node, it appends to a log of [`Event`]s.
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use thresh_cluster::Platform;
 
 const VARIABLE: &str = "THRESH_RIG";
-/// How often something that is held up looks at the script.
+/// How often a thread that is being held up reads the script again.
 const POLL: Duration = Duration::from_millis(10);
 
 /// What a test tells the process of a node.
@@ -35,7 +36,7 @@ pub struct Rig {
 static RIG: LazyLock<Rig> = LazyLock::new(|| serde_json::from_str(&std::env::var(VARIABLE).unwrap()).unwrap());
 
 impl Rig {
-    /// Starts this very executable as a node, so that the one that users run needs no way to be made to fail.
+    /// Starts the test executable itself as a node, so that the executable that users run needs no fault injection.
     pub fn command(&self) -> Command {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["--exact", "rig::node", "--ignored", "--nocapture"]);

@@ -78,7 +78,7 @@ impl Route {
         }
     }
 
-    /// Ends once the sender has closed, and all that it sent and that news have got through.
+    /// Forwards frames until the sender closes the connection. A cut delays the closing just as it delays frames.
     async fn relay(self, mut reader: impl AsyncRead + Unpin, writer: impl AsyncWrite + Unpin, chance: fastrand::Rng) {
         let (sender, frames) = mpsc::channel(1);
         let read = async move {
@@ -103,7 +103,8 @@ impl Route {
             tokio::select! {
                 biased;
                 Some((number, frame)) = in_flight.next() => {
-                    // Delays reorder nothing where each frame waits for an answer, so each also comes again after the next.
+                    // If each frame waits for an answer, delays reorder nothing. So each frame is also delivered again
+                    // after the next one.
                     let is_echoed = number > latest && RIG.script().is_garbling;
                     let late = if is_echoed { echo.replace((number, Vec::clone(&frame))) } else { None };
                     for (number, frame) in [(number, frame)].into_iter().chain(late) {
@@ -112,14 +113,14 @@ impl Route {
                         }
                         latest = latest.max(number);
                         self.await_open().await;
-                        // The other direction passes on the news that the receiver has closed.
+                        // If the receiver has closed the connection, the relay of the other direction reports that.
                         drop(write_frame(&mut writer, &[&frame]).await);
                     }
                 }
                 Some(mut frame) = frames.recv(), if in_flight.len() < FRAMES_IN_FLIGHT => {
                     let script = RIG.script();
                     script.swaps.iter().for_each(|(right, wrong)| swap(&mut frame, right, wrong));
-                    // The greeting is part of the handshake.
+                    // The first frame is part of the handshake, and is left alone.
                     let delays = if sent > 0 && script.is_garbling { garble(&mut chance) } else { vec![None] };
                     in_flight.extend(delays.into_iter().map(|delay| fly(delay, (sent, frame.clone()))));
                     sent += 1;
@@ -136,7 +137,7 @@ fn swap(frame: &mut Vec<u8>, right: &[u8], wrong: &[u8]) {
     }
 }
 
-/// The delay of each copy of a frame.
+/// Decides whether a frame is doubled, and gives the delay of each copy.
 fn garble(chance: &mut fastrand::Rng) -> Vec<Option<Duration>> {
     let copies = 1 + usize::from(chance.u32(..ODDS) == 0);
     if copies > 1 {

@@ -1,6 +1,6 @@
-//! Says what is synced and renamed in an output folder.
+//! Records which files are synced and renamed in an output folder.
 //!
-//! Nodes reach that folder through the C library, whose functions a program may replace.
+//! It does so by replacing the C library's `fsync`, `fdatasync` and `rename`, which nodes call for that folder.
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_long};
 use std::fs;
@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Event, OutEvent, RIG, VARIABLE};
 
-/// The name of the folder, if this is a node and that is its OUT.
+/// Gives the name of the folder, if this process is a node and the folder is an output folder.
 fn watched(folder: &Path) -> Option<String> {
     let name = folder.file_name()?.to_str()?;
     (name.starts_with("out") && std::env::var_os(VARIABLE).is_some()).then(|| name.to_owned())
@@ -52,11 +52,11 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 /// As for the C function: both are strings that end in a zero.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
-    // SAFETY: the caller's promise.
+    // SAFETY: the caller guarantees that both pointers are to strings that end in a zero.
     let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(to) }.to_bytes()));
     if let Some((out, name)) = path.parent().and_then(watched).zip(path.file_name()) {
         RIG.record(Event::Out(out, OutEvent::Naming(name.display().to_string())));
     }
-    // SAFETY: the caller's promise.
+    // SAFETY: the caller guarantees that both pointers are to strings that end in a zero.
     unsafe { libc::renameat(libc::AT_FDCWD, from, libc::AT_FDCWD, to) }
 }

@@ -1,4 +1,4 @@
-//! What a test and its nodes tell each other.
+//! The faults that a test asks its nodes to inject, and the events that the nodes report back. Both pass through files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -12,13 +12,13 @@ use thresh_cluster::Phase;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spot {
     pub phase: Phase,
-    /// Units of work done in that phase or, where it has none, waits for other nodes.
+    /// The number of units of work done in that phase. In a phase that has none, waits for other nodes are counted.
     pub steps: u64,
-    /// In this round or a later one, from 0, among those that the process has seen.
+    /// The earliest round in which the spot counts. The rounds that the process has seen are numbered from 0.
     pub round: usize,
-    /// In this epoch or a later one.
+    /// The earliest epoch in which the spot counts.
     pub epoch: u64,
-    /// Just after a wait for other nodes, when the node no longer says that it is waiting.
+    /// Whether the spot is just after a wait for other nodes, when the node no longer says that it is waiting.
     pub is_after_wait: bool,
 }
 
@@ -68,10 +68,10 @@ pub enum DiskFault {
     ReadsFail,
 }
 
-/// All that is wrong at one time.
+/// All faults that are in force at one time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Script {
-    /// Nodes whose program stands still at a spot. All else in them runs on.
+    /// Nodes whose assembly stands still at a spot, while their heartbeats and servers go on.
     pub holds: BTreeMap<usize, Spot>,
     /// Nodes that take a second over each step.
     pub slow: BTreeSet<usize>,
@@ -81,7 +81,7 @@ pub struct Script {
     pub dying_silently: BTreeSet<usize>,
     /// Frames are doubled, delayed and reordered.
     pub is_garbling: bool,
-    /// Wherever a frame has the first bytes, the second arrive.
+    /// Wherever a frame contains the first bytes of a pair, they are replaced by the second.
     pub swaps: Vec<(Vec<u8>, Vec<u8>)>,
     pub disks: BTreeMap<usize, DiskFault>,
 }
@@ -90,9 +90,9 @@ pub struct Script {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     Entered(Spot),
-    /// With the epoch and round that the node is in.
+    /// The node is being held at this spot, whose epoch and round are those that the node is really in.
     Held(Spot),
-    /// A frame or a dial has met a cut.
+    /// A frame, or an attempt to connect, is being held up by a cut.
     Blocked {
         from: usize,
         to: usize,
@@ -105,7 +105,7 @@ pub enum Event {
         file: String,
         bytes: u64,
     },
-    /// In the output folder of this name.
+    /// Something has happened in the output folder of this name.
     Out(String, OutEvent),
 }
 
@@ -140,7 +140,8 @@ impl Board<'_> {
         log.write_all(format!("\n{}", serde_json::json!((node, event))).as_bytes()).unwrap();
     }
 
-    /// In order, each with its node. One that is still being written, or whose writer was killed, is left out.
+    /// Gives all events in order, each with its node. One that is still being written, or whose writer was killed, is
+    /// left out.
     pub fn events(&self) -> Vec<(usize, Event)> {
         let log = fs::read_to_string(self.0.join("events")).unwrap_or_default();
         log.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()

@@ -78,7 +78,7 @@ impl Scheduler for Stepper {
     }
 }
 
-/// The graph's phases are series of exchanges, with no units of work.
+/// The graph's phases report no units of work, so their steps are the waits for other nodes.
 fn is_all_waits(phase: Phase) -> bool {
     matches!(phase, Phase::LINK | Phase::JOIN | Phase::CLEAN)
 }
