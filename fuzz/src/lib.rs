@@ -108,6 +108,7 @@ pub fn configure(folder: &Path) -> Config {
     let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, None).unwrap());
     Config {
         spec: JobSpec {
+            job_name: None,
             options: Options { ks: vec![K], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false },
             peers: vec!["node:1".to_owned()],
             own_inputs: false,
@@ -122,9 +123,10 @@ pub fn configure(folder: &Path) -> Config {
         incarnation: 1,
         job_id: 1,
         location: Default::default(),
-        inputs: vec![Declared { name: path.display().to_string(), pairing: Default::default(), kind, batch_size }],
+        inputs: vec![Declared { name: path.display().to_string(), pairing: Default::default(), kind, batch_size, identities: Vec::new() }],
         out: folder.into(),
         force: false,
+        request: Default::default(),
         spill_dir: folder.into(),
         threads: 1,
         memory: 256 << 20,

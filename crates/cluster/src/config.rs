@@ -15,6 +15,8 @@ use crate::source::{Declared, hash_of};
 /// What all nodes of a job must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
+    /// The name that the user has given the job, to keep it apart from others at the same addresses.
+    pub job_name: Option<String>,
     /// What to assemble.
     pub options: Options,
     /// Every node's `host:port`. A node's number is its place in this list.
@@ -98,6 +100,8 @@ pub struct Config {
     pub out: PathBuf,
     /// Whether another job's results may be overwritten there.
     pub force: bool,
+    /// What the command has asked for. It is recorded with the results, for `thresh check`.
+    pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.
     pub spill_dir: PathBuf,
     /// The threads that it may keep busy.

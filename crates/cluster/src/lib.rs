@@ -12,15 +12,18 @@
 //! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
-//! | `config`, `source` | What a job is, and where its reads come from |
+//! | `config`, `source`, `duplicates` | What a job is, where its reads come from, and whether a file is named twice |
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod client;
 mod config;
 mod control;
+mod duplicates;
 mod epochs;
 mod job;
 mod node;
-pub mod out;
+mod out;
 mod platform;
 mod protocol;
 mod rpc;
@@ -29,10 +32,12 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, JobSpec, Location};
+pub use duplicates::FileIdentity;
 pub use node::Node;
-pub use out::{CONTIGS, GRAPH, MANIFEST};
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
 pub use protocol::job_state::{Command, JobState, Outcome};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
+pub use rpc::VERSION;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
 pub use thresh_assembly::{Phase, Workload, mebibytes};
+pub use thresh_files::out::{CONTIGS, GRAPH, MANIFEST};

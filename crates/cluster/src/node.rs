@@ -106,7 +106,6 @@ impl Node {
         let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
         let follower = Follower {
             store: context.store.clone(),
-            found: out::Found::look(&config),
             diary,
             config,
             council: council.clone(),
@@ -134,7 +133,7 @@ impl Node {
         let peers = &self.context.config.spec.peers;
         let outcome = self.follower.run(seeds(peers)).await;
         if matches!(outcome, Outcome::Published(_)) {
-            out::unmark(&self.context.config, self.context.job_update.borrow().job);
+            out::finish(&self.context.config, self.context.job_update.borrow().job);
         }
         on_end(&outcome);
         let is_voter = self.council.watch().borrow().voters.contains(&(self.context.config.node as u32));

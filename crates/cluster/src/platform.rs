@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use thresh_exchange::Scheduler;
+use thresh_files::NodeFiles;
 use thresh_transport::{Endpoint, Stream};
 
 use crate::protocol::messages::Phase;
@@ -95,15 +96,15 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?))
+        Ok(Arc::new(NodeFiles(&self.0).open(name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        NodeFiles(&self.0).rename(from, to)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        NodeFiles(&self.0).remove(name)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -117,7 +118,7 @@ impl File for fs::File {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        NodeFiles::truncate(self, size)
     }
 
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

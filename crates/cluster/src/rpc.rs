@@ -20,8 +20,8 @@ use tokio::time::{Instant, timeout};
 use crate::platform::Network;
 use crate::protocol::{Purpose, Request, Response};
 
-/// Nodes of different versions refuse each other.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The version number and a digest of the source code (see `build.rs`). Nodes that differ in it refuse each other.
+pub const VERSION: &str = env!("THRESH_VERSION");
 
 /// A batch that holds the longest chromosome still fits.
 const LARGEST_MESSAGE: usize = 1 << 30;

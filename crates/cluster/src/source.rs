@@ -11,6 +11,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use thresh_reads::{Input, InputError, Lane};
 
+use crate::duplicates::FileIdentity;
+
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
 
@@ -199,6 +201,8 @@ pub struct Declared {
     pub kind: SourceKind,
     /// The bytes of text in each of its batches.
     pub batch_size: u64,
+    /// Tells whether another input names one of its files too. It is empty for a stream.
+    pub identities: Vec<FileIdentity>,
 }
 
 impl Declared {

@@ -4,6 +4,8 @@
 //! base in the lowest bits. A k-mer can therefore be loaded straight from a packed sequence, but the numeric order of
 //! k-mers is not their alphabetical order.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod kmer;
 mod spectrum;
 

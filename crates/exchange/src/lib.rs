@@ -27,6 +27,8 @@
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `tree` routes a light one.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod frame;
 mod gauges;
 mod grid;

@@ -30,9 +30,14 @@ impl Drafts {
         Self { folder: folder.to_owned(), id, epoch, writer }
     }
 
+    /// The drafts of a result that one process makes in one attempt.
+    pub fn of_lone_writer(folder: &Path) -> Self {
+        Self::new(folder, fastrand::u64(..), 0, 0)
+    }
+
     /// Makes the private folder, without which this writer can neither remove an old result nor install a new one.
     /// It must be called before a later attempt can have begun, so that such an attempt finds the folder and deletes it.
-    pub fn prepare_swap(&self) -> io::Result<()> {
+    pub(crate) fn make_private_folder(&self) -> io::Result<()> {
         fs::create_dir(self.private_folder())
     }
 

@@ -118,6 +118,14 @@ fn serving_mark(id: u64) -> String {
 }
 
 impl Drafts {
+    /// Ends step 1 of the swap, given the files that this writer will publish. Where several attempts can overlap, it
+    /// must be called before a later one can have begun.
+    pub fn prepare_swap(&self, files: &[Entry]) -> io::Result<()> {
+        // The user may have put a file here while the job was running.
+        ensure_no_clash(&self.folder, files.iter().map(|entry| entry.name.as_str()))?;
+        self.make_private_folder()
+    }
+
     /// Step 2 of the swap. It first fences off earlier attempts and other jobs. A finished assembly is removed only
     /// under `force`. Files of this very assembly, from an earlier attempt, stay until they are replaced.
     pub fn remove_old_assembly(&self, force: bool) -> io::Result<()> {
@@ -139,8 +147,6 @@ impl Drafts {
 
     /// Steps 2 and 3 of the swap. `files` must end with the contigs or the manifest.
     pub fn publish(&self, files: &[Entry], request: Value, force: bool) -> io::Result<()> {
-        // The user may have put a file here while the job was running.
-        ensure_no_clash(&self.folder, files.iter().map(|entry| entry.name.as_str()))?;
         self.remove_old_assembly(force)?;
         self.install(RECEIPT, request, files)
     }
@@ -156,8 +162,8 @@ impl Drafts {
     }
 
     /// Renames drafts of parts into place. Until a manifest lists them, they are not yet a result.
-    pub fn install_parts<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
-        names.into_iter().try_for_each(|name| self.rename_into_place(name))?;
+    pub fn install_parts(&self, names: &[&str]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.rename_into_place(name))?;
         sync_folder(&self.folder)
     }
 

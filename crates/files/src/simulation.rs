@@ -28,7 +28,7 @@ impl SimulatedFiles {
         names.iter().try_for_each(|name| ensure_replaceable(folder, name))?;
         remove_drafts(folder, |[_, owner, _]| owner == id)?;
         let drafts = Drafts::new(folder, id, 0, fastrand::u64(..));
-        drafts.prepare_swap()?;
+        drafts.make_private_folder()?;
         Ok(Self { drafts, receipt, finished: Vec::new() })
     }
 

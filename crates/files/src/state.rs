@@ -21,7 +21,7 @@ const REMEDY: &str = "choose another --state-dir";
 const LARGEST_SHARED_FILE: u64 = 64 << 20;
 
 /// Says whose a folder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Mark {
     /// The build of thresh that wrote the files in it. No other build may read them.
     pub build: u64,
@@ -67,7 +67,7 @@ impl MarkedFolder {
 
     /// Replaces a small file in one step.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        destructive::rename(&write_draft(&self.0, content)?, &self.0.join(name))
+        destructive::rename(&write_draft(&self.0, content)?.0, &self.0.join(name))
     }
 
     /// Deletes the files whose names `is_ours` accepts, and then the mark and the folder. If the user has put other
@@ -94,6 +94,12 @@ impl MarkedFolder {
 pub struct NodeFiles<'a>(pub &'a Path);
 
 impl NodeFiles<'_> {
+    /// Opens a file for reading and writing. It is made if it is not there, and keeps its content if it is.
+    #[expect(clippy::suspicious_open_options, reason = "not truncating is the default, and is what is meant")]
+    pub fn open(&self, name: &str) -> io::Result<File> {
+        File::options().read(true).write(true).create(true).open(self.0.join(name))
+    }
+
     /// Replaces `to` in one step.
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         destructive::rename(&self.0.join(from), &self.0.join(to))
@@ -140,7 +146,7 @@ impl SharedFolder {
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
         self.ensure_replaceable(name)?;
         touch(&self.mark_of(name, content))?;
-        destructive::rename(&write_draft(&self.0, content)?, &self.0.join(name))
+        destructive::rename(&self.synced_draft(content)?, &self.0.join(name))
     }
 
     /// Writes a small file unless its name is taken. Of several nodes that try at once, the first succeeds.
@@ -149,7 +155,7 @@ impl SharedFolder {
             return Ok(());
         }
         touch(&self.mark_of(name, content))?;
-        let draft = write_draft(&self.0, content)?;
+        let draft = self.synced_draft(content)?;
         let linked = fs::hard_link(&draft, self.0.join(name));
         destructive::remove_file(&draft)?;
         linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
@@ -168,6 +174,11 @@ impl SharedFolder {
             destructive::remove_if_empty(&self.0);
         }
         Ok(())
+    }
+
+    /// The content is synced, because a file that a power cut had emptied would no longer match its mark.
+    fn synced_draft(&self, content: &[u8]) -> io::Result<PathBuf> {
+        write_draft(&self.0, content).and_then(|(path, file)| file.sync_data().map(|()| path))
     }
 
     fn is_ours(&self, name: &str) -> bool {
@@ -199,10 +210,8 @@ fn touch(path: &Path) -> io::Result<()> {
     File::options().append(true).create(true).open(path).map(drop)
 }
 
-/// The content is synced, because a file that a power cut had emptied would no longer match its mark.
-fn write_draft(folder: &Path, content: &[u8]) -> io::Result<PathBuf> {
+fn write_draft(folder: &Path, content: &[u8]) -> io::Result<(PathBuf, File)> {
     let path = folder.join(name::checked(crate::DRAFT_PREFIX, [0, 0, fastrand::u64(..)], "note"));
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-    file.write_all(content)?;
-    file.sync_data().map(|()| path)
+    file.write_all(content).map(|()| (path, file))
 }

@@ -16,6 +16,8 @@
 //! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
 //! node ever holds more than its share of the graph, and no result depends on the number of nodes or threads.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod checksum;
 mod clean;
 mod compact;

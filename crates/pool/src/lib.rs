@@ -19,6 +19,8 @@
 //! - No request waits for memory to be freed, so the pool cannot deadlock.
 //! - The spill file has no name. It vanishes with the process, and nothing has to be cleaned up after a crash.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod buckets;
 mod cache;
 mod cell;

@@ -16,6 +16,8 @@
 //! The remaining modules are there for speed and change no batch: `direct` bypasses the page cache, `gzip` inflates on
 //! several threads, and `fast_path` and `pack` parse with vector instructions.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod batch;
 mod builder;
 mod compression;

@@ -7,6 +7,8 @@
 //! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered, and its unitigs are written as the contigs.
 //! Writing does not depend on the graph: [`sort_contigs`] and [`fasta`] take any sequences.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod contigs;
 mod counts;
 mod gfa;

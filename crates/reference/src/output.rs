@@ -1,12 +1,12 @@
 //! The result of an assembly, and its files.
 
-use std::fs::{self, File};
-use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use thresh_dna::Spectrum;
+use thresh_files::{Drafts, out};
 use thresh_rules::format::spectrum_tsv;
+use thresh_rules::{NoContigs, Options};
 
 /// What every correct run on the same reads and options produces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,24 +39,27 @@ pub struct Round {
 }
 
 impl Assembly {
-    /// Writes the files into a folder. `contigs.fa` appears last, and whole or not at all.
-    pub fn write(&self, out_dir: &Path) -> Result<()> {
-        fs::create_dir_all(out_dir).with_context(|| format!("cannot create {}", out_dir.display()))?;
-        publish(&out_dir.join("spectrum.tsv"), spectrum_tsv(&self.spectrum).as_bytes())?;
-        if let Some(gfa) = &self.gfa {
-            publish(&out_dir.join("graph.gfa"), gfa)?;
-        }
-        publish(&out_dir.join("contigs.fa"), &self.contigs)
+    /// Fails with the likely reason if there is no contig.
+    pub fn ensure_contigs(&self, options: &Options) -> Result<()> {
+        let (Round { k, min_count, solid, .. }, last) = (self.rounds[0], self.rounds[self.rounds.len() - 1]);
+        let (reads, bases, kmers) = (self.reads, self.bases, self.spectrum.occurrences());
+        let figures = NoContigs { reads, bases, k, kmers, min_count, solid, last_k: last.k };
+        ensure!(!self.contigs.is_empty(), figures.explain(options));
+        Ok(())
     }
-}
 
-fn publish(path: &Path, bytes: &[u8]) -> Result<()> {
-    let partial = path.with_added_extension("partial");
-    let write = || {
-        let mut file = File::create(&partial)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(&partial, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    /// Writes the files into a folder, where a finished assembly is replaced only under `force`. `contigs.fa` appears
+    /// last, and whole or not at all.
+    pub fn write(&self, out_dir: &Path, force: bool) -> Result<()> {
+        let write = || {
+            out::ensure_writable(out_dir)?;
+            let drafts = Drafts::of_lone_writer(out_dir);
+            let mut files = vec![drafts.write(out::SPECTRUM, spectrum_tsv(&self.spectrum).as_bytes())?];
+            files.extend(self.gfa.as_ref().map(|gfa| drafts.write(out::GRAPH, gfa)).transpose()?);
+            files.push(drafts.write(out::CONTIGS, &self.contigs)?);
+            drafts.prepare_swap(&files)?;
+            drafts.publish(&files, "thresh reference".into(), force)
+        };
+        write().with_context(|| format!("cannot write in {}", out_dir.display()))
+    }
 }

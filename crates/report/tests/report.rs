@@ -77,8 +77,8 @@ fn report(run: &Run, spectrum: &Spectrum) -> (String, Value, Value) {
     let dir = TempDir::new().unwrap();
     let out = dir.path().join("sample<1>");
     fs::create_dir(&out).unwrap();
-    thresh_report::write(&out, run, spectrum).unwrap();
-    let read = |file| fs::read_to_string(out.join(file)).unwrap();
+    let files = thresh_report::render(&out, run, spectrum);
+    let read = |file| files.iter().find(|(name, _)| *name == file).unwrap().1.clone();
     let page = read("report.html");
     for broken in ["NaN", "inf", "http", "<script", "src=", "url(", "<1>"] {
         assert!(!page.contains(broken), "the page holds {broken}");

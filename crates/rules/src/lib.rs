@@ -49,8 +49,11 @@
 //! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
 //! never removed, however deep its neighbours are. That keeps the subgenomes of a polyploid apart.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod clean;
 pub mod format;
+mod no_contigs;
 mod rescue;
 mod series;
 mod thresholds;
@@ -59,6 +62,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
 pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
+pub use crate::no_contigs::NoContigs;
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
 

@@ -17,6 +17,8 @@
 //! # anyhow::Ok(())
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod command;
 mod genome;
 mod ordered;

@@ -26,6 +26,8 @@
 //! | Look up | `shard`, through its `seed_index` |
 //! | Used by all of these | `hash_table`, `instructions` and `prefetch` |
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod bins;
 mod count;
 mod cut;

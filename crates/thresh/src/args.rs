@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -69,7 +70,7 @@ pub struct Assembly {
     #[arg(long)]
     gfa: bool,
 
-    /// Overwrite a finished OUT, and discard the state of a job that had other inputs
+    /// Replace a finished assembly once the new one is complete, and discard the state of a job that had other inputs
     #[arg(long)]
     pub force: bool,
 }
@@ -100,6 +101,14 @@ pub struct Cluster {
     /// Keep the saved batches after success, so that a run with other options need not read the input
     #[arg(long)]
     pub keep_state: bool,
+
+    /// Take each pipe among READS from the saved batches, and do not read it again
+    #[arg(long)]
+    pub use_saved_pipes: bool,
+
+    /// A name for the job. Nodes and saved state of jobs with different names are never mixed
+    #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME")]
+    pub job_name: Option<String>,
 
     /// Every node's host:port, separated by commas, or @FILE with one on each line
     #[arg(long, value_name = "LIST", requires = "rank")]
@@ -200,6 +209,13 @@ impl Assembly {
         Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa })
     }
 
+    /// The reads as the command line names them, for comparing one command with another.
+    pub fn describe_reads(&self) -> Result<serde_json::Value> {
+        let paths: Vec<_> = self.paths()?.iter().map(|path| path.display().to_string()).collect();
+        let (mates, interleaved) = (self.first_mates.len(), self.interleaved.len());
+        Ok(serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "single": self.single }))
+    }
+
     /// Groups [`Self::paths`] into lanes of pairs and of single reads.
     pub fn lanes(&self) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
@@ -230,7 +246,8 @@ impl Assembly {
             [&self.first_mates, &self.second_mates, &self.interleaved, &self.reads, &listed].into_iter().flatten()
         {
             let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
-            let is_new = seen.insert(path.canonicalize().unwrap_or_else(|_| path.clone()));
+            // Links and mounts can give one file many paths. A file that is gone is known only by its path.
+            let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
             ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
             paths.push(path);
         }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Declared, FileFacts, Pairing, SourceKind};
+use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
 use thresh_reads::Lane;
 
 use crate::args::Job;
@@ -16,11 +16,35 @@ pub struct Pipe {
     pub batch_size: u64,
 }
 
-/// Gives the inputs, and the pipes that feed some of them. `earlier` is what was declared when this state folder was
-/// first used. A pipe's stream is named by its path followed by `reader`, since one path is another pipe on each host.
-pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+/// Gives the inputs, and the pipes that feed some of them.
+///
+/// `earlier` is what the job began with, if this command resumes it. A pipe's stream is named by its path followed by
+/// `reader`, since `/dev/stdin` is a different pipe on each host.
+pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+    // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
+    declare_all(job, earlier, reader, host, job.cluster.peers.is_some())
+}
+
+/// Gives the inputs as they are now, including those that are gone.
+pub fn declare_as_found(job: &Job) -> Result<Vec<Declared>> {
+    declare_all(job, &[], "", "", true).map(|(inputs, _)| inputs)
+}
+
+fn declare_all(
+    job: &Job,
+    earlier: &[Declared],
+    reader: &str,
+    host: &str,
+    may_be_absent: bool,
+) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream = |name| Declared { name, pairing: Pairing::Single, kind: SourceKind::Stream, batch_size };
+    let stream = |name| Declared {
+        name,
+        pairing: Pairing::Single,
+        kind: SourceKind::Stream,
+        batch_size,
+        identities: Vec::new(),
+    };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
@@ -37,15 +61,16 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str) -> Result<(Vec<Dec
             }
             Ok(_) => SourceKind::Stream,
             Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => SourceKind::Stream,
-            // Other nodes may have saved its batches, which the leader knows.
-            Err(_) if kind_of(&name).is_some() || job.cluster.peers.is_some() => SourceKind::AbsentFile,
+            Err(_) if kind_of(&name).is_some() || may_be_absent => SourceKind::AbsentFile,
             Err(error) => bail!("cannot read {name}: {error}; check the path"),
         };
         if kind == SourceKind::Stream {
             inputs.push(stream(pipe.stream.clone()));
             pipes.push(pipe);
         } else {
-            inputs.push(Declared { name, pairing: Pairing::Single, kind, batch_size });
+            let identities =
+                if matches!(kind, SourceKind::File(_)) { FileIdentity::of_all([&*name], host) } else { Vec::new() };
+            inputs.push(Declared { name, pairing: Pairing::Single, kind, batch_size, identities });
         }
     }
     Ok((inputs, pipes))
@@ -59,6 +84,16 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
 
 /// Whether a job begun with `earlier` can go on with `inputs`, with nothing read through again.
 pub fn are_same(earlier: &[Declared], inputs: &[Declared]) -> bool {
-    let is_same = |a: &Declared, b: &Declared| a == b || a.name == b.name && b.kind == SourceKind::AbsentFile;
-    earlier.len() == inputs.len() && inputs.iter().all(|input| earlier.iter().any(|old| is_same(old, input)))
+    // A file is still the same if another host sees it, or it has been restored under another inode.
+    let is_same = |old: &Declared, new: &Declared| {
+        *old == Declared { identities: old.identities.clone(), ..new.clone() }
+            || old.name == new.name && new.kind == SourceKind::AbsentFile
+    };
+    have_same_names(earlier, inputs)
+        && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && is_same(old, new)))
+}
+
+/// Whether both name the same files and streams, whatever those hold.
+pub fn have_same_names(earlier: &[Declared], inputs: &[Declared]) -> bool {
+    earlier.len() == inputs.len() && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name))
 }

@@ -16,33 +16,36 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Declared, Outcome, out};
+use thresh_cluster::{Client, Config, Outcome};
+use thresh_files::Mark;
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tracing::Level;
 
 use crate::args::Job;
-use crate::claim::Claim;
-use crate::client::{pipes, progress};
-use crate::inputs::Pipe;
-use crate::state::{LAUNCH, PEERS, StateDir};
-use crate::{Refit, inputs, machine, member, memory, output, setup};
+use crate::client::progress;
+use crate::lock::FolderLock;
+use crate::resume::{self, Attempt, FirstAttempt};
+use crate::state::{LAUNCH, PEERS, StateDir, read_json};
+use crate::{Refit, machine, memory, node, output, setup};
 
 const MOST_RESTARTS: usize = 3;
+/// How often the launcher looks whether the job is standing still.
 const SUPERVISION: Duration = Duration::from_millis(250);
 /// Dead nodes are restarted once the job has been paused or leaderless for this long.
 const STANDSTILL: Duration = Duration::from_secs(3);
-/// With its framing, a reason this long is written to the pipe in one piece.
+/// The reason for a failure is cut to this length, since a pipe keeps only short writes of different processes apart.
 const LONGEST_REASON: usize = 3000;
 
+/// The content of `launch.json`, from which each child configures itself.
 #[derive(Serialize, Deserialize)]
 struct Launch {
     config: Config,
     secret_file: PathBuf,
     launcher: u32,
-    /// What the job began with, and has saved batches of, whatever a later attempt has named.
-    first_inputs: Vec<Declared>,
+    mark: Mark,
+    first_attempt: FirstAttempt,
 }
 
 #[derive(clap::Args)]
@@ -53,18 +56,25 @@ pub struct ChildArgs {
     rank: usize,
 }
 
+/// Runs a whole job on this machine.
 pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
+    output::check_for_job(job)?;
+    let state = StateDir::of(job)?;
+    let _lock = FolderLock::exclusive(&[&job.assembly.out, state.path()])?;
+    let result = run_nodes(job, &state, log);
+    state.remove_if_unused();
+    thresh_files::out::remove_all_drafts(&job.assembly.out);
+    result
+}
+
+fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let nodes = job.cluster.nodes.map_or((machine::cores() / 4).clamp(3, 8), usize::from);
-    job.assembly.options()?;
-    output::check(&job.assembly, job.cluster.serve)?;
-    let state = setup::state_dir(job)?;
-    let _claim = Claim::alone(&[&job.assembly.out, &state.0])?;
-    let earlier = state.read_json::<Launch>(LAUNCH);
-    let (inputs, own_pipes) = admit(job, &state, earlier.as_ref(), nodes).inspect_err(|_| state.remove_if_unused())?;
-    let resumed = resume_or_discard(job, &state, earlier, &inputs, nodes)?;
-    let is_resuming = resumed.is_some();
-    let first_inputs = resumed.map_or_else(|| inputs.clone(), |resumed| resumed.first_inputs);
+    state.ensure_replaceable(&[PEERS, LAUNCH])?;
+    let secret_file = state.secret_file(job)?;
+    let mark = resume::identity(job, &[b"local", &setup::read_secret(&secret_file)?]);
+    let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
+    state.ensure_room(&attempt.inputs, nodes, nodes)?;
     if nodes == 1 {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
     }
@@ -73,70 +83,32 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     let ports: Vec<_> = (0..nodes).map(|_| PortReservation::new()).collect::<Result<_, _>>()?;
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
-    let secret_file = setup::secret_file(job, &state)?;
-    let config =
-        setup::configure(job, peers.clone(), inputs, &std::fs::read(&secret_file)?, setup::Share::among(nodes))?;
-    let client =
-        Arc::new(Client::new(Arc::new(Endpoint::new(&Secret::load(&secret_file)?)), &peers, config.pause_limit));
-    let own_pipes = pipes::Pipes::check(own_pipes, state.node(0), config.job_id, is_resuming)?;
-    output::prepare(&job.assembly, job.cluster.serve)?;
-    let was_finished = out::is_finished(&job.assembly.out);
+    let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, setup::Share::among(nodes))?;
+    let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
+    let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
     memory::prepare_children(&config);
-    state.write_json(LAUNCH, &Launch { config, secret_file, launcher: std::process::id(), first_inputs })?;
+
+    let (first_attempt, pipes) = attempt.begin(state)?;
+    let launch = Launch { config, secret_file, launcher: std::process::id(), mark, first_attempt };
+    state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     state.write(PEERS, &peers.join("\n"))?;
-
-    let (mut children, outcome) = Children::start(&state, peers, listeners, log)?;
-    let result = machine::runtime(2)?.block_on(own_pipes.feed_beside(&client, children.supervise(&client, outcome)));
-    children.kill();
-    if !job.cluster.keep_state && matches!(result, Ok(Outcome::Published(_) | Outcome::BadInput(_))) {
-        state.remove_nodes(0..nodes);
-        state.remove_if_unused();
-    }
+    let (mut children, outcome) = Children::start(state, peers, listeners, log)?;
+    let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);
-    output::sweep(&job.assembly.out);
-    let result = result.and_then(member::conclude);
-    if result.is_err() && !was_finished {
-        out::withdraw(&job.assembly.out);
+    if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
+        state.remove_job(mark);
     }
-    result
+    node::into_result(outcome)
 }
 
-/// Looks at the inputs, and makes sure that there is room to save them.
-fn admit(job: &Job, state: &StateDir, earlier: Option<&Launch>, nodes: usize) -> Result<(Vec<Declared>, Vec<Pipe>)> {
-    let (inputs, pipes) = inputs::declare(job, earlier.map_or(&[], |earlier| &earlier.config.inputs), "")?;
-    inputs::ensure_any(&inputs)?;
-    state.ensure_room(&inputs, nodes, nodes)?;
-    Ok((inputs, pipes))
-}
-
-/// Gives the earlier launch, if this one goes on with its job.
-fn resume_or_discard(
-    job: &Job,
-    state: &StateDir,
-    earlier: Option<Launch>,
-    inputs: &[Declared],
-    nodes: usize,
-) -> Result<Option<Launch>> {
-    let Some(earlier) = earlier else { return Ok(None) };
-    let before = earlier.config.spec.peers.len();
-    if job.assembly.force && (before != nodes || !inputs::are_same(&earlier.first_inputs, inputs)) {
-        state.remove_nodes(0..before);
-        return Ok(None);
-    }
-    ensure!(
-        before == nodes,
-        "the job in {} has {before} nodes; resume it with --nodes {before}, or start afresh with --force",
-        state.0.display()
-    );
-    Ok(Some(earlier))
-}
-
+/// Runs one of the nodes that [`run`] has started.
 pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let state = StateDir(args.state_dir.clone());
-    let Launch { config, secret_file, launcher, .. } =
-        state.read_json(LAUNCH).context("the launcher's notes are gone")?;
+    let Launch { config, secret_file, launcher, mark, first_attempt } =
+        read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
+    let state = StateDir::create(&args.state_dir)?;
+    first_attempt.create_folder(&state, args.rank, mark)?;
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let tell_launcher = |outcome: &Outcome| {
@@ -144,15 +116,15 @@ pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
         if let Outcome::Failed(reason) | Outcome::BadInput(reason) = &mut outcome {
             reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
         }
-        // The launcher reads only the first line of all.
+        // The launcher reads only the first line that any child writes, so a later write may fail.
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
     };
-    member::runtime_for(&config)?
-        .block_on(member::run(config, args.rank, &state, listener, endpoint, refit, tell_launcher))
+    node::runtime_for(&config)?
+        .block_on(node::run(config, args.rank, &state, listener, endpoint, refit, tell_launcher))
         .map(drop)
 }
 
-/// The nodes' processes, none of which outlives this.
+/// The nodes' processes. They are killed when this is dropped.
 struct Children {
     state: StateDir,
     peers: Vec<String>,
@@ -195,7 +167,7 @@ impl Children {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
-            .arg(&self.state.0);
+            .arg(self.state.path());
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
         started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
     }
@@ -232,16 +204,12 @@ impl Children {
         ensure!(are_any_left, "every node has died {} times; see the messages above", MOST_RESTARTS + 1);
         Ok(())
     }
-
-    fn kill(&mut self) {
-        // Some may be dead already.
-        self.processes.iter_mut().for_each(|(process, _)| drop(process.kill()));
-    }
 }
 
 impl Drop for Children {
     fn drop(&mut self) {
-        self.kill();
+        // Some may be dead already.
+        self.processes.iter_mut().for_each(|(process, _)| drop(process.kill()));
         self.processes.iter_mut().for_each(|(process, _)| drop(process.wait()));
     }
 }

@@ -2,31 +2,35 @@
 //!
 //! | Modules | What they are for |
 //! |---|---|
-//! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `member` |
+//! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `node` |
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
-//! | `state`, `output`, `claim` | The two folders of a job, and the locks on them |
-//! | `machine`, `allocation`, `memory`, `volume` | What there is to work with, and how much there is to do |
+//! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
+//! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
+//! | `machine`, `allocation`, `memory`, `input_size` | What there is to work with, and how much there is to do |
 //! | `log` | Messages on standard error |
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod allocation;
 mod args;
-mod claim;
 mod client;
+mod input_size;
 mod inputs;
 mod lanes;
 mod launch;
+mod lock;
 mod log;
 mod machine;
-mod member;
 mod memory;
+mod node;
 mod output;
 mod peers;
 mod plan;
+mod resume;
 mod setup;
 mod slurm;
 mod state;
-mod volume;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -75,6 +79,8 @@ enum Command {
     /// Assemble reads, on nodes started here or as one node of a job that spans hosts
     #[command(after_help = WAYS_TO_ASSEMBLE)]
     Assemble(args::Job),
+    /// Exit with 0 if OUT holds the result of `assemble` with the same arguments, whole and unchanged
+    Check(args::Job),
     /// Estimate the nodes, memory and disk that an assembly will need
     Plan(plan::Args),
     /// Assemble reads in one process, plainly: the definition of the right answer
@@ -124,6 +130,7 @@ fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
             _ => launch::run(&job, log),
         },
         Command::LaunchedNode(args) => launch::run_child(&args, refit),
+        Command::Check(job) => output::check_result(&job),
         Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
@@ -144,10 +151,11 @@ fn reference(args: &args::Reference) -> Result<()> {
     let (options, lanes) = (args.assembly.options()?, args.assembly.lanes()?);
     inputs::ensure_any(&lanes)?;
     lanes::log(&lanes);
-    output::check(&args.assembly, false)?;
-    let _claim = claim::Claim::alone(&[&args.assembly.out])?;
+    output::check_for_reference(&args.assembly)?;
+    let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let reads = thresh_reference::Reads::from_files(&lanes)?;
-    output::prepare(&args.assembly, false)?;
-    thresh_reference::assemble(&reads, &options).write(&args.assembly.out)
+    let assembly = thresh_reference::assemble(&reads, &options);
+    assembly.ensure_contigs(&options)?;
+    assembly.write(&args.assembly.out, args.assembly.force)
 }

@@ -1,42 +1,81 @@
-//! The output folder, before and after a job.
+//! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
-use std::fs;
-use std::path::Path;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use thresh_cluster::{Declared, SourceKind, VERSION};
+use thresh_files::out::{self, CONTIGS, GRAPH, MANIFEST, SPECTRUM};
 
-use anyhow::{Context, Result, ensure};
-use thresh_cluster::out::{DRAFT_PREFIX, MARK, is_finished, refusal, withdraw};
+use crate::allocation::variable;
+use crate::args::{Assembly, Job};
+use crate::inputs;
 
-use crate::args::Assembly;
+/// Makes sure that the results of `job` can and may be written. It changes nothing that is in OUT.
+pub fn check_for_job(job: &Job) -> Result<()> {
+    let parts = job.cluster.parts.then_some(MANIFEST);
+    check(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve)
+}
 
-/// Makes sure that no result of an earlier run could be taken for this one's. Call it once nothing else can be refused.
-pub fn prepare(assembly: &Assembly, serves: bool) -> Result<()> {
-    check(assembly, serves)?;
-    if is_of_another_run(&assembly.out, serves) {
-        withdraw(&assembly.out);
-    } else if !serves {
-        // A job that died between its mark and its contigs would come back, and take these for its own.
-        let _ = fs::remove_file(assembly.out.join(MARK));
+/// The same for `thresh reference`, which writes no reports.
+pub fn check_for_reference(assembly: &Assembly) -> Result<()> {
+    check(assembly, [], false)
+}
+
+fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str>, serves: bool) -> Result<()> {
+    let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
+    out::ensure_writable(folder)
+        .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
+    out::ensure_no_clash(folder, [CONTIGS, SPECTRUM].into_iter().chain(graph).chain(other_files))?;
+    // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
+    out::ensure_unfinished(folder, |id| assembly.force || serves && out::is_serving(folder, id))?;
+
+    let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
+    for input in assembly.paths()?.iter().filter_map(|path| path.canonicalize().ok()) {
+        let name = input.display();
+        ensure!(!replaced.contains(&input), "{name} is an input, and would be replaced; choose another OUT");
+    }
+    if graph.is_none() && out::is_foreign(folder, GRAPH)? {
+        tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
     Ok(())
 }
 
-/// A marked assembly may be that of the very job that `serves`, which its nodes find out as they join.
-fn is_of_another_run(out: &Path, serves: bool) -> bool {
-    is_finished(out) && !(serves && out.join(MARK).exists())
+/// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
+pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
+    let content = |input: &Declared| match input.kind {
+        SourceKind::File(facts) => json!(facts),
+        SourceKind::AbsentFile | SourceKind::Stream => Value::Null,
+    };
+    Ok(json!({
+        "version": VERSION,
+        "options": job.assembly.options()?,
+        "parts": job.cluster.parts,
+        "inputs": job.assembly.describe_reads()?,
+        "streams": job.cluster.stream,
+        "contents": inputs.iter().map(content).collect::<Vec<_>>(),
+        "job_name": job.cluster.job_name,
+        "slurm_job": variable::<u64>("SLURM_JOB_ID"),
+    }))
 }
 
-/// Makes sure that results can and may be written.
-pub fn check(assembly: &Assembly, serves: bool) -> Result<()> {
-    let out = &assembly.out;
-    ensure!(assembly.force || !is_of_another_run(out, serves), refusal(out));
-    let probe = out.join(format!("{DRAFT_PREFIX}probe-{}", fastrand::u64(..)));
-    let writable = fs::create_dir_all(out).and_then(|()| fs::write(&probe, "")).and_then(|()| fs::remove_file(&probe));
-    writable.with_context(|| format!("cannot write in {}; choose another OUT", out.display()))
-}
-
-/// Removes what nodes that were interrupted have left.
-pub fn sweep(out: &Path) {
-    let entries = fs::read_dir(out).into_iter().flatten().flatten();
-    let drafts = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX));
-    drafts.for_each(|draft| drop(fs::remove_file(draft.path())));
+/// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
+pub fn check_result(job: &Job) -> Result<()> {
+    let (found, place) = (out::request(&job.assembly.out)?, job.assembly.out.display());
+    let wanted = request(job, &inputs::declare_as_found(job)?)?;
+    for key in ["version", "options", "parts", "inputs", "streams", "job_name"] {
+        let (found, wanted) = (&found[key], &wanted[key]);
+        ensure!(found == wanted, "{place} is the result of another command: its `{key}` is {found}, not {wanted}");
+    }
+    // A pipe, a stream or a file that is gone cannot be compared. The job's name then has to vouch for it.
+    let is_named = ["job_name", "slurm_job"].iter().any(|key| !wanted[key].is_null() && found[key] == wanted[key]);
+    for (index, now) in wanted["contents"].as_array().into_iter().flatten().enumerate() {
+        match (&found["contents"][index], now) {
+            (Value::Null, _) | (_, Value::Null) if is_named => {}
+            (Value::Null, _) | (_, Value::Null) => bail!(
+                "cannot tell whether {place} is of these reads, since some came from a pipe or a stream, or are gone; \
+                 give both `assemble` and `check` a --job-name that no other job has"
+            ),
+            (then, now) => ensure!(then == now, "an input has changed since {place} was assembled"),
+        }
+    }
+    Ok(())
 }

@@ -12,7 +12,7 @@ use thresh_rules::Options;
 use thresh_table::Sample;
 
 use crate::args::{Assembly, MOST_NODES, parse_size};
-use crate::volume::Volume;
+use crate::input_size::InputSize;
 use crate::{inputs, machine};
 
 /// With fewer, the loss of one node pauses the job.
@@ -71,17 +71,17 @@ struct Plan {
 pub fn run(args: &Args) -> Result<()> {
     let paths = args.assembly.paths()?;
     inputs::ensure_any(&paths)?;
-    let volumes: Vec<_> = paths.par_iter().map(|path| Volume::of(path)).collect::<Result<_>>()?;
-    let plan = Plan::new(args, &volumes)?;
+    let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
+    let plan = Plan::new(args, &sizes)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
 
 impl Plan {
-    fn new(args: &Args, volumes: &[Volume]) -> Result<Self> {
-        let (bases, options) = (volumes.iter().map(Volume::bases).sum(), args.assembly.options()?);
+    fn new(args: &Args, sizes: &[InputSize]) -> Result<Self> {
+        let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
         let (threads, memory) = (args.threads.get(), args.memory.unwrap_or_else(machine::memory));
-        let share_spared = share_spared(volumes, &options);
+        let share_spared = share_spared(sizes, &options);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto).peers(0).len();
             let workload =
@@ -100,7 +100,7 @@ impl Plan {
             None => fewest(Workload::liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
         let (liked, least_memory_bytes) = (workload(nodes).liked(), workload(nodes).minimum());
-        let disk_bytes = most_saved(volumes, nodes) + workload(nodes).spilled(memory);
+        let disk_bytes = most_saved(sizes, nodes) + workload(nodes).spilled(memory);
         Ok(Self {
             bases,
             nodes,
@@ -126,9 +126,10 @@ impl Plan {
 }
 
 /// The batches of the node that has most. It keeps those that it reads, and its part of the others' second copies.
-fn most_saved(volumes: &[Volume], nodes: usize) -> u64 {
-    let total: u64 = volumes.iter().map(Volume::packed_bytes).sum();
-    let mut wholes: Vec<_> = volumes.iter().filter(|volume| !volume.is_divisible).map(Volume::packed_bytes).collect();
+fn most_saved(sizes: &[InputSize], nodes: usize) -> u64 {
+    let total: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
+    let mut wholes: Vec<_> =
+        sizes.iter().filter(|input_size| !input_size.is_divisible).map(InputSize::packed_bytes).collect();
     wholes.sort_unstable();
     let mut loads = vec![0; nodes];
     for bytes in wholes.into_iter().rev() {
@@ -139,13 +140,13 @@ fn most_saved(volumes: &[Volume], nodes: usize) -> u64 {
 }
 
 /// Satellites and adapters take next to no room in a bins, since senders combine their repeats.
-fn share_spared(volumes: &[Volume], options: &Options) -> f64 {
-    let kmers = |k| volumes.iter().map(|volume| volume.kmers(k)).sum();
+fn share_spared(sizes: &[InputSize], options: &Options) -> f64 {
+    let kmers = |k| sizes.iter().map(|input_size| input_size.kmers(k)).sum();
     let k = options.first_k(kmers);
     let mut halves = [(); 2].map(|()| Sample::new(k, kmers(k), MOST_NODES));
-    for volume in volumes.iter().step_by(volumes.len().div_ceil(SAMPLED_FILES)) {
+    for input_size in sizes.iter().step_by(sizes.len().div_ceil(SAMPLED_FILES)) {
         let mut spans = Vec::new();
-        let all = volume.sample().stretches(&mut spans);
+        let all = input_size.sample().stretches(&mut spans);
         let (earlier, later) = all.spans.split_at(all.spans.len() / 2);
         halves[0].add(Stretches { spans: earlier, ..all });
         halves[1].add(Stretches { spans: later, ..all });

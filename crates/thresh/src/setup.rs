@@ -1,31 +1,28 @@
 //! From the command line to a node's configuration.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Declared, JobSpec, Location};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
-use thresh_transport::Secret;
 
 use crate::args::{Job, Mechanism};
-use crate::state::{SECRET, STATE, StateDir};
-use crate::{machine, memory};
+use crate::{machine, memory, output};
 
 /// With fewer batches for each node, asking to help costs more than it can save.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
-pub fn state_dir(job: &Job) -> Result<StateDir> {
-    StateDir::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
+/// The name of this machine. Copies of a batch go to nodes that differ in it.
+pub fn host(job: &Job) -> String {
+    job.cluster.host.clone().unwrap_or_else(machine::host_name)
 }
 
-/// Makes the job's secret unless one is given or already there, and gives its path.
-pub fn secret_file(job: &Job, state: &StateDir) -> Result<PathBuf> {
-    let path = job.cluster.secret_file.clone().unwrap_or_else(|| state.0.join(SECRET));
-    Secret::load_or_create(&path)?;
-    Ok(std::path::absolute(path)?)
+/// The content of a secret file, without the white space that copying it to another host may have changed.
+pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
+    Ok(std::fs::read(path)?.trim_ascii().to_vec())
 }
 
 /// What one node has of its machine, unless the user says otherwise.
@@ -41,28 +38,20 @@ impl Share {
 }
 
 /// The configuration that all nodes on this machine have in common. Each fills in its own number, incarnation and
-/// folder. Nodes take each other for parts of one job if they have the same `identity`, which includes the secret.
-pub fn configure(
-    job: &Job,
-    peers: Vec<String>,
-    inputs: Vec<Declared>,
-    identity: &[u8],
-    share: Share,
-) -> Result<Config> {
+/// folder. A node ignores whatever it finds on disk or hears that has another `job_id`.
+pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, job_id: u64, share: Share) -> Result<Config> {
     let cluster = &job.cluster;
     ensure!(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
         "--send-buffer must be from 4K to 1G"
     );
     let mut config = Config {
-        job_id: xxhash_rust::xxh3::xxh3_64_with_seed(identity, peers.len() as u64),
+        job_id,
         spec: spec(job, peers)?,
         node: 0,
         incarnation: 0,
-        location: Location {
-            host: cluster.host.clone().unwrap_or_else(machine::host_name),
-            rack: cluster.rack.clone(),
-        },
+        location: Location { host: host(job), rack: cluster.rack.clone() },
+        request: output::request(job, &inputs)?,
         inputs,
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
@@ -91,6 +80,7 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         weigh: uses(Mechanism::Weighing),
     };
     Ok(JobSpec {
+        job_name: cluster.job_name.clone(),
         options: job.assembly.options()?,
         peers,
         own_inputs: cluster.peers.is_some(),

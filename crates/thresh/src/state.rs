@@ -1,15 +1,17 @@
-//! The state folder.
+//! The state folder, in which a job keeps what it needs to resume.
 //!
 //! ```text
 //! secret        the job's secret, unless it was given in another file
 //! peers         every node's address, for clients
 //! launch.json   what `assemble` gave the nodes that it started
 //! meeting-*/    where the tasks of `srun` find each other
-//! node-N/       one node's saved batches and council log, its `pid`, and notes on what it was started with
+//! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
+//! .thresh-*     marks, which say which of these thresh has made, and for which job
 //! ```
+//!
+//! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -18,71 +20,87 @@ use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_cluster::{Declared, SourceKind};
+use thresh_files::{Mark, MarkedFolder, SharedFolder};
+use thresh_transport::Secret;
 
-use crate::claim::Claim;
-use crate::volume::Volume;
+use crate::args::Job;
+use crate::input_size::InputSize;
+use crate::lock::FolderLock;
 
-/// Its name in OUT, where it is unless the user says otherwise.
+/// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
 pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 pub const LAUNCH: &str = "launch.json";
 
-const FIRST_INPUTS: &str = "inputs.json";
+const NODE_PREFIX: &str = "node-";
+const BATCHES: &str = "batches-";
+/// What the names of the files in a node's folder begin with. Any other file there is the user's, and is never deleted.
+const NODE_FILES: [&str; 9] =
+    [BATCHES, "checkpoint", "manifest", "council", "diary-", "pid", "inputs.json", "pipe-", "lineage.json"];
 
-/// Two copies of a file's batches are smaller than this many times the file, short of freakish compression.
+/// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
 
-/// A folder that only its owner can enter.
 #[derive(Clone)]
-pub struct StateDir(pub PathBuf);
+pub struct StateDir(SharedFolder);
 
 impl StateDir {
     pub fn create(path: &Path) -> Result<Self> {
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-        made.with_context(|| format!("cannot make {}; choose another --state-dir", path.display()))?;
-        Ok(Self(std::path::absolute(path)?))
+        let made = SharedFolder::create(path).map(Self);
+        made.with_context(|| format!("cannot make {}; choose another --state-dir", path.display()))
     }
 
-    pub fn node(&self, node: usize) -> PathBuf {
-        self.0.join(format!("node-{node}"))
+    /// The one that `--state-dir` names, or else the one in OUT.
+    pub fn of(job: &Job) -> Result<Self> {
+        Self::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
     }
 
-    /// Claims this and `out` for one node of a job, unless a running node has that one's folder.
-    pub fn claim_for(&self, node: usize, out: &Path) -> Result<Claim> {
-        let own = self.node(node);
-        if own.exists() {
-            Claim::alone(&[&own])?;
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn node(&self, node_id: usize) -> NodeDir {
+        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}"))))
+    }
+
+    /// The numbers of the nodes whose folders here are marked, and their marks.
+    pub fn marked_nodes(&self) -> Vec<(usize, Mark)> {
+        let entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        let ids = entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(NODE_PREFIX)?.parse().ok());
+        ids.filter_map(|id| Some((id, self.node(id).mark().ok()??))).collect()
+    }
+
+    /// Locks this folder and `out` for one node of a job. Fails if a running node has that node's folder.
+    pub fn lock_for(&self, node_id: usize, out: &Path) -> Result<FolderLock> {
+        let own = self.node(node_id);
+        if own.path().is_dir() {
+            FolderLock::exclusive(&[own.path()])?;
         }
-        Claim::shared(&[out, &self.0])
+        FolderLock::shared(&[out, self.path()])
     }
 
-    /// Replaces a file in one step, even if other nodes do so at once.
+    /// Gives the path of the job's secret, which is made if it is not there.
+    pub fn secret_file(&self, job: &Job) -> Result<PathBuf> {
+        let path = job.cluster.secret_file.clone().unwrap_or_else(|| self.path().join(SECRET));
+        if job.cluster.secret_file.is_none() {
+            self.0.write_once(SECRET, Secret::random_text()?.as_bytes()).with_context(|| cannot_write(&path))?;
+        }
+        Secret::load_or_create(&path)?;
+        Ok(std::path::absolute(path)?)
+    }
+
+    /// Fails if the user has a file of one of these names here.
+    pub fn ensure_replaceable(&self, names: &[&str]) -> Result<()> {
+        Ok(names.iter().try_for_each(|name| self.0.ensure_replaceable(name))?)
+    }
+
+    /// Replaces a file in one step, even if other nodes do so at the same time.
     pub fn write(&self, name: &str, content: &str) -> Result<()> {
-        let (draft, path) = (self.0.join(format!("{name}.{}", fastrand::u64(..))), self.0.join(name));
-        let written = fs::write(&draft, content).and_then(|()| fs::rename(&draft, &path));
-        written.with_context(|| format!("cannot write {}; make room, or choose another --state-dir", path.display()))
+        self.0.write(name, content.as_bytes()).with_context(|| cannot_write(&self.path().join(name)))
     }
 
-    pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        self.write(name, &serde_json::to_string(value)?)
-    }
-
-    pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        serde_json::from_slice(&fs::read(self.0.join(name)).ok()?).ok()
-    }
-
-    /// What a node named when this folder of its own was new.
-    pub fn first_inputs(&self) -> Option<Vec<Declared>> {
-        self.read_json(FIRST_INPUTS)
-    }
-
-    /// Only the first are kept, since the saved batches are of those, whatever a later attempt has named.
-    pub fn note_inputs(&self, inputs: &[Declared]) -> Result<()> {
-        if self.first_inputs().is_some() { Ok(()) } else { self.write_json(FIRST_INPUTS, &inputs) }
-    }
-
-    /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes`, cannot fit.
+    /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes` that share the inputs, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
         let files = inputs.iter().filter_map(|input| match input.kind {
             SourceKind::File(facts) => Some((input.files(), facts.size)),
@@ -90,57 +108,81 @@ impl StateDir {
         });
         let files: Vec<_> = files.collect();
         let share = |bytes: u64| bytes / nodes as u64 * here as u64;
-        let free = rustix::fs::statvfs(&self.0).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_nodes() {
+        let free = rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || !self.marked_nodes().is_empty() {
             return Ok(());
         }
         let paths: Vec<_> = files.into_iter().flat_map(|(lane, _)| lane.into_files()).collect();
         let packed =
-            paths.par_iter().map(|path| Ok(Volume::of(Path::new(path))?.packed_bytes())).sum::<Result<u64>>()?;
+            paths.par_iter().map(|path| Ok(InputSize::of(Path::new(path))?.packed_bytes())).sum::<Result<u64>>()?;
         let needed = share(packed * nodes.min(2) as u64);
         ensure!(
             needed <= free,
             "the saved reads need about {} in {}, but {} is free; make room, or choose another --state-dir",
             ByteSize(needed),
-            self.0.display(),
+            self.path().display(),
             ByteSize(free)
         );
         Ok(())
     }
 
-    /// Removes these nodes' folders, side by side because they are large.
-    pub fn remove_nodes(&self, nodes: std::ops::Range<usize>) {
-        nodes.into_par_iter().map(|node| self.node(node)).for_each(|folder| {
-            let files: Vec<_> = fs::read_dir(&folder).into_iter().flatten().flatten().collect();
-            files.par_iter().for_each(|file| drop(fs::remove_file(file.path())));
-            let _ = fs::remove_dir_all(folder);
+    /// Removes the folders of the job with this mark, except those of nodes that are still running.
+    pub fn remove_job(&self, mark: Mark) {
+        self.marked_nodes().into_par_iter().filter(|&(_, found)| found == mark).for_each(|(id, _)| {
+            let node = self.node(id);
+            if let Ok(_lock) = FolderLock::exclusive(&[node.path()]) {
+                node.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            }
         });
     }
 
-    /// Removes the folders of nodes that are not running, and then the rest if nothing else is left.
-    pub fn remove_idle_nodes(&self) {
-        for folder in self.node_folders() {
-            if let Ok(_claim) = Claim::alone(&[&folder]) {
-                let _ = fs::remove_dir_all(folder);
-            }
-        }
-        self.remove_if_unused();
-    }
-
-    fn node_folders(&self) -> impl Iterator<Item = PathBuf> {
-        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
-        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("node-")).map(|entry| entry.path())
-    }
-
-    fn has_nodes(&self) -> bool {
-        self.node_folders().next().is_some()
-    }
-
-    /// Once no node's folder is left, removes the rest. Files that are not ours stay, and so does their folder.
+    /// Once no node's folder is left, removes the other files that thresh has made here.
     pub fn remove_if_unused(&self) {
-        if !self.has_nodes() {
-            [SECRET, PEERS, LAUNCH].iter().for_each(|name| drop(fs::remove_file(self.0.join(name))));
-            let _ = fs::remove_dir(&self.0);
+        if self.marked_nodes().is_empty() {
+            // These are small, and the next job can use or replace them.
+            let _ = self.0.remove(&[SECRET, PEERS, LAUNCH]);
         }
     }
+}
+
+/// The folder of one node.
+#[derive(Clone)]
+pub struct NodeDir(MarkedFolder);
+
+impl NodeDir {
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    /// Gives `None` if the folder has not been made yet, and fails if the user has something else under its name.
+    pub fn mark(&self) -> Result<Option<Mark>> {
+        Ok(self.0.mark()?)
+    }
+
+    pub fn create(&self, mark: Mark) -> Result<()> {
+        self.0.create(mark).with_context(|| cannot_write(self.path()))
+    }
+
+    pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.0.write(name, &serde_json::to_vec(value)?).with_context(|| cannot_write(&self.path().join(name)))
+    }
+
+    pub fn has_saved_reads(&self) -> bool {
+        let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        entries.any(|entry| entry.file_name().to_string_lossy().starts_with(BATCHES))
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        let removed = self.0.remove(|name| NODE_FILES.iter().any(|prefix| name.starts_with(prefix)));
+        removed.with_context(|| format!("cannot remove {}", self.path().display()))
+    }
+}
+
+/// Gives `None` if the file is missing or damaged.
+pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
+    serde_json::from_slice(&fs::read(folder.join(name)).ok()?).ok()
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}; make room, or choose another --state-dir", path.display())
 }

@@ -4,6 +4,8 @@
 //! prove that they hold the secret; neither clocks nor host names play a part. A stream says nothing about *which*
 //! holder is at the other end. [`write_frame`] and [`read_frame`] carry messages over it.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod endpoint;
 mod frame;
 mod secret;

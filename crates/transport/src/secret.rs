@@ -48,6 +48,14 @@ impl Secret {
         }
     }
 
+    /// The content of a new secret file.
+    pub fn random_text() -> io::Result<String> {
+        let random: [u8; 32] = rand::generate(&SystemRandom::new())
+            .map_err(|_| io::Error::other("the operating system gave no random bytes"))?
+            .expose();
+        Ok(random.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n")
+    }
+
     pub(crate) fn seed(&self) -> &[u8; 32] {
         &self.seed
     }
@@ -81,13 +89,9 @@ fn read_material(path: &Path) -> io::Result<Vec<u8>> {
 /// Creates a secret file with random content. The file is written under a temporary name and gets its real name only if
 /// that is still free. So no process reads half a secret, and of several that race, the first wins.
 fn create(path: &Path) -> io::Result<()> {
-    let random: [u8; 32] = rand::generate(&SystemRandom::new())
-        .map_err(|_| io::Error::other("the operating system gave no random bytes"))?
-        .expose();
-    let text: String = random.iter().map(|byte| format!("{byte:02x}")).collect();
     let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut draft = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o600)).tempfile_in(folder)?;
-    writeln!(draft, "{text}")?;
+    draft.write_all(Secret::random_text()?.as_bytes())?;
     draft.as_file().sync_all()?;
     match draft.persist_noclobber(path) {
         Err(refusal) if refusal.error.kind() != ErrorKind::AlreadyExists => Err(refusal.error),

@@ -19,7 +19,6 @@ use super::leader::is_gone;
 use super::progress::Progress;
 use super::seat::CouncilFile;
 use crate::config::Config;
-use crate::out::Found;
 use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, LEAST_LINK_TIMEOUT, Report, State, heartbeat_interval};
 use crate::protocol::{Request, Response};
@@ -46,7 +45,6 @@ pub(crate) struct Follower {
     pub caller: Arc<RpcClient>,
     pub progress: Arc<Progress>,
     pub store: Arc<Store>,
-    pub found: Found,
     pub diary: Arc<Diary>,
     pub job_update: watch::Sender<JobUpdate>,
     /// Set by the first leader that answers.
@@ -130,9 +128,7 @@ impl Follower {
                         }
                         Ok(Response::Refused(reason)) => return Err(reason),
                         Ok(Response::Introduce(job)) => {
-                            if self.job.set(job).is_ok() {
-                                self.found.settle(&self.config, job)?;
-                            }
+                            self.job.get_or_init(|| job);
                             calls.push(call(node, true));
                             continue;
                         }

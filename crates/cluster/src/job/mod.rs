@@ -10,6 +10,7 @@ mod batch_writer;
 mod checkpoints;
 pub mod context;
 mod ingest;
+mod preflight;
 mod publish;
 mod reads;
 mod reconcile;
@@ -42,6 +43,7 @@ pub(crate) struct Cache {
 
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
+    preflight::check(context)?;
     let reads = ingest::ingest(context, &mut cache.unchanged)?;
     let (saved_reads, checkpoints) = (SavedReads::new(context, &reads), DiskCheckpoints::open(context)?);
     let stages = context_for_stages(context, &saved_reads, &checkpoints);

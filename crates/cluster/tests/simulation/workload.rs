@@ -48,6 +48,7 @@ impl Workload {
         let host_count = pick(&[1, 2, 3, nodes]).min(nodes);
         let hosts: Vec<usize> = (0..nodes).map(|node| node * host_count / nodes).collect();
         let spec = JobSpec {
+            job_name: None,
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),
             own_inputs: one_in(2),
@@ -114,6 +115,7 @@ impl Workload {
             memory: self.memory,
             send_budget: self.send_budget,
             force: false,
+            request: Default::default(),
             pause_limit: self.pause_limit,
         }
     }
@@ -148,7 +150,7 @@ impl Input {
         };
         let named_by = (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len()));
         Self {
-            declared: Declared { name, pairing: Pairing::Single, kind, batch_size },
+            declared: Declared { name, pairing: Pairing::Single, kind, batch_size, identities: Vec::new() },
             named_by,
             batches: batches.into_inner(),
         }

@@ -1,57 +1,80 @@
 //! Submits the pipes that were named among the reads.
 //!
-//! A pipe that has been saved to its end gets a receipt. When a job resumes, such a pipe need not be there. If it is,
-//! and brings anything, that must be what it brought before. That is settled before any node starts, since the job
-//! would not wait for it.
+//! A pipe that has been saved to its end gets a note with its checksum. When the job resumes, the pipe must bring the
+//! same reads again, because nothing else shows that this command means the same sample. That is settled before any
+//! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, IsTerminal};
-use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{BatchDigests, Client, Outcome};
+use thresh_cluster::{Client, Outcome, SourceChecksum};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::submit::{measure, submit_all};
 use crate::inputs::Pipe;
-use crate::state::StateDir;
+use crate::state::{NodeDir, read_json};
 
-#[derive(Default)]
+/// The pipes that this process reads.
 pub struct Pipes(Vec<Feeder>);
 
 struct Feeder {
     pipe: Pipe,
-    folder: PathBuf,
-    receipt: String,
+    /// The folder of a node of this process, which holds the note.
+    folder: NodeDir,
+    use_saved: bool,
+    /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
+    opened: Option<BufReader<File>>,
     is_resuming: bool,
+    /// Set once it is certain that the job's stream holds this pipe's reads.
+    is_confirmed: Arc<AtomicBool>,
 }
 
 impl Pipes {
-    /// Reads the pipes that have a receipt in `folder`, side by side because one program may be writing to all.
-    pub fn check(pipes: Vec<Pipe>, folder: PathBuf, job: u64, is_resuming: bool) -> Result<Self> {
-        let feeder = |pipe: Pipe| {
-            let receipt =
-                format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64_with_seed(pipe.stream.as_bytes(), job));
-            Feeder { pipe, folder: folder.clone(), receipt, is_resuming }
+    /// Opens nothing yet.
+    pub fn new(pipes: Vec<Pipe>, folder: NodeDir, use_saved: bool) -> Self {
+        let feeder = |pipe| {
+            let (folder, is_confirmed) = (folder.clone(), Arc::default());
+            Feeder { pipe, folder, use_saved, opened: None, is_resuming: false, is_confirmed }
         };
-        let feeders: Vec<_> = pipes.into_iter().map(feeder).collect();
-        std::thread::scope(|scope| {
-            let checks: Vec<_> = feeders.iter().map(|feeder| scope.spawn(|| feeder.check())).collect();
-            checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
-        })?;
-        Ok(Self(feeders))
+        Self(pipes.into_iter().map(feeder).collect())
     }
 
-    /// Gives the job's outcome, unless a pipe fails first.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether there are pipes to be read. A lone pipe is waited for, and does not count if it turns out empty. Waiting
+    /// for several could block a program that writes to one after the other.
+    pub fn bring_reads(&mut self) -> bool {
+        match &mut self.0[..] {
+            [] | [Feeder { use_saved: true, .. }, ..] => false,
+            [only] => only.has_reads(),
+            _ => true,
+        }
+    }
+
+    /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
+    /// writing to all, and fails if any brings other reads.
+    pub fn check_against_saved(&mut self) -> Result<()> {
+        std::thread::scope(|scope| {
+            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check())).collect();
+            checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
+        })
+    }
+
+    /// Gives the job's outcome, unless a pipe fails.
     pub async fn feed_beside(
         self,
         client: &Arc<Client>,
         job: impl Future<Output = Result<Outcome>>,
     ) -> Result<Outcome> {
+        let confirmations: Vec<_> = self.0.iter().map(|feeder| feeder.is_confirmed.clone()).collect();
         let mut tasks = JoinSet::new();
-        for feeder in self.0 {
+        for mut feeder in self.0 {
             let (client, runtime) = (client.clone(), Handle::current());
             tasks.spawn_blocking(move || {
                 let reminders = runtime.spawn(client.clone().keep_job_waiting());
@@ -61,53 +84,90 @@ impl Pipes {
             });
         }
         let mut job = std::pin::pin!(job);
-        loop {
+        let outcome = loop {
             tokio::select! {
                 biased;
-                outcome = &mut job => return outcome,
+                outcome = &mut job => break outcome?,
                 Some(fed) = tasks.join_next() => fed??,
             }
+        };
+        // If the note is lost with its folder, the job can finish from the saved stream without waiting for the pipe.
+        while matches!(outcome, Outcome::Published(_)) && !confirmations.iter().all(|it| it.load(Relaxed)) {
+            let Some(fed) = tasks.join_next().await else { break };
+            fed?.context("the contigs are those of the reads that were saved earlier")?;
         }
+        Ok(outcome)
     }
 }
 
 impl Feeder {
-    fn saved(&self) -> Option<BatchDigests> {
-        StateDir(self.folder.clone()).read_json(&self.receipt)
+    fn name(&self) -> String {
+        self.pipe.path.display().to_string()
     }
 
-    fn check(&self) -> Result<()> {
-        let (Some(saved), name) = (self.saved(), self.pipe.path.display().to_string()) else { return Ok(()) };
-        tracing::info!("{name} is saved already; waiting for it to bring the same reads, or to be closed");
-        let Some(mut reads) = File::open(&self.pipe.path).ok().filter(|it| !it.is_terminal()).map(BufReader::new)
-        else {
-            return Ok(());
-        };
-        ensure!(
-            reads.fill_buf()?.is_empty() || measure(self.pipe.batch_size, &name, reads, |_, _| Ok(()))? == saved,
-            "{name} brings other reads than when this job began; remove its state folder to start afresh"
-        );
+    fn note(&self) -> String {
+        format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(self.pipe.stream.as_bytes()))
+    }
+
+    fn saved(&self) -> Option<SourceChecksum> {
+        read_json(self.folder.path(), &self.note())
+    }
+
+    fn open(&mut self) -> Result<BufReader<File>> {
+        let reads = self.opened.take().map_or_else(|| File::open(&self.pipe.path).map(BufReader::new), Ok);
+        reads.with_context(|| format!("cannot read {}", self.name()))
+    }
+
+    /// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.
+    fn has_reads(&mut self) -> bool {
+        self.opened = self.open().ok();
+        let pipe = self.opened.as_mut().filter(|reads| !reads.get_ref().is_terminal());
+        pipe.is_some_and(|reads| reads.fill_buf().is_ok_and(|start| !start.is_empty()))
+    }
+
+    fn check(&mut self) -> Result<()> {
+        self.is_resuming = true;
+        self.saved().map_or(Ok(()), |saved| self.confirm(saved))
+    }
+
+    /// Makes sure that the pipe brings the reads that have been saved from it.
+    fn confirm(&mut self, saved: SourceChecksum) -> Result<()> {
+        let (name, batch_size) = (self.name(), self.pipe.batch_size);
+        if !self.use_saved {
+            tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
+            let checksum = |reads: Box<dyn BufRead + Send>| measure(batch_size, &name, reads, |_, _| Ok(()));
+            if self.has_reads() {
+                ensure!(
+                    checksum(Box::new(self.open()?))? == saved,
+                    "{name} brings other reads than when this job began; remove its state folder to start afresh"
+                );
+            } else {
+                ensure!(
+                    checksum(Box::new(std::io::empty()))? == saved,
+                    "{name} brings no reads, but the state folder holds reads that it brought before; supply those \
+                     again, or add --use-saved-pipes to assemble them as they were saved"
+                );
+            }
+        }
+        self.is_confirmed.store(true, Relaxed);
         Ok(())
     }
 
-    fn feed(&self, runtime: &Handle, client: &Client) -> Result<()> {
-        let (stream, name) =
-            (runtime.block_on(client.stream(&self.pipe.stream))?, self.pipe.path.display().to_string());
-        if let Some(saved) = self.saved() {
-            return Ok(runtime.block_on(stream.close(&saved))?);
+    fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
+        let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
+        if let Some(saved) = self.saved().filter(|_| self.is_resuming) {
+            return Ok(runtime.block_on(stream.close(saved))?);
         }
-        let mut reads = File::open(&self.pipe.path).map(BufReader::new);
-        let is_empty = reads.as_mut().map_or(true, |reads| reads.fill_buf().is_ok_and(<[u8]>::is_empty));
-        if is_empty && stream.source().closed.is_some() {
-            return Ok(());
+        if let Some(closed) = stream.source().closed {
+            return self.confirm(closed);
         }
         ensure!(
-            !self.is_resuming || !is_empty,
+            !self.is_resuming || self.has_reads(),
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
-        let reads = reads.with_context(|| format!("cannot read {name}"))?;
-        let digests = submit_all(runtime, &stream, &name, reads, |_, _| Ok(()))?;
-        StateDir::create(&self.folder)?.write_json(&self.receipt, &digests)?;
-        Ok(runtime.block_on(stream.close(&digests))?)
+        let checksum = submit_all(runtime, &stream, &name, self.open()?, |_, _| Ok(()))?;
+        self.folder.write_json(&self.note(), &checksum)?;
+        self.is_confirmed.store(true, Relaxed);
+        Ok(runtime.block_on(stream.close(checksum))?)
     }
 }

@@ -14,10 +14,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use thresh_files::{Mark, MarkedFolder};
 
 use super::Step;
 use crate::args::NOWHERE;
-use crate::state::StateDir;
+use crate::state::{StateDir, read_json};
 
 const FOLDER_PREFIX: &str = "meeting-";
 const ROSTER: &str = "roster";
@@ -44,29 +45,31 @@ pub struct Roster {
 
 pub struct Meeting {
     shared: StateDir,
-    folder: StateDir,
+    folder: MarkedFolder,
     task: usize,
     tasks: usize,
     limit: Duration,
 }
 
 impl Meeting {
-    pub fn new(shared: &StateDir, step: &Step, limit_seconds: u64) -> Result<Self> {
+    pub fn new(shared: &StateDir, mark: Mark, step: &Step, limit_seconds: u64) -> Result<Self> {
         let name = format!("{FOLDER_PREFIX}{}.{}.{}", step.job, step.restarts, step.number);
-        let (folder, limit) = (StateDir::create(&shared.0.join(name))?, Duration::from_secs(limit_seconds));
+        let (folder, limit) = (MarkedFolder::at(shared.path().join(name)), Duration::from_secs(limit_seconds));
+        folder.create(mark).with_context(|| format!("cannot make {}", folder.path().display()))?;
         Ok(Self { shared: shared.clone(), folder, task: step.task, tasks: step.tasks, limit })
     }
 
     /// Waits for the roster. Gives `None` if it was drawn up without this task.
     pub fn attend(&self, card: &Card) -> Result<Option<Roster>> {
-        let place = self.folder.0.display();
-        let left = fs::write(self.folder.0.join(card.file_name(self.task)), "");
+        let place = self.folder.path().display();
+        let left = self.folder.write(&card.file_name(self.task), b"");
         left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == ROSTER) {
-                let roster: Roster = self.folder.read_json(ROSTER).with_context(|| format!("cannot read {place}"))?;
+                let roster: Roster =
+                    read_json(self.folder.path(), ROSTER).with_context(|| format!("cannot read {place}"))?;
                 return Ok((roster.peers.get(self.task) == Some(&card.address)).then_some(roster));
             }
             let cards: BTreeMap<_, _> = names.iter().filter_map(|name| Card::from_file_name(name)).collect();
@@ -89,12 +92,12 @@ impl Meeting {
     }
 
     fn list(&self) -> std::io::Result<Vec<String>> {
-        fs::read_dir(&self.folder.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(self.folder.path())?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn propose(&self, roster: &Roster) -> Result<()> {
-        let (draft, folder) = (format!("proposal-{}", self.task), &self.folder.0);
-        self.folder.write_json(&draft, roster)?;
+        let (draft, folder) = (format!("proposal-{}", self.task), self.folder.path());
+        self.folder.write(&draft, &serde_json::to_vec(roster)?)?;
         match fs::hard_link(folder.join(draft), folder.join(ROSTER)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
             linked => linked.with_context(|| format!("cannot make a hard link in {}", folder.display()))?,
@@ -108,9 +111,9 @@ impl Meeting {
 
     /// Removes what is left of this meeting and of earlier ones. Other tasks do the same at the same time.
     pub fn clear(self) {
-        let entries = fs::read_dir(&self.shared.0).into_iter().flatten().flatten();
+        let entries = fs::read_dir(self.shared.path()).into_iter().flatten().flatten();
         let meetings = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
-        meetings.for_each(|meeting| drop(fs::remove_dir_all(meeting.path())));
+        meetings.for_each(|meeting| drop(MarkedFolder::at(meeting.path()).remove(|_| true)));
     }
 }
 

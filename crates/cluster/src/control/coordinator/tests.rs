@@ -13,6 +13,7 @@ const NODES: usize = 4;
 
 fn config() -> Config {
     let spec = JobSpec {
+        job_name: None,
         options: Options { ks: vec![31], min_count: None, unitigs: true, min_contig_len: 1, gfa: false },
         peers: (0..NODES).map(|node| format!("host:{node}")).collect(),
         own_inputs: true,
@@ -36,6 +37,7 @@ fn config() -> Config {
         memory: 0,
         send_budget: 0,
         force: false,
+        request: Default::default(),
         pause_limit: Duration::from_secs(100),
     }
 }

@@ -11,10 +11,10 @@ use std::time::SystemTime;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
+use thresh_files::out::{CONTIGS, MANIFEST};
 
 use super::manifest::Manifest;
 use crate::job::context::EpochContext;
-use crate::out::{CONTIGS, MANIFEST};
 
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]

@@ -1,101 +1,111 @@
-//! The names in the output folder, and the order in which files take them.
+//! Moves the team's finished drafts into place, in the order that [`thresh_files::out`] requires.
 
-use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
 
 use thresh_dna::Spectrum;
-use thresh_exchange::Interrupted;
-use thresh_report::write_synced;
+use thresh_exchange::{Interrupted, Result};
+use thresh_files::out::{CONTIGS, GRAPH, MANIFEST, SPECTRUM};
+use thresh_files::{Drafts, Entry};
+use thresh_report::Run;
 use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
 use crate::job::context::EpochContext;
-use crate::out::{self, CONTIGS, DRAFT_PREFIX, GRAPH, MANIFEST, MARK};
+use crate::out;
 use crate::protocol::job_state::Outcome;
 
-pub(super) const PART_PREFIX: &str = "part-";
-const SPECTRUM: &str = "spectrum.tsv";
-
-/// The name of the part that holds the text of `rank`. Copy 0 is on that member, and copy 1 on its partner.
-pub(super) fn part_name(context: &EpochContext, file: &str, rank: usize, copy: usize) -> String {
-    format!("{}{rank:04}{}-{file}", epoch_prefix(context, PART_PREFIX), ["", "-copy"][copy])
+/// This member's drafts. They are named for its process, because nodes of one host may or may not share a folder.
+pub(super) fn drafts(context: &EpochContext) -> Drafts {
+    let (config, job) = (context.config(), context.node.job_update.borrow().job);
+    Drafts::new(&config.out, out::assembly_id(config, job), context.view.epoch, config.incarnation)
 }
 
-/// Drafts the small files.
-pub(super) fn draft_summaries(context: &EpochContext, spectrum: &Spectrum, manifest: &Manifest) -> io::Result<()> {
-    write_synced(&draft(context, SPECTRUM), spectrum_tsv(spectrum))?;
-    if context.config().spec.parts {
-        write_synced(&draft(context, MANIFEST), serde_json::to_vec_pretty(manifest)?)?;
+/// Replaces whatever assembly OUT holds. The whole team must call this, once the contigs and the graph are synced.
+pub(super) fn put_in_place(
+    context: &EpochContext,
+    drafts: &Drafts,
+    manifest: &Manifest,
+    run: &Run,
+    spectrum: &Spectrum,
+) -> Result<()> {
+    let (team, config) = (&*context.team, context.config());
+    let (out, host, is_first) = (&config.out, &config.location.host, team.rank() == 0);
+    let is_first_on_host = context.locations.iter().position(|other| other.host == *host) == Some(team.rank());
+    // Under --parts every host gets a manifest. Under --peers every node may have an OUT of its own, where an older
+    // assembly must not stay to be taken for this one.
+    let publishes = is_first || config.spec.parts && is_first_on_host;
+    let swaps = publishes || config.spec.own_inputs && config.force;
+    let fail = |error: io::Error| cannot_write(context, error);
+    let step = |takes_part: bool, action: &dyn Fn() -> io::Result<()>| {
+        if takes_part {
+            action().map_err(fail)?;
+        }
+        context.barrier()
+    };
+    let files = if publishes { draft_small_files(context, drafts, manifest, run, spectrum) } else { Ok(Vec::new()) };
+    let files = files.map_err(fail)?;
+    let publish = || {
+        if config.spec.serve {
+            drafts.begin_serving()?;
+        }
+        drafts.publish(&files, config.request.clone(), config.force)
+    };
+
+    // After this barrier all that the members need exists, so a later epoch is sure to find it and fence them off.
+    step(swaps, &|| drafts.prepare_swap(&files))?;
+    if config.spec.own_inputs || config.spec.parts {
+        step(swaps, &|| drafts.remove_old_assembly(config.force))?;
     }
-    if context.config().spec.serve {
-        let job = context.node.job_update.borrow().job;
-        write_synced(&draft(context, MARK), out::mark(context.config(), job))?;
+    if config.spec.parts {
+        let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
+        let own: Vec<_> = copies.filter(|copy| copy.holder == team.rank()).map(|copy| copy.file.as_str()).collect();
+        step(true, &|| drafts.install_parts(&own))?;
     }
-    Ok(())
-}
-
-/// Gives this member's parts the names by which a manifest may know them.
-pub(super) fn name_parts(context: &EpochContext, manifest: &Manifest) -> io::Result<()> {
-    let out = &context.config().out;
-    let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
-    for copy in copies.filter(|copy| copy.holder == context.team.rank()) {
-        fs::rename(draft(context, &copy.file), out.join(&copy.file))?;
-    }
-    File::open(out)?.sync_all()
-}
-
-pub(super) fn draft(context: &EpochContext, name: &str) -> PathBuf {
-    draft_by(context, context.config().incarnation, name)
-}
-
-/// A draft is named for the process that makes it. Hosts may share a folder, and nodes of one host may not: what an
-/// earlier job has left in one must never be taken for the draft of rank 0.
-pub(super) fn draft_by(context: &EpochContext, incarnation: u64, name: &str) -> PathBuf {
-    context.config().out.join(format!("{}{incarnation:x}-{name}", epoch_prefix(context, DRAFT_PREFIX)))
-}
-
-/// Renames this epoch's drafts into place. Those of earlier epochs go first, so that a stale member that wakes up here
-/// cannot put a manifest of parts that are gone over the right one.
-pub(super) fn reveal(context: &EpochContext) -> io::Result<()> {
-    let (spec, out) = (&context.config().spec, &context.config().out);
-    let folder = File::open(out)?;
-    clear_earlier(context, DRAFT_PREFIX)?;
-    fs::rename(draft(context, SPECTRUM), out.join(SPECTRUM))?;
-    if spec.options.gfa && !spec.parts {
-        fs::rename(draft(context, GRAPH), out.join(GRAPH))?;
-    }
-    if spec.serve {
-        fs::rename(draft(context, MARK), out.join(MARK))?;
-    }
-    folder.sync_all()?;
-    let last = if spec.parts { MANIFEST } else { CONTIGS };
-    fs::rename(draft(context, last), out.join(last))?;
-    folder.sync_all()
-}
-
-/// Removes the drafts or the parts that earlier epochs have left.
-pub(super) fn clear_earlier(context: &EpochContext, kind: &str) -> io::Result<()> {
-    let out = &context.config().out;
-    for name in fs::read_dir(out)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok()) {
-        let epoch = name.strip_prefix(kind).and_then(|rest| rest.split_once('-')?.0.parse::<u64>().ok());
-        if epoch.is_some_and(|epoch| epoch < context.view.epoch) {
-            // Another host that shares the folder may have been quicker.
-            let _ = fs::remove_file(out.join(name));
+    step(is_first, &|| {
+        publish()?;
+        tracing::info!("wrote {} contigs of {} bases in {} on {host}", run.contigs, run.contig_bases, out.display());
+        Ok(())
+    })?;
+    if config.spec.parts {
+        // Other hosts go second. If they share the folder, they then add to the receipt that lists the reports.
+        step(publishes && !is_first, &publish)?;
+        // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
+        if publishes && context.view.absent.is_empty() {
+            drafts.remove_earlier_parts().map_err(fail)?;
         }
     }
     Ok(())
 }
 
-fn epoch_prefix(context: &EpochContext, kind: &str) -> String {
-    format!("{kind}{}-", context.view.epoch)
+/// Drafts the spectrum, the reports and the manifest. Gives all files that this member publishes, in their order.
+fn draft_small_files(
+    context: &EpochContext,
+    drafts: &Drafts,
+    manifest: &Manifest,
+    run: &Run,
+    spectrum: &Spectrum,
+) -> io::Result<Vec<Entry>> {
+    let mut files = vec![drafts.write(SPECTRUM, spectrum_tsv(spectrum).as_bytes())?];
+    if context.team.rank() == 0 {
+        for (name, text) in thresh_report::render(&context.config().out, run, spectrum) {
+            files.push(drafts.write(name, text.as_bytes())?);
+        }
+    }
+    if context.config().spec.parts {
+        files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
+    } else {
+        for (name, document) in [GRAPH, CONTIGS].iter().filter_map(|name| manifest.get_key_value(name)) {
+            files.push(drafts.entry(name, document.crc32)?);
+        }
+    }
+    Ok(files)
 }
 
-/// Every member would meet the same trouble with a shared folder, so it ends the job, which can then be resumed.
-/// A stale member, whose draft a later epoch has cleared away, is not listened to.
+/// Ends the job, which can then be resumed. Leaving this node out would not help, since every member would meet the
+/// same trouble with a shared folder. The leader ignores the complaint of a member that a later epoch has fenced off.
 pub(super) fn cannot_write(context: &EpochContext, error: impl std::fmt::Display) -> Interrupted {
     let (out, host) = (context.config().out.display(), &context.config().location.host);
     context.fail(Outcome::Failed(format!(
-        "cannot write in {out} on {host}: {error}; make room or mend it, and run the same command again"
+        "cannot write in {out} on {host}: {error}; once that is put right, run the same command again"
     )))
 }

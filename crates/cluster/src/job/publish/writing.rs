@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
 use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
+use thresh_files::Drafts;
 use tokio::time::timeout;
 
 use super::checksum::{self, combined};
-use super::folder::{self, cannot_write};
+use super::folder::cannot_write;
 use super::manifest::{Copy, Document, Part};
 use crate::job::context::EpochContext;
 
@@ -61,9 +62,12 @@ struct Written {
 }
 
 /// The whole team must call this.
-pub(super) fn write(context: &EpochContext, text: &Text) -> Result<Document> {
-    let Written { crc32, to_read, copies } =
-        if context.config().spec.parts { write_parts(context, text)? } else { write_whole(context, text)? };
+pub(super) fn write(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Document> {
+    let Written { crc32, to_read, copies } = if context.config().spec.parts {
+        write_parts(context, drafts, text)?
+    } else {
+        write_whole(context, drafts, text)?
+    };
     let ranges = context.team.all_gather((crc32, text.sizes.iter().sum::<u64>()))?;
     for (rank, file, start) in to_read {
         let (crc32, bytes) = ranges[rank];
@@ -78,14 +82,14 @@ pub(super) fn write(context: &EpochContext, text: &Text) -> Result<Document> {
 
 /// Into one draft, which rank 0 makes. What other hosts send is not read back: one host would have to read the whole
 /// output, which may be larger than its cache.
-fn write_whole(context: &EpochContext, text: &Text) -> Result<Written> {
+fn write_whole(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
     let (team, config) = (&*context.team, context.config());
-    let made = (team.rank() == 0).then(|| create(context, text.name)).transpose()?;
+    let made = (team.rank() == 0).then(|| create(context, drafts, text.name)).transpose()?;
     let own = (text.sizes.iter().sum::<u64>(), config.incarnation);
     let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
 
     let shares_host = context.locations[0].host == config.location.host;
-    let path = folder::draft_by(context, incarnations[0], text.name);
+    let path = drafts.path_by(incarnations[0], text.name);
     let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
@@ -107,16 +111,16 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
 }
 
 /// Into a part on each member, and a copy on its partner.
-fn write_parts(context: &EpochContext, text: &Text) -> Result<Written> {
+fn write_parts(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
     let team = &*context.team;
     let partner = context.replicator.partners.first().copied();
     let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
     let (mut files, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
     for (rank, holders) in team.all_gather(own_holders.clone())?.into_iter().enumerate() {
         for (copy, holder) in holders.into_iter().enumerate() {
-            let file = folder::part_name(context, text.name, rank, copy);
+            let file = drafts.part_name(rank, &[["", "copy-"][copy], text.name].concat());
             if holder == team.rank() {
-                files.insert(rank, create(context, &file)?);
+                files.insert(rank, create(context, drafts, &file)?);
             }
             copies[rank].push(Copy { holder, host: context.locations[holder].host.clone(), file });
         }
@@ -128,9 +132,8 @@ fn write_parts(context: &EpochContext, text: &Text) -> Result<Written> {
     Ok(Written { crc32, to_read, copies })
 }
 
-fn create(context: &EpochContext, name: &str) -> Result<Arc<File>> {
-    let made = File::options().read(true).write(true).create(true).truncate(true).open(folder::draft(context, name));
-    made.map(Arc::new).map_err(|error| cannot_write(context, error))
+fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<File>> {
+    drafts.create(name).map(Arc::new).map_err(|error| cannot_write(context, error))
 }
 
 /// A member's own trouble is with the output folder here, and not with its disk.

@@ -9,7 +9,7 @@ use thresh_reads::{Batch, Input, InputError};
 const SAMPLE_BYTES: u64 = 1 << 20;
 
 /// A file's first batch, and how many times its size the whole is.
-pub struct Volume {
+pub struct InputSize {
     sample: Batch,
     scale: f64,
     /// Several nodes can share the reading of a file, unless it is compressed.
@@ -27,7 +27,7 @@ impl From<InputError> for Stop {
     }
 }
 
-impl Volume {
+impl InputSize {
     pub fn of(path: &Path) -> Result<Self> {
         let input = Input::open(path)?;
         let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.batches(SAMPLE_BYTES).is_some());

@@ -7,31 +7,33 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
 use thresh_exchange::Threads;
+use thresh_files::Mark;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 
 use crate::args::Job;
-use crate::claim::Claim;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
+use crate::lock::FolderLock;
 use crate::memory::Thrift;
 use crate::state::StateDir;
 use crate::{Refit, machine};
 
-/// A node that no launcher looks after.
-pub struct Member {
+/// A node that the user or Slurm has started, so that no launcher cleans up after it.
+pub struct StandaloneNode {
     pub config: Config,
     pub node_id: usize,
     pub state: StateDir,
+    pub mark: Mark,
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
 }
 
-impl Member {
+impl StandaloneNode {
     /// Works until the job ends, and clears away its state unless that is of further use.
-    pub fn serve(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
-        let Self { config, node_id, state, listener, secret_file, shows_progress } = self;
+    pub fn run(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
+        let Self { config, node_id, state, mark, listener, secret_file, shows_progress } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
         let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
@@ -43,20 +45,22 @@ impl Member {
             }
         })?;
         if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
-            state.remove_nodes(node_id..node_id + 1);
-            state.remove_idle_nodes();
+            // This includes the folders of nodes that died on this host.
+            state.remove_job(mark);
+            state.remove_if_unused();
         }
         Ok(outcome)
     }
 }
 
-/// Connections get at least two threads, so that one slow write to disk cannot silence the node.
+/// The runtime for a node's connections. It has at least two threads, so that one slow write to disk cannot stop the
+/// node's heartbeats.
 pub fn runtime_for(config: &Config) -> Result<&'static Runtime> {
     machine::raise_descriptor_limit();
     machine::runtime(config.threads.max(2))
 }
 
-/// Runs node number `node` until the job ends.
+/// Runs node number `node` until the job ends. Its folder must have been made.
 pub async fn run(
     config: Config,
     node: usize,
@@ -66,21 +70,23 @@ pub async fn run(
     refit: Refit,
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
-    let own = StateDir::create(&state.node(node))?;
-    let _claim = Claim::alone(&[&own.0])?;
-    std::fs::File::open(&state.0)?.sync_all()?;
-    own.write("pid", &std::process::id().to_string())?;
-    let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.0.clone(), ..config };
-    let platform = Platform::new(endpoint.clone(), Arc::new(Folder(own.0.clone())), Arc::new(Threads));
+    let own = state.node(node);
+    let _lock = FolderLock::exclusive(&[own.path()])?;
+    // The saved batches survive a power cut only if the name of their folder does.
+    std::fs::File::open(state.path())?.sync_all()?;
+    own.write_json("pid", &std::process::id())?;
+    let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
+    let platform = Platform::new(endpoint.clone(), Arc::new(Folder(own.path().to_owned())), Arc::new(Threads));
     let platform = refit(Platform { observer: Arc::new(Thrift::new(&config)), ..platform });
-    let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.0.display()))?;
+    let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
     }
 }
 
-pub fn conclude(outcome: Outcome) -> Result<()> {
+/// Turns any outcome but success into an error.
+pub fn into_result(outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Published(place) => {
             tracing::info!("the job has succeeded, and its contigs are in {place}");
@@ -90,7 +96,7 @@ pub fn conclude(outcome: Outcome) -> Result<()> {
     }
 }
 
-/// Listens on the very address if `host` is one, and on all of this machine's if it is the machine's name.
+/// Listens on `host` alone if that is an IP address. A host name may stand for several, so then it listens on all.
 pub fn listen(host: &str, port: u16) -> std::io::Result<TcpListener> {
     let is_literal = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     thresh_transport::listen(format!("{}:{port}", if is_literal { host } else { "0.0.0.0" }))

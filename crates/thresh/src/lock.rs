@@ -1,18 +1,18 @@
-//! Keeps jobs out of each other's folders.
+//! Keeps running jobs out of each other's folders.
 //!
-//! A claim is an advisory lock, which ends with its process. Where a filesystem has no locks, every claim is granted.
+//! The locks are advisory, and end with their process. On a filesystem that has no locks, every lock is granted.
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Result, bail};
 
-/// Holds folders for as long as it lives.
-pub struct Claim(#[expect(dead_code, reason = "they are locked while they are open")] Vec<File>);
+/// Holds locks on folders until it is dropped.
+pub struct FolderLock(#[expect(dead_code, reason = "they are locked while they are open")] Vec<File>);
 
-impl Claim {
-    /// For a process that is, or has started, the whole job.
-    pub fn alone(folders: &[&Path]) -> Result<Self> {
+impl FolderLock {
+    /// For a process that is the whole job, or has started all of its nodes.
+    pub fn exclusive(folders: &[&Path]) -> Result<Self> {
         Self::take(folders, File::try_lock)
     }
 

@@ -1,0 +1,165 @@
+//! Decides whether a command resumes the job in its state folder, starts afresh there, or is refused.
+//!
+//! A job's identity is a digest of how it was started, its secret, and its `--job-name`. Each node's folder is marked
+//! with that and with the build of thresh, and notes the inputs that the job began with.
+//!
+//! | The folder holds | Without `--force` | With `--force` |
+//! |---|---|---|
+//! | Something that thresh did not make | Refused | Refused |
+//! | Another job, or the state of another build | Refused | Discarded |
+//! | This job, with other inputs | Refused by the leader, which can say what differs | Discarded |
+//! | This job, with the same inputs | Resumed | Resumed |
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use thresh_cluster::{Declared, SourceKind, VERSION};
+use thresh_files::{Mark, MarkedFolder};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::args::Job;
+use crate::client::pipes::Pipes;
+use crate::inputs;
+use crate::state::{StateDir, read_json};
+
+const FIRST_ATTEMPT: &str = "inputs.json";
+
+/// The mark of a job. `origin` must differ between jobs that the user has not given different names.
+pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
+    let name = job.cluster.job_name.as_deref().unwrap_or_default().as_bytes();
+    let digests: Vec<_> = origin.iter().chain([&name]).flat_map(|part| xxh3_64(part).to_le_bytes()).collect();
+    Mark { build: xxh3_64(VERSION.as_bytes()), job: xxh3_64(&digests) }
+}
+
+/// What a job began with. Its saved batches are of these inputs, whatever a later attempt has named.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FirstAttempt {
+    nodes: usize,
+    inputs: Vec<Declared>,
+}
+
+impl FirstAttempt {
+    /// Makes a node's folder if it is not there, and notes this in it.
+    pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
+        let folder = state.node(node_id);
+        folder.create(mark)?;
+        if read_json::<Self>(folder.path(), FIRST_ATTEMPT).is_none() {
+            folder.write_json(FIRST_ATTEMPT, self)?;
+        }
+        Ok(())
+    }
+}
+
+/// One run of the command, which has passed the checks of its inputs and its state.
+pub struct Attempt {
+    pub inputs: Vec<Declared>,
+    pipes: Pipes,
+    first: FirstAttempt,
+    mark: Mark,
+    own: Range<usize>,
+    to_discard: Vec<usize>,
+}
+
+impl Attempt {
+    /// Examines the inputs and the folders of the nodes `own`, in a job of `nodes`. It changes nothing on disk.
+    pub fn check(job: &Job, state: &StateDir, mark: Mark, own: Range<usize>, nodes: usize, host: &str) -> Result<Self> {
+        let (force, is_peer) = (job.assembly.force, job.cluster.peers.is_some());
+        let is_of_another_job = holds_another_job(state, mark, own.clone(), force)?;
+        let earlier = own.clone().find_map(|id| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT));
+        let earlier = earlier.filter(|_| !is_of_another_job);
+
+        let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
+        let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
+        ensure_none_in_state(&inputs)?;
+        if !is_peer {
+            inputs::ensure_any(&inputs)?;
+        }
+        let mut pipes = Pipes::new(pipes, state.node(own.start), job.cluster.use_saved_pipes);
+
+        let mut starts_afresh = is_of_another_job;
+        if let Some(earlier) = &earlier {
+            let place = state.path().display();
+            // The other nodes would take this one for the blank replacement of a lost host, and keep its old reads.
+            ensure!(
+                !inputs.is_empty() || earlier.inputs.iter().all(|input| input.kind == SourceKind::AbsentFile),
+                "this node named reads when the job in {place} began, and now names none; name them again, or remove \
+                 the state folder on every host to start afresh"
+            );
+            let has_saved_reads = own.clone().any(|id| state.node(id).has_saved_reads());
+            // Slurm may give a job another number of tasks. It then starts a new job beside the old batches.
+            let is_resized = own.len() == nodes && earlier.nodes != nodes;
+            let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs);
+            // What a pipe brings is known only once it has been used up. So --force reads it anew, unless that would
+            // cost reads that clients have submitted, or other hosts would keep their copies of the old reads.
+            let may_reread_pipes = force && !is_peer && job.cluster.stream.is_empty();
+            starts_afresh = force && is_changed
+                || !has_saved_reads && !inputs::have_same_names(&earlier.inputs, &inputs)
+                || may_reread_pipes && pipes.bring_reads();
+            ensure!(
+                starts_afresh || !is_resized,
+                "the job in {place} has {0} nodes; resume it with --nodes {0}, or start afresh with --force",
+                earlier.nodes
+            );
+        }
+        let earlier = earlier.filter(|_| !starts_afresh);
+        if earlier.is_some() {
+            pipes.check_against_saved()?;
+        }
+        // A local job may have had more nodes before. The nodes of other jobs each see to their own folder.
+        let is_doomed = |&(id, found): &(usize, Mark)| own.contains(&id) || own.len() == nodes && found == mark;
+        let to_discard = if starts_afresh { state.marked_nodes() } else { Vec::new() };
+        let to_discard = to_discard.into_iter().filter(is_doomed).map(|(id, _)| id).collect();
+        let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone() });
+        Ok(Self { inputs, pipes, first, mark, own, to_discard })
+    }
+
+    pub fn has_pipes(&self) -> bool {
+        !self.pipes.is_empty()
+    }
+
+    /// Whether what is in the folders stays.
+    pub fn is_resuming(&self) -> bool {
+        self.to_discard.is_empty()
+    }
+
+    /// Discards the old state if that was decided, and makes the folder of the first node. Call it only once nothing
+    /// else can refuse the command.
+    pub fn begin(self, state: &StateDir) -> Result<(FirstAttempt, Pipes)> {
+        self.to_discard.iter().try_for_each(|&id| state.node(id).remove())?;
+        self.first.create_folder(state, self.own.start, self.mark)?;
+        Ok((self.first, self.pipes))
+    }
+}
+
+/// Fails if it does, unless `force` is set. Always fails if something that thresh did not make is in the way.
+fn holds_another_job(state: &StateDir, mark: Mark, own: Range<usize>, force: bool) -> Result<bool> {
+    let mut found_another = false;
+    for folder in own.map(|id| state.node(id)) {
+        let Some(found) = folder.mark()?.filter(|&found| found != mark) else { continue };
+        let place = folder.path().display();
+        match force {
+            true => found_another = true,
+            false if found.build != mark.build => bail!(
+                "{place} was written by another build of thresh than this one, {VERSION}; finish that job with its \
+                 own build, choose another --state-dir, or discard it and start afresh with --force"
+            ),
+            false => bail!(
+                "{place} belongs to another job, which had another secret, --job-name or way of starting; choose \
+                 another --state-dir, or discard it and start afresh with --force"
+            ),
+        }
+    }
+    Ok(found_another)
+}
+
+fn ensure_none_in_state(inputs: &[Declared]) -> Result<()> {
+    let files =
+        inputs.iter().filter(|input| matches!(input.kind, SourceKind::File(_))).flat_map(|it| it.files().into_files());
+    let folders = files.filter_map(|path| Some(std::fs::canonicalize(path).ok()?.parent()?.to_owned()));
+    for folder in folders.collect::<std::collections::BTreeSet<_>>() {
+        let is_marked = matches!(MarkedFolder::at(folder.clone()).mark(), Ok(Some(_)));
+        ensure!(!is_marked, "{} is a node's state folder; move the reads out of it", folder.display());
+    }
+    Ok(())
+}
