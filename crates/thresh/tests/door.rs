@@ -94,7 +94,7 @@ fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
 
     // Nor does it harm if a holder of the secret talks nonsense.
     let endpoint = Endpoint::new(&Secret::load(&target.bench.path("out/state/secret")).unwrap());
-    let version = env!("CARGO_PKG_VERSION");
+    let version = thresh_cluster::VERSION;
     let greeting = [&[version.len() as u8], version.as_bytes(), &[0]].concat();
     let (runtime, mut admitted) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
     runtime.block_on(async {

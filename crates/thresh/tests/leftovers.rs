@@ -50,10 +50,11 @@ fn a_slow_pipe_with_other_reads_does_not_get_the_contigs_of_the_kept_ones() {
     assert!(assemble("first", &bench.read("0.fq"), 0));
     assert!(!assemble("other", &bench.read("1.fq"), 5));
     assert!(!bench.path("other/contigs.fa").exists());
-    for (out, reads) in [("again", bench.read("0.fq")), ("without", String::new())] {
-        assert!(assemble(out, &reads, 0));
-        bench.assert_same(out, "expected", out);
-    }
+    assert!(!assemble("without", "", 0), "an empty pipe stood for the saved reads");
+    assert!(!bench.path("without/contigs.fa").exists());
+    assert!(assemble("again", &bench.read("0.fq"), 0));
+    bench.run(&format!("assemble {OPTIONS} --nodes 3 --state-dir kept --use-saved-pipes -o vouched -"));
+    ["again", "vouched"].iter().for_each(|out| bench.assert_same(out, "expected", out));
 }
 
 #[test]
@@ -63,7 +64,9 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
     for (job, middle) in [("old", middle.clone()), ("new", middle.replace('A', "C"))] {
         bench.write("reads.fq", [&*ends, &middle, &ends].concat());
         let state = format!("--keep-state --state-dir kept --secret-file {job}.secret");
-        bench.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
+        let assemble = format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq");
+        assert!(job == "old" || bench.fail(&assemble).contains("belongs to another job"));
+        bench.run(&format!("{assemble} --force"));
     }
     bench.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
     bench.assert_same("new", "expected", "the old batches were used");
@@ -198,7 +201,7 @@ fn a_serving_job_resumes_over_its_own_finished_assembly_and_no_other() {
 }
 
 #[test]
-fn force_withdraws_what_another_serving_job_has_left_but_not_what_this_one_has_published() {
+fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_published() {
     let (bench, peers) = (bench(), peer_addresses(2).join(","));
     let mut earlier = bench.start(&format!("assemble {OPTIONS} --nodes 1 --serve --state-dir earlier -o out 1.fq"));
     bench.wait_for("out/contigs.fa", &mut earlier);
@@ -208,11 +211,11 @@ fn force_withdraws_what_another_serving_job_has_left_but_not_what_this_one_has_p
     let contact = format!("--peers {peers} --secret-file secret");
     let start =
         |rank| bench.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
-    let mut job = [0, 1].map(start);
+    let old = bench.read("out/contigs.fa");
+    let job = [0, 1].map(start);
     bench.wait_for_members(&contact, 2);
-    assert!(!bench.path("out/contigs.fa").exists());
+    assert_eq!(bench.read("out/contigs.fa"), old, "the old assembly stays until the new one is complete");
     bench.run(&format!("submit {contact} --stream s 0.fq"));
-    bench.wait_for("out/contigs.fa", &mut job[0]);
 
     let [mut survivor, victim] = job;
     let before = wait_until_all_serve(&bench, &contact);

@@ -82,7 +82,7 @@ fn another_version_is_refused_by_name() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.spawn(async move { endpoint.serve(listener, greet_as_old).await });
 
-    let complaint = format!("{} runs thresh 0.0.1, but this is {}", peers[0], env!("CARGO_PKG_VERSION"));
+    let complaint = format!("{} runs thresh 0.0.1, but this is {}", peers[0], thresh_cluster::VERSION);
     assert!(bench.fail(&format!("status --peers {} --secret-file secret", peers[0])).contains(&complaint));
     assert_eq!(start_host(&bench, &peers, 1, "0.fq").0.wait().unwrap().code(), Some(1));
     assert!(bench.read("log1").contains(&complaint), "{}", bench.read("log1"));

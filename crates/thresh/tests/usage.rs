@@ -236,11 +236,15 @@ fn kept_state_serves_other_options_with_the_input_gone() {
 fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     let bench = bench();
     let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
-    fs::create_dir(bench.path("out")).unwrap();
-    std::os::unix::fs::symlink("/dev/full", bench.path("out/run.json")).unwrap();
-    assert!(bench.fail(&args).contains("No space left"));
+    // A limit on the size of files stands in for a full disk. The saved reads keep below it, and the report does not.
+    let script = format!("trap '' XFSZ; exec prlimit --fsize=12000 {} {args}", env!("CARGO_BIN_EXE_thresh"));
+    let failed = std::process::Command::new("sh").args(["-c", &script]).current_dir(bench.path("")).output().unwrap();
+    let complaint = String::from_utf8_lossy(&failed.stderr);
+    assert!(
+        failed.status.code() == Some(1) && complaint.contains("out on") && complaint.contains("too large"),
+        "{complaint}"
+    );
     assert!(bench.list("out").iter().all(|name| !name.contains("contigs")));
-    fs::remove_file(bench.path("out/run.json")).unwrap();
     bench.run(&args);
     bench.assert_same("out", "expected", "once there is room");
 }

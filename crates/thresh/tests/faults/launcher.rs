@@ -114,10 +114,11 @@ fn most_founders_are_killed_at_start_up() {
 #[test]
 fn the_same_command_resumes_with_the_pipe_and_the_file_gone() {
     let place = Workplace::new();
+    let (mut launcher, mut pipe) = place.assemble(&["-t", "1"]);
+    place.await_status("it is at work", |status| status.epoch > 0);
     // Publishing fails for as long as this is in its way.
     let obstacle = place.0.path().join("out/graph.gfa/obstacle");
     fs::create_dir_all(&obstacle).unwrap();
-    let (mut launcher, mut pipe) = place.assemble(&["-t", "1"]);
     pipe.write_all(SAMPLE.text(STREAM)).unwrap();
     drop(pipe);
     launcher.fails_saying(&["cannot write", "run the same command again"]);
@@ -125,7 +126,7 @@ fn the_same_command_resumes_with_the_pipe_and_the_file_gone() {
 
     fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
     fs::remove_file(place.0.path().join(FILE)).unwrap();
-    let (launcher, _) = place.assemble(&["-t", "2"]);
+    let (launcher, _) = place.assemble(&["-t", "2", "--use-saved-pipes"]);
     place.check(launcher);
 }
 

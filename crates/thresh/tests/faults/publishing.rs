@@ -3,9 +3,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use thresh_cluster::out::DRAFT_PREFIX;
 use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_dna::{LETTERS, Spectrum};
+use thresh_files::DRAFT_PREFIX;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Assembly, SAMPLE, Setup, eventually};

@@ -25,7 +25,8 @@ fn about_to_sync(descriptor: c_int) -> Option<Event> {
         let names = fs::read_dir(&link).ok()?.flatten().map(|entry| entry.file_name().display().to_string());
         return Some(Event::Out(out, OutEvent::NamesSynced(names.collect())));
     }
-    let out = watched(path.parent()?)?;
+    // The receipt is drafted in a hidden folder inside OUT.
+    let out = path.ancestors().skip(1).take(2).find_map(watched)?;
     Some(Event::Out(out, OutEvent::ContentSynced(xxh3_64(&fs::read(&link).ok()?))))
 }
 
