@@ -45,8 +45,7 @@ impl SpillFile {
         if let Some(file) = self.file.get() {
             return Ok(file);
         }
-        std::fs::create_dir_all(&self.dir)?;
-        let file = tempfile::tempfile_in(&self.dir)?;
+        let file = thresh_files::scratch_file(&self.dir)?;
         Ok(self.file.get_or_init(|| file))
     }
 
