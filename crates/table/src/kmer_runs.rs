@@ -211,7 +211,7 @@ impl KmerRun {
         let forward = bases_at::<W>(records.padded, self.first_base as usize + place, records.k);
         let flipped = is_flipped::<W>(records, self.first_base as usize + place);
         let kmer = forward.replaced_if(flipped, forward.reverse_complement(records.k));
-        let ends = [self.foreign[0] & (place == 0), self.foreign[1] & (place + 1 == self.kmers.into())];
+        let ends = [self.foreign[0] & (place == 0), self.foreign[1] & (place + 1 == usize::from(self.kmers))];
         let foreign = [ends[usize::from(flipped)], ends[usize::from(!flipped)]];
         Solid { kmer, count, foreign, owned: !foreign[0], carried: self.carried >> place & 1 == 1 }
     }
