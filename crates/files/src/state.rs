@@ -17,6 +17,19 @@ use crate::{destructive, is_taken, name, names_in, not_ours, sync_folder};
 const JOB_MARK: &str = ".thresh-job-";
 const FILE_MARK: &str = ".thresh-made-";
 const REMEDY: &str = "choose another --state-dir";
+/// What the names of the files in a node's folder begin with. Any other file there is the user's, and is never deleted.
+const NODE_FILES: [&str; 10] = [
+    "batches-",
+    "checkpoint-",
+    "council",
+    "diary-",
+    "inputs.json",
+    "lineage.json",
+    "manifest",
+    "pid",
+    "pipe-",
+    "team-",
+];
 /// A file that is larger than this is not read to see whether it is one of ours.
 const LARGEST_SHARED_FILE: u64 = 64 << 20;
 
@@ -65,6 +78,14 @@ impl MarkedFolder {
         sync_folder(&self.0)
     }
 
+    /// Gives the folder a name that is free.
+    pub fn move_to(&self, other: &Self) -> io::Result<()> {
+        match (self.mark()?, other.mark()?) {
+            (Some(_), None) => destructive::rename(&self.0, &other.0),
+            _ => Err(io::Error::other(format!("cannot move {} to {}; {REMEDY}", self.0.display(), other.0.display()))),
+        }
+    }
+
     /// Replaces a small file in one step.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
         destructive::rename(&write_draft(&self.0, content)?.0, &self.0.join(name))
@@ -94,9 +115,15 @@ impl MarkedFolder {
 pub struct NodeFiles<'a>(pub &'a Path);
 
 impl NodeFiles<'_> {
+    /// Whether a node gives its files such names.
+    pub fn is_ours(name: &str) -> bool {
+        NODE_FILES.iter().any(|prefix| name.starts_with(prefix))
+    }
+
     /// Opens a file for reading and writing. It is made if it is not there, and keeps its content if it is.
     #[expect(clippy::suspicious_open_options, reason = "not truncating is the default, and is what is meant")]
     pub fn open(&self, name: &str) -> io::Result<File> {
+        debug_assert!(Self::is_ours(name), "`{name}` would never be deleted; add it to NODE_FILES in {}", file!());
         File::options().read(true).write(true).create(true).open(self.0.join(name))
     }
 

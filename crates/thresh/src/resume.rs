@@ -6,7 +6,8 @@
 //! | The folder holds | Without `--force` | With `--force` |
 //! |---|---|---|
 //! | Something that thresh did not make | Refused | Refused |
-//! | Another job, or the state of another build | Refused | Discarded |
+//! | The state of another build | Refused | Discarded |
+//! | Another job | Set aside, and brought back when that job is resumed | Discarded |
 //! | This job, with other inputs | Refused by the leader, which can say what differs | Discarded |
 //! | This job, with the same inputs | Resumed | Resumed |
 
@@ -21,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::inputs;
-use crate::state::{StateDir, read_json};
+use crate::state::{NodeDir, StateDir, read_json};
 
 const FIRST_ATTEMPT: &str = "inputs.json";
 
@@ -58,16 +59,19 @@ pub struct Attempt {
     first: FirstAttempt,
     mark: Mark,
     own: Range<usize>,
-    to_discard: Vec<usize>,
+    force: bool,
+    /// Whether this job has state here that it goes on from.
+    is_resuming: bool,
+    is_local: bool,
 }
 
 impl Attempt {
     /// Examines the inputs and the folders of the nodes `own`, in a job of `nodes`. It changes nothing on disk.
     pub fn check(job: &Job, state: &StateDir, mark: Mark, own: Range<usize>, nodes: usize, host: &str) -> Result<Self> {
         let (force, is_peer) = (job.assembly.force, job.cluster.peers.is_some());
-        let is_of_another_job = holds_another_job(state, mark, own.clone(), force)?;
-        let earlier = own.clone().find_map(|id| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT));
-        let earlier = earlier.filter(|_| !is_of_another_job);
+        let is_local = !is_peer && own.len() == nodes;
+        let folders = own.clone().map(|id| find_folder(state, id, mark, force)).collect::<Result<Vec<_>>>()?;
+        let earlier = folders.iter().flatten().find_map(|it| read_json::<FirstAttempt>(it.path(), FIRST_ATTEMPT));
 
         let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
         let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
@@ -77,7 +81,7 @@ impl Attempt {
         }
         let mut pipes = Pipes::new(pipes, state.node(own.start), job.cluster.use_saved_pipes);
 
-        let mut starts_afresh = is_of_another_job;
+        let mut starts_afresh = false;
         if let Some(earlier) = &earlier {
             let place = state.path().display();
             // The other nodes would take this one for the blank replacement of a lost host, and keep its old reads.
@@ -86,13 +90,13 @@ impl Attempt {
                 "this node named reads when the job in {place} began, and now names none; name them again, or remove \
                  the state folder on every host to start afresh"
             );
-            let has_saved_reads = own.clone().any(|id| state.node(id).has_saved_reads());
+            let has_saved_reads = folders.iter().flatten().any(NodeDir::has_saved_reads);
             // Slurm may give a job another number of tasks. It then starts a new job beside the old batches.
-            let is_resized = own.len() == nodes && earlier.nodes != nodes;
+            let is_resized = is_local && earlier.nodes != nodes;
             let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs);
             // What a pipe brings is known only once it has been used up. So --force reads it anew, unless that would
             // cost reads that clients have submitted, or other hosts would keep their copies of the old reads.
-            let may_reread_pipes = force && !is_peer && job.cluster.stream.is_empty();
+            let may_reread_pipes = force && is_local && job.cluster.stream.is_empty();
             starts_afresh = force && is_changed
                 || !has_saved_reads && !inputs::have_same_names(&earlier.inputs, &inputs)
                 || may_reread_pipes && pipes.bring_reads();
@@ -104,53 +108,62 @@ impl Attempt {
         }
         let earlier = earlier.filter(|_| !starts_afresh);
         if earlier.is_some() {
-            pipes.check_against_saved()?;
+            pipes.check_against_saved(folders[0].as_ref())?;
         }
-        // A local job may have had more nodes before. The nodes of other jobs each see to their own folder.
-        let is_doomed = |&(id, found): &(usize, Mark)| own.contains(&id) || own.len() == nodes && found == mark;
-        let to_discard = if starts_afresh { state.marked_nodes() } else { Vec::new() };
-        let to_discard = to_discard.into_iter().filter(is_doomed).map(|(id, _)| id).collect();
+        let is_resuming = !starts_afresh && folders.iter().any(Option::is_some);
         let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone() });
-        Ok(Self { inputs, pipes, first, mark, own, to_discard })
+        Ok(Self { inputs, pipes, first, mark, own, force, is_resuming, is_local })
     }
 
     pub fn has_pipes(&self) -> bool {
         !self.pipes.is_empty()
     }
 
-    /// Whether what is in the folders stays.
     pub fn is_resuming(&self) -> bool {
-        self.to_discard.is_empty()
+        self.is_resuming
     }
 
-    /// Discards the old state if that was decided, and makes the folder of the first node. Call it only once nothing
-    /// else can refuse the command.
+    /// Clears the way as was decided, and makes the folder of the first node. Call it only once nothing else can refuse
+    /// the command.
     pub fn begin(self, state: &StateDir) -> Result<(FirstAttempt, Pipes)> {
-        self.to_discard.iter().try_for_each(|&id| state.node(id).remove())?;
+        for id in self.own.clone() {
+            let (folder, waiting) = (state.node(id), state.set_aside(id, self.mark));
+            match folder.mark()?.filter(|&found| found != self.mark) {
+                Some(_) if self.force => folder.remove()?,
+                Some(other) => {
+                    let (from, to) = (folder.path().display(), state.set_aside(id, other));
+                    folder.move_to(&to)?;
+                    let to = to.path().display();
+                    tracing::warn!("{from} belongs to another job, and waits in {to}; remove that if it is not needed");
+                }
+                None => {}
+            }
+            if folder.mark()?.is_none() && waiting.mark()? == Some(self.mark) {
+                waiting.move_to(&folder)?;
+            }
+        }
+        if !self.is_resuming {
+            // A local job may have had more nodes before. In other jobs, each node sees to its own folder.
+            let is_old = |&(id, found): &(usize, Mark)| found == self.mark && (self.is_local || self.own.contains(&id));
+            state.marked_nodes().into_iter().filter(is_old).try_for_each(|(id, _)| state.node(id).remove())?;
+        }
         self.first.create_folder(state, self.own.start, self.mark)?;
         Ok((self.first, self.pipes))
     }
 }
 
-/// Fails if it does, unless `force` is set. Always fails if something that thresh did not make is in the way.
-fn holds_another_job(state: &StateDir, mark: Mark, own: Range<usize>, force: bool) -> Result<bool> {
-    let mut found_another = false;
-    for folder in own.map(|id| state.node(id)) {
-        let Some(found) = folder.mark()?.filter(|&found| found != mark) else { continue };
-        let place = folder.path().display();
-        match force {
-            true => found_another = true,
-            false if found.build != mark.build => bail!(
-                "{place} was written by another build of thresh than this one, {VERSION}; finish that job with its \
-                 own build, choose another --state-dir, or discard it and start afresh with --force"
-            ),
-            false => bail!(
-                "{place} belongs to another job, which had another secret, --job-name or way of starting; choose \
-                 another --state-dir, or discard it and start afresh with --force"
-            ),
-        }
+/// Finds the folder that a node has had in this job. Fails if something that may not be moved is in its way.
+fn find_folder(state: &StateDir, node_id: usize, mark: Mark, force: bool) -> Result<Option<NodeDir>> {
+    let (folder, waiting) = (state.node(node_id), state.set_aside(node_id, mark));
+    match folder.mark()? {
+        Some(found) if found == mark => Ok(Some(folder)),
+        Some(found) if found.build != mark.build && !force => bail!(
+            "{} was written by another build of thresh than this one, {VERSION}; finish that job with its own build, \
+             choose another --state-dir, or discard it and start afresh with --force",
+            folder.path().display()
+        ),
+        _ => Ok((waiting.mark()? == Some(mark)).then_some(waiting)),
     }
-    Ok(found_another)
 }
 
 fn ensure_none_in_state(inputs: &[Declared]) -> Result<()> {

@@ -6,6 +6,7 @@
 //! launch.json   what `assemble` gave the nodes that it started
 //! meeting-*/    where the tasks of `srun` find each other
 //! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
+//! node-N.of-*/  the same of another job, set aside until that job is resumed
 //! .thresh-*     marks, which say which of these thresh has made, and for which job
 //! ```
 //!
@@ -20,7 +21,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_cluster::{Declared, SourceKind};
-use thresh_files::{Mark, MarkedFolder, SharedFolder};
+use thresh_files::{Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
 use crate::args::Job;
@@ -35,9 +36,6 @@ pub const LAUNCH: &str = "launch.json";
 
 const NODE_PREFIX: &str = "node-";
 const BATCHES: &str = "batches-";
-/// What the names of the files in a node's folder begin with. Any other file there is the user's, and is never deleted.
-const NODE_FILES: [&str; 9] =
-    [BATCHES, "checkpoint", "manifest", "council", "diary-", "pid", "inputs.json", "pipe-", "lineage.json"];
 
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
@@ -62,6 +60,11 @@ impl StateDir {
 
     pub fn node(&self, node_id: usize) -> NodeDir {
         NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}"))))
+    }
+
+    /// Where a node's folder waits while a job with another mark uses its name.
+    pub fn set_aside(&self, node_id: usize, mark: Mark) -> NodeDir {
+        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}.of-{:016x}", mark.job))))
     }
 
     /// The numbers of the nodes whose folders here are marked, and their marks.
@@ -138,7 +141,9 @@ impl StateDir {
 
     /// Once no node's folder is left, removes the other files that thresh has made here.
     pub fn remove_if_unused(&self) {
-        if self.marked_nodes().is_empty() {
+        let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        let is_marked = |path| matches!(MarkedFolder::at(path).mark(), Ok(Some(_)));
+        if !entries.any(|it| it.file_name().to_string_lossy().starts_with(NODE_PREFIX) && is_marked(it.path())) {
             // These are small, and the next job can use or replace them.
             let _ = self.0.remove(&[SECRET, PEERS, LAUNCH]);
         }
@@ -167,13 +172,17 @@ impl NodeDir {
         self.0.write(name, &serde_json::to_vec(value)?).with_context(|| cannot_write(&self.path().join(name)))
     }
 
+    pub fn move_to(&self, other: &Self) -> Result<()> {
+        Ok(self.0.move_to(&other.0)?)
+    }
+
     pub fn has_saved_reads(&self) -> bool {
         let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with(BATCHES))
     }
 
     pub fn remove(&self) -> Result<()> {
-        let removed = self.0.remove(|name| NODE_FILES.iter().any(|prefix| name.starts_with(prefix)));
+        let removed = self.0.remove(NodeFiles::is_ours);
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
     }
 }

@@ -64,9 +64,7 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
     for (job, middle) in [("old", middle.clone()), ("new", middle.replace('A', "C"))] {
         bench.write("reads.fq", [&*ends, &middle, &ends].concat());
         let state = format!("--keep-state --state-dir kept --secret-file {job}.secret");
-        let assemble = format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq");
-        assert!(job == "old" || bench.fail(&assemble).contains("belongs to another job"));
-        bench.run(&format!("{assemble} --force"));
+        bench.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
     }
     bench.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
     bench.assert_same("new", "expected", "the old batches were used");

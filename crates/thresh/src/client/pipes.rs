@@ -29,6 +29,8 @@ struct Feeder {
     /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
     opened: Option<BufReader<File>>,
     is_resuming: bool,
+    /// What the note says, if an earlier attempt has saved the whole pipe.
+    saved: Option<SourceChecksum>,
     /// Set once it is certain that the job's stream holds this pipe's reads.
     is_confirmed: Arc<AtomicBool>,
 }
@@ -38,7 +40,7 @@ impl Pipes {
     pub fn new(pipes: Vec<Pipe>, folder: NodeDir, use_saved: bool) -> Self {
         let feeder = |pipe| {
             let (folder, is_confirmed) = (folder.clone(), Arc::default());
-            Feeder { pipe, folder, use_saved, opened: None, is_resuming: false, is_confirmed }
+            Feeder { pipe, folder, use_saved, opened: None, is_resuming: false, saved: None, is_confirmed }
         };
         Self(pipes.into_iter().map(feeder).collect())
     }
@@ -58,10 +60,10 @@ impl Pipes {
     }
 
     /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
-    /// writing to all, and fails if any brings other reads.
-    pub fn check_against_saved(&mut self) -> Result<()> {
+    /// writing to all, and fails if any brings other reads. `folder` is where the notes are for now.
+    pub fn check_against_saved(&mut self, folder: Option<&NodeDir>) -> Result<()> {
         std::thread::scope(|scope| {
-            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check())).collect();
+            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folder))).collect();
             checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
         })
     }
@@ -109,10 +111,6 @@ impl Feeder {
         format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(self.pipe.stream.as_bytes()))
     }
 
-    fn saved(&self) -> Option<SourceChecksum> {
-        read_json(self.folder.path(), &self.note())
-    }
-
     fn open(&mut self) -> Result<BufReader<File>> {
         let reads = self.opened.take().map_or_else(|| File::open(&self.pipe.path).map(BufReader::new), Ok);
         reads.with_context(|| format!("cannot read {}", self.name()))
@@ -125,9 +123,9 @@ impl Feeder {
         pipe.is_some_and(|reads| reads.fill_buf().is_ok_and(|start| !start.is_empty()))
     }
 
-    fn check(&mut self) -> Result<()> {
-        self.is_resuming = true;
-        self.saved().map_or(Ok(()), |saved| self.confirm(saved))
+    fn check(&mut self, folder: Option<&NodeDir>) -> Result<()> {
+        (self.is_resuming, self.saved) = (true, folder.and_then(|folder| read_json(folder.path(), &self.note())));
+        self.saved.map_or(Ok(()), |saved| self.confirm(saved))
     }
 
     /// Makes sure that the pipe brings the reads that have been saved from it.
@@ -155,7 +153,7 @@ impl Feeder {
 
     fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
-        if let Some(saved) = self.saved().filter(|_| self.is_resuming) {
+        if let Some(saved) = self.saved {
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = stream.source().closed {

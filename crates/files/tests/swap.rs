@@ -1,0 +1,78 @@
+//! The swap of an assembly when it is interrupted or overtaken, and the formats that other builds must understand.
+
+use std::fs;
+use std::path::Path;
+
+use thresh_files::out::{self, CONTIGS, GRAPH, RECEIPT, SPECTRUM};
+use thresh_files::{Drafts, Entry, Mark, MarkedFolder};
+
+/// Takes a writer as far as the end of step 1. Each file holds `text`.
+fn draft(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str) -> (Drafts, Vec<Entry>) {
+    let drafts = Drafts::new(out, id, epoch, 0);
+    let files: Vec<_> = names.iter().map(|name| drafts.write(name, text.as_bytes()).unwrap()).collect();
+    drafts.prepare_swap(&files).unwrap();
+    (drafts, files)
+}
+
+fn publish(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str, force: bool) -> std::io::Result<()> {
+    let (drafts, files) = draft(out, id, epoch, names, text);
+    drafts.publish(&files, text.into(), force)
+}
+
+fn assert_holds_only(out: &Path, text: &str) {
+    assert_eq!(out::request(out).unwrap(), text);
+    assert_eq!([SPECTRUM, CONTIGS].map(|name| fs::read_to_string(out.join(name)).unwrap()), [text; 2]);
+    assert_eq!(fs::read_dir(out).unwrap().count(), 3);
+}
+
+#[test]
+fn a_writer_that_wakes_after_a_later_attempt_can_harm_nothing() {
+    for (later_id, later_epoch) in [(2, 2), (3, 1)] {
+        let folder = tempfile::tempdir().unwrap();
+        let out = folder.path();
+        publish(out, 1, 1, &[GRAPH, SPECTRUM, CONTIGS], "old", false).unwrap();
+        let (sleeper, files) = draft(out, 2, 1, &[SPECTRUM, CONTIGS], "stale");
+        publish(out, later_id, later_epoch, &[SPECTRUM, CONTIGS], "new", true).unwrap();
+        assert!(sleeper.publish(&files, "stale".into(), true).is_err());
+        drop(sleeper);
+        assert_holds_only(out, "new");
+    }
+}
+
+#[test]
+fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_complete() {
+    let names = [GRAPH, SPECTRUM, CONTIGS];
+    for stop in names {
+        let folder = tempfile::tempdir().unwrap();
+        let out = folder.path();
+        publish(out, 1, 1, &names, "old", false).unwrap();
+        assert!(publish(out, 2, 1, &names, "unforced", false).is_err());
+        assert_eq!(out::request(out).unwrap(), "old");
+
+        let (drafts, files) = draft(out, 2, 1, &names, "interrupted");
+        fs::remove_file(drafts.path_by(0, stop)).unwrap();
+        assert!(drafts.publish(&files, "interrupted".into(), true).is_err());
+        // A process that is killed cleans nothing up.
+        std::mem::forget(drafts);
+        assert!(!out.join(CONTIGS).exists() && out::request(out).is_err());
+        publish(out, 3, 1, &[SPECTRUM, CONTIGS], "new", false).unwrap();
+        assert_holds_only(out, "new");
+    }
+}
+
+/// If this fails, users' existing folders would be taken for files of their own. Keep reading the old formats.
+#[test]
+fn receipts_and_marks_of_earlier_builds_are_understood() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    let entry = r#"{"name": "contigs.fa", "bytes": 9, "crc32": 3421780262, "modified": [1, 2]}"#;
+    let receipt = format!(r#"{{"format": "thresh receipt 1", "id": 7, "request": "any", "files": [{entry}]}}"#);
+    fs::write(out.join(RECEIPT), receipt).unwrap();
+    fs::write(out.join(CONTIGS), "123456789").unwrap();
+    assert_eq!((out::finished(out).unwrap(), out::request(out).unwrap()), (Some(7), "any".into()));
+    fs::write(out.join(CONTIGS), "123456780").unwrap();
+    assert!(out::is_foreign(out, CONTIGS).unwrap());
+
+    fs::write(out.join(".thresh-job-00ab-00cd-d4d32032-state"), "").unwrap();
+    assert_eq!(MarkedFolder::at(out.to_owned()).mark().unwrap(), Some(Mark { build: 0xab, job: 0xcd }));
+}

@@ -1,0 +1,233 @@
+//! Promise 6 under random sequences of commands: no file of the user's is harmed, and exit 0 is never a lie.
+//!
+//! Each sequence plants some of the user's files under names that thresh uses, and runs commands in the same OUT and
+//! state folder. The test knows nothing of marks or receipts. After each command it checks that:
+//!
+//! - every file of the user's is unchanged;
+//! - OUT holds one whole assembly or none, and a command that failed by itself has left the old one in place;
+//! - exit 0 means the reference's bytes for this very command, and `thresh check` agrees;
+//! - a command with no clash, no bad input and no kill has succeeded.
+//!
+//! `THRESH_SEQUENCES=0..500 cargo test -p thresh --test sequences -- --nocapture` runs those seeds. A seed fixes the
+//! commands, but not the machine's timing.
+
+mod command;
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use crate::command::{Command, Input, OPTIONS, SAMPLES, Start};
+use crate::common::{Bench, random_letters};
+
+const IN_OUT: [&str; 13] = [
+    "contigs.fa",
+    "graph.gfa",
+    "spectrum.tsv",
+    "run.json",
+    "report.html",
+    "thresh_mqc.json",
+    "manifest.json",
+    "thresh-assembly.json",
+    "contigs.fa.partial",
+    ".serving",
+    ".draft-1-ab-contigs.fa",
+    ".draft-notes",
+    "part-0-0000-contigs.fa",
+];
+const IN_STATE: [&str; 8] = [
+    "secret",
+    "peers",
+    "launch.json",
+    "node-0/reads.fq",
+    "node-2/reads.fq",
+    "node-7/batches-1-1",
+    "node-logs/monday",
+    "meeting-1/minutes",
+];
+
+/// The contigs, the spectrum and the graph.
+type Files = [Option<Vec<u8>>; 3];
+const RESULTS: [&str; 3] = ["contigs.fa", "spectrum.tsv", "graph.gfa"];
+
+/// The reference's answer for each sample and each choice of options.
+static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
+    let bench = bench_with_reads();
+    let answer = |(sample, options)| {
+        bench.run(&format!("reference {options} --force -o out {sample}0.fq {sample}1.fq {sample}2.fq"));
+        ((sample, options), RESULTS.map(|name| fs::read(bench.path("out").join(name)).ok()))
+    };
+    SAMPLES.iter().flat_map(|&sample| OPTIONS.map(|options| (sample, options))).map(answer).collect()
+});
+
+/// How often each kind of ending was seen, to show that the sequences reach them all.
+static TALLY: Mutex<BTreeMap<&str, usize>> = Mutex::new(BTreeMap::new());
+
+fn bench_with_reads() -> Bench {
+    let (bench, mut rng) = (Bench::new(), Rng::with_seed(1));
+    for sample in SAMPLES {
+        let genome = random_letters(&mut rng, 3000);
+        let mut read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..2900)..][..100], "I".repeat(100));
+        (0..3).for_each(|file| bench.write(&format!("{sample}{file}.fq"), (0..150).map(&mut read).collect::<String>()));
+    }
+    bench.write("cut.fq", &bench.read("a0.fq")[..20_000]);
+    bench.write("empty.fq", "");
+    bench
+}
+
+struct Sequence {
+    bench: Bench,
+    state_dir: &'static str,
+    /// The content of each of the user's files, by its path.
+    users_files: BTreeMap<String, String>,
+    /// The jobs whose state may still be in the state folder.
+    leftovers: BTreeSet<(Start, &'static str, Input)>,
+    commands: Vec<Command>,
+}
+
+impl Sequence {
+    fn run(seed: u64) {
+        let (bench, mut rng) = (bench_with_reads(), Rng::with_seed(seed));
+        let users_files = bench.list("").into_iter().map(|name| (name.clone(), bench.read(&name))).collect();
+        let state_dir = rng.choice(["out/state", "out/state", "scratch", "out", "."]).unwrap();
+        let mut sequence = Self { bench, state_dir, users_files, leftovers: BTreeSet::new(), commands: Vec::new() };
+        let plants = rng.bool();
+        for step in 0..rng.usize(4..8) {
+            if plants && (step == 0 || rng.u8(..4) == 0) {
+                sequence.plant(&mut rng);
+            }
+            let command = Command::random(&mut rng, sequence.commands.last());
+            sequence.step(command, &format!("seed {seed}, step {step}"));
+        }
+    }
+
+    /// Puts files of the user's under some of the names that are free.
+    fn plant(&mut self, rng: &mut Rng) {
+        let in_state = IN_STATE.map(|name| format!("{}/{name}", self.state_dir));
+        for name in IN_OUT.map(|name| format!("out/{name}")).into_iter().chain(in_state) {
+            // It is also a valid secret, which thresh may use but not delete.
+            let (path, content) = (self.bench.path(&name), random_letters(rng, 64));
+            if rng.u8(..12) == 0 && !path.exists() {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(&path, &content).unwrap();
+                fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+                self.users_files.insert(name, content);
+            }
+        }
+    }
+
+    fn step(&mut self, command: Command, context: &str) {
+        self.commands.push(command);
+        let context = format!("{context}, with --state-dir {}, after {:#?}", self.state_dir, self.commands);
+        let before = self.assembly();
+        let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some());
+        let ending = command.run(&self.bench, self.state_dir);
+
+        for (name, content) in &self.users_files {
+            assert!(fs::read(self.bench.path(name)).is_ok_and(|it| it == content.as_bytes()), "{name}: {context}");
+        }
+        let after = self.assembly();
+        let is_whole = |files| self.commands.iter().any(|command| self.is_answer_to(command, files));
+        assert!(after.as_ref().is_none_or(is_whole), "OUT holds no whole assembly: {context}");
+        let is_right = command.input.is_sound() && after.as_ref().is_some_and(|it| self.is_answer_to(&command, it));
+        assert!(is_right || !ending.any_succeeded, "exit 0 without the right contigs: {context}");
+        assert!(before.is_none() || command.force || before == after && !ending.any_succeeded, "no --force: {context}");
+        assert!(ending.any_succeeded || ending.was_killed || before == after, "a failure changed OUT: {context}");
+        assert!(ending.all_succeeded || ending.was_killed || !must_succeed, "it should have succeeded: {context}");
+        if command.start != Start::Reference && command.input != Input::Pipe {
+            let passes = command.passes_check(&self.bench);
+            assert!(if passes { is_right } else { !ending.all_succeeded }, "`check` says {passes}: {context}");
+        }
+
+        if command.start != Start::Reference {
+            self.leftovers.insert((command.start, command.sample, command.input));
+        }
+        let mut in_state = fs::read_dir(self.bench.path(self.state_dir)).into_iter().flatten().flatten();
+        if !in_state.any(|entry| entry.file_name().to_string_lossy().starts_with("node-")) {
+            self.leftovers.clear();
+        }
+        let kind = match (ending.all_succeeded, ending.was_killed) {
+            (true, _) if before.is_some() => "replaced an assembly",
+            (true, _) => "succeeded",
+            (_, true) if before.is_some() && after.is_none() => "killed in the swap",
+            (_, true) => "killed",
+            _ => "failed",
+        };
+        *TALLY.lock().entry(kind).or_default() += 1;
+    }
+
+    /// Whether thresh has a documented reason to refuse the command.
+    fn clashes(&self, command: &Command, is_finished: bool) -> bool {
+        let is_users = |folder: &str, name: &str| self.users_files.contains_key(&format!("{folder}/{name}"));
+        let in_out = command.files_in_out().iter().any(|name| is_users("out", name));
+        let in_state = command.files_in_state().iter().any(|name| is_users(self.state_dir, name));
+        // Under --peers, --force discards the state only of those nodes whose own inputs have changed.
+        let is_discarded = |&(start, sample, input): &(Start, &str, Input)| {
+            let have_all_changed = self.leftovers.len() == 1 && sample != command.sample && input == Input::Files;
+            command.force && (!matches!(start, Start::Peers(_)) || start != command.start || have_all_changed)
+        };
+        let is_in_the_way =
+            |job: &(Start, &str, Input)| *job != (command.start, command.sample, command.input) && !is_discarded(job);
+        let has_other_state = command.start != Start::Reference && self.leftovers.iter().any(is_in_the_way);
+        in_out || in_state || has_other_state || is_finished && !command.force
+    }
+
+    /// A file in OUT, unless it is the user's.
+    fn result(&self, name: &str) -> Option<Vec<u8>> {
+        let name = format!("out/{name}");
+        fs::read(self.bench.path(&name)).ok().filter(|_| !self.users_files.contains_key(&name))
+    }
+
+    /// What OUT holds, if it looks finished.
+    fn assembly(&self) -> Option<Files> {
+        let Some(manifest) = self.result("manifest.json") else {
+            return self.result("contigs.fa").map(|_| RESULTS.map(|name| self.result(name)));
+        };
+        assert!(self.result("contigs.fa").is_none() && self.result("graph.gfa").is_none(), "two assemblies are mixed");
+        let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+        let part = |part: &serde_json::Value| self.result(part["copies"][0]["file"].as_str()?);
+        let whole = |name: &str| manifest[name]["parts"].as_array()?.iter().map(part).collect::<Option<Vec<_>>>();
+        Some(RESULTS.map(|name| whole(name).map(|parts| parts.concat()).or_else(|| self.result(name))))
+    }
+
+    /// Whether these files, and the reports beside them, are what the command must give.
+    fn is_answer_to(&self, command: &Command, files: &Files) -> bool {
+        let has_right_reports = match self.result("run.json") {
+            None => command.start == Start::Reference && self.result("report.html").is_none(),
+            Some(run) => {
+                let run: serde_json::Value = serde_json::from_slice(&run).unwrap();
+                let crc32 = files[0].as_deref().map(crc32fast::hash);
+                command.start != Start::Reference
+                    && run["contigs_crc32"].as_u64() == crc32.map(u64::from)
+                    && self.result("report.html").is_some()
+            }
+        };
+        *files == ANSWERS[&(command.sample, command.options)] && has_right_reports
+    }
+}
+
+#[test]
+fn no_sequence_of_commands_harms_a_file_or_reports_a_false_success() {
+    let seeds = std::env::var("THRESH_SEQUENCES").unwrap_or_else(|_| "0..24".to_owned());
+    let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
+    let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
+    let failed = Mutex::new(Vec::new());
+    let work = || {
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
+            if std::panic::catch_unwind(|| Sequence::run(seed)).is_err() {
+                failed.lock().push(seed);
+            }
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 12);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    println!("commands: {:?}", TALLY.lock());
+    assert_eq!(*failed.lock(), [0; 0], "these seeds have failed");
+}
