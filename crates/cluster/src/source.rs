@@ -114,7 +114,8 @@ pub struct FileFacts {
     /// The time of modification, or the sum of the two. It is only ever compared for equality. If it has changed and
     /// nothing else has, the files are read through to see whether their reads have.
     pub modified: Duration,
-    pub(crate) fingerprint: u64,
+    /// A digest of the size and of both ends of each file.
+    pub fingerprint: u64,
     /// The number of batches, for an uncompressed file of single reads. Any node that sees such a file can make any of
     /// its batches alone.
     pub(crate) batches: Option<u64>,

@@ -42,7 +42,7 @@ fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
 pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
     let content = |input: &Declared| match input.kind {
-        SourceKind::File(facts) => json!(facts),
+        SourceKind::File(facts) => json!([facts.size, facts.modified, facts.fingerprint]),
         SourceKind::AbsentFile | SourceKind::Stream => Value::Null,
     };
     Ok(json!({

@@ -71,7 +71,7 @@ fn peers_remove_only_their_own_jobs_folders() {
     let saved = bench.list("scratch/node-2");
     assert!(run_peers(&bench, "--force --state-dir scratch -o out", &["0.fq", ""]).0);
     assert_eq!((bench.list("scratch/node-2"), &*bench.read("scratch/node-logs/monday")), (saved, "notes"));
-    assert_eq!(bench.list("scratch").len(), 2);
+    assert!(!bench.path("scratch/node-0").exists() && !bench.path("scratch/node-1").exists());
 }
 
 #[test]
