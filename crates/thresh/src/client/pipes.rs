@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Client, Outcome, SourceChecksum};
+use thresh_cluster::{BatchDigests, Client, Outcome, SourceChecksum};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -30,7 +30,7 @@ struct Feeder {
     opened: Option<BufReader<File>>,
     is_resuming: bool,
     /// What the note says, if an earlier attempt has saved the whole pipe.
-    saved: Option<SourceChecksum>,
+    saved: Option<BatchDigests>,
     /// Set once it is certain that the job's stream holds this pipe's reads.
     is_confirmed: Arc<AtomicBool>,
 }
@@ -125,7 +125,7 @@ impl Feeder {
 
     fn check(&mut self, folder: Option<&NodeDir>) -> Result<()> {
         (self.is_resuming, self.saved) = (true, folder.and_then(|folder| read_json(folder.path(), &self.note())));
-        self.saved.map_or(Ok(()), |saved| self.confirm(saved))
+        self.saved.as_ref().map(BatchDigests::checksum).map_or(Ok(()), |saved| self.confirm(saved))
     }
 
     /// Makes sure that the pipe brings the reads that have been saved from it.
@@ -133,7 +133,9 @@ impl Feeder {
         let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
             tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
-            let checksum = |reads: Box<dyn BufRead + Send>| measure(batch_size, &name, reads, |_, _| Ok(()));
+            let checksum = |reads: Box<dyn BufRead + Send>| {
+                measure(batch_size, &name, reads, |_, _| Ok(())).map(|it| it.checksum())
+            };
             if self.has_reads() {
                 ensure!(
                     checksum(Box::new(self.open()?))? == saved,
@@ -153,7 +155,7 @@ impl Feeder {
 
     fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
-        if let Some(saved) = self.saved {
+        if let Some(saved) = &self.saved {
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = stream.source().closed {
@@ -163,9 +165,9 @@ impl Feeder {
             !self.is_resuming || self.has_reads(),
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
-        let checksum = submit_all(runtime, &stream, &name, self.open()?, |_, _| Ok(()))?;
-        self.folder.write_json(&self.note(), &checksum)?;
+        let digests = submit_all(runtime, &stream, &name, self.open()?, |_, _| Ok(()))?;
+        self.folder.write_json(&self.note(), &digests)?;
         self.is_confirmed.store(true, Relaxed);
-        Ok(runtime.block_on(stream.close(checksum))?)
+        Ok(runtime.block_on(stream.close(&digests))?)
     }
 }
