@@ -100,5 +100,11 @@ fn every_version_outlives_a_restart_and_the_closing_list_selects_one() {
 }
 
 fn stream_named(name: &str) -> Declared {
-    Declared { name: name.to_owned(), kind: SourceKind::Stream, batch_size: 1000, pairing: Pairing::Single }
+    Declared {
+        name: name.to_owned(),
+        kind: SourceKind::Stream,
+        batch_size: 1000,
+        pairing: Pairing::Single,
+        identities: Vec::new(),
+    }
 }

@@ -87,7 +87,11 @@ fn assert_linked_ends_overlap(team: &Team, graph: &UnitigGraph) {
         }
         Ok(received)
     });
-    assert_eq!(sent.iter().sum::<usize>(), received.unwrap().iter().sum(), "a link is listed at both of its ends");
+    assert_eq!(
+        sent.iter().sum::<usize>(),
+        received.unwrap().iter().sum::<usize>(),
+        "a link is listed at both of its ends"
+    );
 }
 
 #[test]
