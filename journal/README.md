@@ -2,8 +2,8 @@
 
 One file for each decision: the problem, the options with their numbers, and what went wrong on the way.
 
-Many entries measure on **the yardstick**. That is a read generator and a scorer which were written apart from thresh, so
-that it could not be tuned to its own tests. They are not in this repository, and nothing here needs them. The profiles
+Many entries measure on **the yardstick**. That is a read generator and a scorer which were written apart from thresh, as
+an outside check on its results. They are not in this repository, and nothing here needs them. The profiles
 `wheat`, `skew` and `noisy` of `thresh simulate` have the same proportions as the generator's, and `wheat` and `skew`
 [give k-mer statistics within 3% of it](simulator.md#is-it-as-hard-as-the-yardstick-at-every-size), though not the same
 reads. `thresh score` [gives the same figures](fewer-harnesses.md#the-scorer) as the scorer. A command `reads PROFILE
