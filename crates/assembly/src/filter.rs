@@ -10,7 +10,7 @@ pub(crate) fn run(context: &Context, assembly: Assembly) -> Result<Assembly> {
     let (team, Assembly { graph, rules, kmers: before, mut statistics }) = (context.team, assembly);
     let (graph, left_out) = graph.without_flagged(team, &rules)?;
     let (kmers, left_out) = team.all_reduce((graph.kmer_checksum(team)?, left_out), |a, b| (a.0 + b.0, a.1 + b.1))?;
-    context.verify("the k-mers in the contigs, with those left out,", kmers + left_out, before)?;
+    context.verify("the k-mers in the contigs, with those filtered out,", kmers + left_out, before)?;
 
     let round = statistics.rounds.last_mut().expect("the graph is that of a round");
     round.kmers_removed += left_out.kmers;

@@ -62,7 +62,11 @@ fn build_graph<const W: usize>(
 
     let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
     let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
-    context.verify("the k-mers in the graph, with those removed,", kmers + changes.removed, solid + changes.rescued)?;
+    context.verify(
+        "the k-mers in the contigs, with those removed,",
+        kmers + changes.removed,
+        solid + changes.rescued,
+    )?;
     let round = Round {
         k: rules.k,
         min_count: rules.min_count,
