@@ -14,7 +14,7 @@
 
 use thresh_pool::Pool;
 use thresh_rules::Options;
-use thresh_table::{shard_bytes, table_bytes, wire_bytes};
+use thresh_table::{shard_bytes, wire_bytes};
 
 const MIB: u64 = 1 << 20;
 
@@ -180,7 +180,7 @@ impl Workload {
     }
 
     fn tables_bytes(&self, k: usize) -> u64 {
-        self.threads as u64 * table_bytes(k, self.kmers_at(k), self.nodes)
+        self.work_bytes(shard_bytes(k, self.kmers_at(k), self.nodes))
     }
 
     fn kept_bytes(&self, k: usize) -> u64 {

@@ -143,6 +143,13 @@ pub struct Reservation {
     is_working: bool,
 }
 
+impl Reservation {
+    /// The size of the reservation.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         if self.is_working {

@@ -1,26 +1,24 @@
-//! Counts one shard in two steps. It first merges the equal super-k-mers, and sorts the distinct ones by partition. It
-//! then counts the k-mers of each partition in turn.
+//! Counts one shard. Its super-k-mers are first sorted by partition. Then, one partition at a time, the equal
+//! super-k-mers are merged and the k-mers of the distinct ones are counted. Both hash tables thus stay in the cache.
 //!
 //! K-mers below the threshold exist only in the hash table of the partition that is being counted.
 //!
-//! Both steps adapt when memory is short. If the table of super-k-mers cannot grow, it is emptied whenever it is full,
-//! so some equal records stay apart, which costs time and changes no count. If the distinct records do not fit, they
-//! go to buckets that can spill, and are read back one partition at a time.
+//! If the sorted records do not fit in memory, they go to buckets that can spill. If the table of super-k-mers cannot
+//! grow, it is emptied whenever it is full, so some equal records stay apart, which costs time and changes no count.
 
 use std::io;
 use std::sync::Arc;
 
-use thresh_dna::{Solid, with_width};
-use thresh_pool::{Buckets, Pool, Reservation};
+use thresh_dna::Solid;
+use thresh_pool::{Buckets, Pool};
 
 use crate::bins::Bins;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
 use crate::instructions::Instructions;
 use crate::kmer_counter::KmerCounter;
-use crate::layout::Layout;
 use crate::plan::Plan;
 use crate::quota::{ListQuota, TableQuota};
-use crate::record::{CARRIED, Record, RecordSlice, SLACK};
+use crate::record::{CARRIED, Record, RecordSlice, SLACK, encoded_len};
 use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
 
@@ -32,23 +30,15 @@ pub struct Counted {
     pub kept: Option<Shard>,
 }
 
-/// Roughly what a [`Counter`] reserves from the pool, for reads of 150 bases at a coverage of 40.
-///
-/// The records in which a read begins and ends are seldom those of another read. Those between them mostly repeat.
-pub fn table_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
-    let reads = total_kmers / (151 - k as u64);
-    let distinct_records = 2 * reads / Layout::new(k, total_kmers, nodes).shards() as u64;
-    // A capacity is a power of two, which on average leaves room for half as many again.
-    distinct_records * 3 / 2 * with_width!(k, W => bytes_per_key::<Record<W>>()) as u64
-}
+/// The table of super-k-mers starts with room for at most so many, since a large partition may have few distinct ones.
+const EXPECTED_RECORDS_MAX: usize = 1 << 13;
 
 /// One thread's hash tables and buffers for counting shards.
 pub struct Counter<const W: usize> {
     k: usize,
-    records: Counts<Record<W>>,
-    records_quota: TableQuota,
-    /// The distinct records of the present shard, by partition.
+    /// The records of the present shard, by partition.
     partitions: Vec<Vec<u8>>,
+    merger: Merger<W>,
     kmer_counter: KmerCounter<W>,
 }
 
@@ -56,9 +46,8 @@ impl<const W: usize> Counter<W> {
     /// The tables start empty and grow as needed.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        let (records, records_quota) = Default::default();
-        let partitions = vec![Vec::new(); plan.partitions()];
-        Self { k: plan.k(), records, records_quota, partitions, kmer_counter: KmerCounter::new() }
+        let (k, partitions) = (plan.k(), vec![Vec::new(); plan.partitions()]);
+        Self { k, partitions, merger: Merger { k, ..Merger::default() }, kmer_counter: KmerCounter::new() }
     }
 
     /// Counts a shard whose messages have all been added, and hands over the solid k-mers of each partition that has any.
@@ -77,30 +66,36 @@ impl<const W: usize> Counter<W> {
         mut on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<Counted> {
         let (mut tallier, pool) = (Tallier::new(), bins.pool());
-        let (mut quota, mut overflow, mut inserts) = (ListQuota::default(), None, 0);
+        let (mut quota, mut overflow) = (ListQuota::default(), None);
         self.clear_partitions();
         let earlier_inserts = bins.drain(shard, |padded| {
-            inserts += self.add_records(padded, pool);
-            self.limit_partitions(&mut quota, &mut overflow, pool)
-        });
-        // The table is emptied even after an error, since this counter may be given another shard.
-        self.sort_by_partition();
-        tallier.add_inserts(earlier_inserts? + inserts);
-        self.limit_partitions(&mut quota, &mut overflow, pool)?;
-        if self.records_quota.is_wasteful(inserts, pool) {
-            (self.records, self.records_quota) = Default::default();
-        }
+            self.sort_by_partition(padded);
+            if quota.admits(self.partitions.iter().map(Vec::len).sum(), pool) {
+                return Ok(());
+            }
+            let overflow =
+                overflow.get_or_insert_with(|| Buckets::for_bulk(self.partitions.len(), 1 << 20, SLACK, pool));
+            (0..).zip(&mut self.partitions).try_for_each(|(at, records)| overflow.append(at, &std::mem::take(records)))
+        })?;
+        tallier.add_inserts(earlier_inserts);
 
         let mut kept = Shard::new(self.k, shard, min_count, keep, pool);
         for (partition, records) in self.partitions.iter_mut().enumerate() {
-            let _reservation = overflow.as_ref().map(|from| read_back(from, partition, records, pool)).transpose()?;
-            records.extend_from_slice(&[0; SLACK]);
-            let slice = RecordSlice { padded: records, k: self.k };
-            let all_solids = self.kmer_counter.count(slice, min_count, pool, &mut tallier, &mut on_partition)?;
-            kept.iter_mut().try_for_each(|kept| kept.push(records, all_solids))?;
-            if overflow.is_some() {
-                *records = Vec::new();
+            self.merger.begin(records.len());
+            self.merger.add_unpadded(records, pool);
+            if let Some(overflow) = &overflow {
+                overflow.drain(partition, |padded| {
+                    self.merger.add(padded, pool);
+                    Ok(())
+                })?;
             }
+            tallier.add_inserts(self.merger.finish(pool));
+            let distinct = &mut self.merger.distinct;
+            let _reservation = pool.reserve(distinct.len())?;
+            distinct.extend_from_slice(&[0; SLACK]);
+            let slice = RecordSlice { padded: distinct, k: self.k };
+            let all_solids = self.kmer_counter.count(slice, min_count, pool, &mut tallier, &mut on_partition)?;
+            kept.iter_mut().try_for_each(|kept| kept.push(distinct, all_solids))?;
         }
         self.kmer_counter.release(pool);
         Ok(Counted { tally: tallier.finish(self.k), kept })
@@ -111,27 +106,30 @@ impl<const W: usize> Counter<W> {
     pub fn condense(&mut self, bins: &Bins) -> io::Result<()> {
         loop {
             self.clear_partitions();
+            let Some(merging) = bins.take_due(|padded| self.sort_by_partition(padded))? else { return Ok(()) };
             let mut inserts = 0;
-            let Some(merging) = bins.take_due(|padded| inserts += self.add_records(padded, bins.pool()))? else {
-                return Ok(());
-            };
-            self.sort_by_partition();
+            for records in &mut self.partitions {
+                self.merger.begin(records.len());
+                self.merger.add_unpadded(records, bins.pool());
+                inserts += self.merger.finish(bins.pool());
+                records.clear();
+                records.extend_from_slice(&self.merger.distinct);
+            }
             bins.put_back(merging, &self.partitions, inserts)?;
         }
     }
 
-    /// Moves the distinct records to `overflow` if they have outgrown what the pool grants.
-    fn limit_partitions(
-        &mut self,
-        quota: &mut ListQuota,
-        overflow: &mut Option<Buckets>,
-        pool: &Arc<Pool>,
-    ) -> io::Result<()> {
-        if quota.admits(self.partitions.iter().map(Vec::len).sum(), pool) {
-            return Ok(());
-        }
-        let overflow = overflow.get_or_insert_with(|| Buckets::new(self.partitions.len(), pool));
-        (0..).zip(&mut self.partitions).try_for_each(|(at, records)| overflow.append(at, &std::mem::take(records)))
+    fn sort_by_partition(&mut self, padded: &[u8]) {
+        let (slice, partitions) = (RecordSlice { padded, k: self.k }, &mut *self.partitions);
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for (_, entry) in slice.entries() {
+                    let record = Record::<W>::load(&padded[entry.start..]);
+                    record.encode(entry.weight, slice.k, &mut partitions[entry.header.partition()]);
+                }
+            },
+        );
     }
 
     /// Empties the partitions, and frees those that have grown far beyond the usual size. Without that, every
@@ -145,55 +143,75 @@ impl<const W: usize> Counter<W> {
             }
         }
     }
+}
 
-    /// Adds records to the table, and returns how many there were.
-    fn add_records(&mut self, padded: &[u8], pool: &Arc<Pool>) -> usize {
+/// Merges the equal records of one partition at a time.
+#[derive(Default)]
+struct Merger<const W: usize> {
+    k: usize,
+    records: Counts<Record<W>>,
+    quota: TableQuota,
+    inserts: usize,
+    /// The result: each distinct record once, with the number of its occurrences as its weight.
+    distinct: Vec<u8>,
+}
+
+impl<const W: usize> Merger<W> {
+    /// Begins a partition that has about so many bytes of records.
+    fn begin(&mut self, bytes: usize) {
+        // An error may have left the last partition unfinished.
+        self.records.drain(|_, _| ());
+        self.records.expect((bytes / encoded_len(1, self.k) / 2).min(EXPECTED_RECORDS_MAX));
+        self.inserts = 0;
+        self.distinct.clear();
+        self.distinct.shrink_to(1 << 20);
+    }
+
+    fn add_unpadded(&mut self, records: &mut Vec<u8>, pool: &Arc<Pool>) {
+        records.extend_from_slice(&[0; SLACK]);
+        self.add(records, pool);
+    }
+
+    fn add(&mut self, padded: &[u8], pool: &Arc<Pool>) {
         Instructions::best().run(
             #[inline(always)]
-            || self.add_slice(RecordSlice { padded, k: self.k }, pool),
-        )
-    }
-
-    #[inline(always)]
-    fn add_slice(&mut self, slice: RecordSlice, pool: &Arc<Pool>) -> usize {
-        let mut entries = slice.entries().map(
-            #[inline(always)]
-            |(_, entry)| (slice.record(entry), state_of(entry.weight)),
+            || {
+                let slice = RecordSlice { padded, k: self.k };
+                let mut entries = slice.entries().map(
+                    #[inline(always)]
+                    |(_, entry)| (slice.record(entry), state_of(entry.weight)),
+                );
+                while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
+                    self.inserts += added;
+                    if !self.quota.admits(self.records.len_bound(), bytes_per_key::<Record<W>>(), pool) {
+                        self.flush();
+                    }
+                }
+            },
         );
-        let mut inserts = 0;
-        while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
-            inserts += added;
-            if !self.records_quota.admits::<Record<W>>(self.records.len_bound(), pool) {
-                self.sort_by_partition();
-            }
-        }
-        inserts
     }
 
-    /// Empties the table of records into the partitions.
-    fn sort_by_partition(&mut self) {
-        let Self { k, records, partitions, .. } = self;
+    /// Completes `distinct`, and returns the number of records that were added.
+    fn finish(&mut self, pool: &Pool) -> usize {
+        self.flush();
+        if self.quota.is_wanted_back(pool) {
+            (self.records, self.quota) = Default::default();
+        }
+        self.inserts
+    }
+
+    fn flush(&mut self) {
+        let Self { k, records, distinct, .. } = self;
         Instructions::best().run(
             #[inline(always)]
             || {
                 records.drain(
                     #[inline(always)]
-                    |record, state| encode(record, state, *k, &mut partitions[record.header().partition()]),
+                    |record, state| encode(record, state, *k, distinct),
                 )
             },
         );
     }
-}
-
-/// Appends a partition's records that went to `overflow` to those that stayed in memory.
-fn read_back(overflow: &Buckets, partition: usize, records: &mut Vec<u8>, pool: &Arc<Pool>) -> io::Result<Reservation> {
-    let reservation = pool.reserve(overflow.bytes(partition))?;
-    records.reserve_exact(overflow.bytes(partition) + SLACK);
-    overflow.drain(partition, |more| {
-        records.extend_from_slice(more);
-        Ok(())
-    })?;
-    Ok(reservation)
 }
 
 /// Appends a record with its count as the weight, and once more with the weight [`CARRIED`] if it has that flag.

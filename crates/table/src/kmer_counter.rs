@@ -14,9 +14,9 @@ use std::sync::Arc;
 use thresh_dna::{Kmer, Solid};
 use thresh_pool::Pool;
 
-use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, state_of};
+use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
 use crate::instructions::Instructions;
-use crate::kmer_runs::KmerRuns;
+use crate::kmer_runs::{self, KmerRuns};
 use crate::quota::{ListQuota, TableQuota};
 use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
@@ -36,6 +36,9 @@ pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
 
 /// A table starts with room for at most so many k-mers, since a large partition may have few distinct ones.
 const EXPECTED_MAX: usize = 1 << 17;
+
+/// The factor by which [`KmerRuns`] grow if memory allows. It is large because growing hashes every k-mer again.
+const GROWTH: usize = 4;
 
 /// The memory that the receiver of solid k-mers may use for each, to compact or to copy them.
 const HANDLING_BYTES: usize = 20;
@@ -58,6 +61,7 @@ pub struct KmerCounter<const W: usize> {
 
 impl<const W: usize> KmerCounter<W> {
     const USES_RUNS: bool = W > 1;
+    const KEY_BYTES: usize = if Self::USES_RUNS { kmer_runs::BYTES_PER_KMER } else { bytes_per_key::<Kmer<W>>() };
 
     pub fn new() -> Self {
         let (kmers, runs, table_quota, solids_quota) = Default::default();
@@ -81,10 +85,11 @@ impl<const W: usize> KmerCounter<W> {
             || self.fill(records, pool),
         );
         let inserts = match filled {
-            Ok(inserts) => inserts,
+            Ok(inserts) if self.has_room_for_solids(min_count, pool) => inserts,
+            Ok(_) => return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit),
             Err(Overflow { offset }) => {
-                let passes = records.len() / offset + 2;
-                return self.count_in_passes(records, passes, min_count, pool, tallier, visit);
+                let kmers = self.kmers_held() * (records.len() / offset.max(1) + 1);
+                return self.count_in_passes(records, kmers, min_count, pool, tallier, visit);
             }
         };
         tallier.add_inserts(inserts);
@@ -98,31 +103,38 @@ impl<const W: usize> KmerCounter<W> {
                 }
             },
         );
-        // They are no more than the table held, so they do not grow with the input even if the pool would refuse.
-        let bytes = solids_bytes::<W>(solid).saturating_sub(self.solids_quota.bytes(pool));
-        let _reservation = (bytes > 0).then(|| pool.reserve(bytes)).transpose()?;
         visit(&self.solids[..solid])?;
         Ok(Some(&self.solids[..solid]))
     }
 
     /// Frees the memory that an unusually large partition has left behind.
     pub fn release(&mut self, pool: &Pool) {
-        if self.table_quota.is_wasteful(EXPECTED_MAX, pool) {
+        if self.table_quota.is_wanted_back(pool) {
             (self.kmers, self.runs, self.table_quota) = Default::default();
         }
-        if self.solids.len() > self.table_quota.keys() + STAGE {
-            self.solids = Vec::new();
+        if self.solids_quota.is_wanted_back(pool) {
+            (self.solids, self.solids_quota) = Default::default();
         }
-        self.solids_quota = ListQuota::default();
+    }
+
+    /// At least the number of distinct k-mers in the table.
+    #[inline(always)]
+    fn kmers_held(&self) -> usize {
+        if Self::USES_RUNS { self.runs.len } else { self.kmers.len_bound() }
+    }
+
+    /// Whether the solid k-mers of the table can be handed over at once.
+    fn has_room_for_solids(&mut self, min_count: u64, pool: &Arc<Pool>) -> bool {
+        let is_large = Self::USES_RUNS && self.runs.len > EXPECTED_MAX / 8;
+        let solids = if is_large { self.runs.solids_bound(min_count) } else { self.kmers_held() };
+        self.solids_quota.admits(solids_bytes::<W>(solids), pool)
     }
 
     /// Puts all k-mers into the table, and returns the number of their occurrences in the records.
     #[inline(always)]
     fn fill(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
         // This is two or three times the usual number of distinct k-mers, which keeps collisions rare.
-        let expected = (records.len() / W).min(EXPECTED_MAX);
-        let is_admitted = self.table_quota.admits::<Kmer<W>>(expected, pool);
-        let expected = if is_admitted { expected } else { self.table_quota.keys() };
+        let expected = self.admitted((records.len() / W).min(EXPECTED_MAX), pool);
         if Self::USES_RUNS {
             self.runs.expect(expected)
         } else {
@@ -130,13 +142,16 @@ impl<const W: usize> KmerCounter<W> {
         }
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
-            let held = if Self::USES_RUNS { self.runs.len } else { self.kmers.len_bound() };
-            if !self.table_quota.admits::<Kmer<W>>(held, pool) || Self::USES_RUNS && !self.runs.can_take(entry) {
-                return Err(Overflow { offset });
-            }
             if Self::USES_RUNS {
+                let needed = self.runs.len + entry.header.kmers();
+                if !self.runs.can_take(entry) || needed > self.runs.capacity && !self.grow_runs(records, needed, pool) {
+                    return Err(Overflow { offset });
+                }
                 self.runs.add(records, entry)
             } else {
+                if !self.table_quota.admits(self.kmers.len_bound(), Self::KEY_BYTES, pool) {
+                    return Err(Overflow { offset });
+                }
                 add_kmers(records, entry, &mut self.kmers)
             }
             inserts += entry.header.kmers();
@@ -144,55 +159,64 @@ impl<const W: usize> KmerCounter<W> {
         Ok(inserts)
     }
 
-    /// Does the work of [`KmerCounter::count`] for a partition whose k-mers would fill the table `passes` times.
+    /// As many of the wanted keys as the table may have.
+    fn admitted(&mut self, wanted: usize, pool: &Arc<Pool>) -> usize {
+        self.table_quota.admits(wanted, Self::KEY_BYTES, pool);
+        wanted.min(self.table_quota.keys())
+    }
+
+    /// Grows the runs as far as the pool allows, and says whether they then hold the needed k-mers.
+    #[cold]
+    fn grow_runs(&mut self, records: RecordSlice, needed: usize, pool: &Arc<Pool>) -> bool {
+        let capacity = self.admitted(GROWTH * self.runs.capacity, pool);
+        (capacity >= needed).then(|| self.runs.grow(records, capacity)).is_some()
+    }
+
+    /// Does the work of [`KmerCounter::count`] for a partition of about so many distinct k-mers that does not fit.
     #[cold]
     fn count_in_passes(
         &mut self,
         records: RecordSlice,
-        passes: usize,
+        kmers: usize,
         min_count: u64,
         pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
         mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<Option<&[Solid<W>]>> {
-        self.kmers.drain(|_, _| ());
-        self.runs = KmerRuns::default();
+        *self = Self::new();
         let is_in = |kmer: Kmer<W>, pass, passes| scaled(kmer.digest(), passes) == pass;
+        let key_bytes = bytes_per_key::<Kmer<W>>();
 
-        // All passes are alike, so the first one tells how many solid k-mers there are.
-        let mut first_tallier = Tallier::new();
+        // A trial pass with the smallest table tells how many solid k-mers there are. They are given memory before the
+        // table is, because more passes cost less than more parts.
+        self.table_quota.admits(0, key_bytes, pool);
+        let passes = kmers.div_ceil(self.table_quota.keys()).max(1);
         self.fill_selected(records, tallier, |kmer, state| is_in(kmer, 0, passes).then_some(state));
-        let mut solid = self.sift(0, min_count, &mut first_tallier);
-        let expected = solid * passes + solid * passes / 16;
-        let is_whole =
-            self.solids_quota.admits(solids_bytes::<W>(expected), pool) || expected <= self.table_quota.keys();
-        if is_whole {
-            tallier.merge(first_tallier);
-            self.solids.reserve_exact(expected);
-            for pass in 1..passes {
-                self.fill_selected(records, tallier, |kmer, state| is_in(kmer, pass, passes).then_some(state));
+        let solids = self.sift(0, min_count, &mut Tallier::new()) * passes * 17 / 16;
+        // A k-mer has two junctions, and so nearly always touches two of several parts.
+        let share = |whole: usize, parts: usize| whole.min((2 * whole).div_ceil(parts));
+        let mut parts = 1;
+        while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
+            parts = 2 * parts + 1;
+        }
+        self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
+        self.table_quota.admits(share(kmers, parts), key_bytes, pool);
+        let passes = share(kmers, parts).div_ceil(self.table_quota.keys()).max(1);
+
+        let mut solid = 0;
+        for part in 0..parts {
+            solid = 0;
+            for pass in 0..passes {
+                self.fill_selected(records, tallier, |kmer, state| match is_in(kmer, pass, passes) {
+                    true if parts > 1 => state_in_part(kmer, state, records.k, part, parts),
+                    is_in_pass => is_in_pass.then_some(state),
+                });
                 solid = self.sift(solid, min_count, tallier);
             }
             visit(&self.solids[..solid])?;
-        } else {
-            // A k-mer has two junctions, and so nearly always touches two parts.
-            let parts = (2 * expected).div_ceil(self.table_quota.keys());
-            let passes = (2 * passes).div_ceil(parts);
-            for part in 0..parts {
-                solid = 0;
-                for pass in 0..passes {
-                    self.fill_selected(records, tallier, |kmer, state| {
-                        is_in(kmer, pass, passes).then(|| state_in_part(kmer, state, records.k, part, parts))?
-                    });
-                    solid = self.sift(solid, min_count, tallier);
-                }
-                visit(&self.solids[..solid])?;
-            }
         }
-        if Self::USES_RUNS {
-            self.kmers = Counts::default();
-        }
-        Ok(is_whole.then(|| &self.solids[..solid]))
+        (self.kmers, self.table_quota) = Default::default();
+        Ok((parts == 1).then(|| &self.solids[..solid]))
     }
 
     /// Puts into the hash table each k-mer for which `select` gives a state.

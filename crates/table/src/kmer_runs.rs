@@ -18,9 +18,8 @@ const RUN_KMERS: usize = 32;
 /// With no more k-mers than this, the 32 bits of a slot can name any run and a position in it.
 const KMERS_MAX: usize = 1 << 25;
 const SLOTS_PER_KMER: usize = 3;
-/// The factor by which the table grows. It is large because growing hashes every k-mer again. Even just after growing,
-/// a k-mer takes no more memory than it would in a table that stored k-mers.
-const GROWTH: usize = 4;
+/// The memory for each k-mer of the capacity: its slots, its count, and its share of a run.
+pub const BYTES_PER_KMER: usize = 4 * SLOTS_PER_KMER + 8 + 4;
 
 /// Consecutive k-mers of one record.
 #[derive(Clone, Copy)]
@@ -49,7 +48,7 @@ pub struct KmerRuns<const W: usize> {
     /// The hash table. An empty slot is zero. The low bits of a filled slot give a k-mer's run and position, plus one,
     /// and its other bits are taken from the k-mer's hash. Only [`SLOTS_PER_KMER`] times the capacity are in use.
     slots: Pages<u32>,
-    capacity: usize,
+    pub capacity: usize,
     runs: Vec<KmerRun>,
     /// The amount by which each k-mer's count exceeds that of the k-mer before it, modulo 2^64. One further entry
     /// follows the last k-mer.
@@ -65,7 +64,7 @@ impl<const W: usize> Default for KmerRuns<W> {
 }
 
 impl<const W: usize> KmerRuns<W> {
-    /// Makes room for so many k-mers. All slots must be empty. The table still grows later if it has to.
+    /// Makes room for so many k-mers. All slots must be empty.
     pub fn expect(&mut self, kmers: usize) {
         self.capacity = kmers.max(STAGE);
         if self.slots.len() < SLOTS_PER_KMER * self.capacity {
@@ -80,13 +79,11 @@ impl<const W: usize> KmerRuns<W> {
         self.len < KMERS_MAX && entry.end < u32::MAX as usize / 4
     }
 
-    /// Counts the k-mers of a record.
+    /// Counts the k-mers of a record, which must fit within the capacity even if all are new.
     #[inline(always)]
     pub fn add(&mut self, records: RecordSlice, entry: Entry) {
         let (first, foreign) = (4 * entry.start + HEADER_BASES, entry.header.foreign());
-        if self.len + entry.header.kmers() > self.capacity {
-            self.grow(records);
-        }
+        assert!(self.len + entry.header.kmers() <= self.capacity, "the caller has made room");
         let (mut at, end) = (first, first + entry.header.kmers());
         while at < end {
             let (laid, known) = self.lay(records, at, end - at);
@@ -151,10 +148,11 @@ impl<const W: usize> KmerRuns<W> {
         u32::MAX.unbounded_shl((self.capacity * RUN_KMERS).ilog2() + 1)
     }
 
+    /// Raises the capacity, which takes hashing every k-mer again.
     #[cold]
-    fn grow(&mut self, records: RecordSlice) {
+    pub fn grow(&mut self, records: RecordSlice, capacity: usize) {
         self.slots[..SLOTS_PER_KMER * self.capacity].fill(0);
-        self.expect(GROWTH * self.capacity);
+        self.expect(capacity);
         let (tag_bits, slots) = (self.tag_bits(), &mut self.slots[..SLOTS_PER_KMER * self.capacity]);
         for (number, run) in self.runs.iter().enumerate() {
             let mut halves = Halves::<W>::at(records, run.first_base as usize);
@@ -167,6 +165,16 @@ impl<const W: usize> KmerRuns<W> {
                 halves.advance();
             }
         }
+    }
+
+    /// At least the number of k-mers that [`KmerRuns::sift`] would give.
+    pub fn solids_bound(&self, min_count: u64) -> usize {
+        let counts = self.rises[..self.len].iter().scan(0u64, |count, rise| {
+            *count = count.wrapping_add(*rise);
+            Some(*count)
+        });
+        let carried: usize = self.runs.iter().map(|run| run.carried.count_ones() as usize).sum();
+        self.len.min(carried + counts.filter(|&count| count >= min_count).count())
     }
 
     /// Empties the table. It adds every k-mer to the tally, and appends to `solids` those that are carried or were seen

@@ -50,7 +50,7 @@ mod split;
 mod tally;
 
 pub use bins::Bins;
-pub use count::{Counted, Counter, table_bytes};
+pub use count::{Counted, Counter};
 pub use cut::{Cutter, Origin, Routes};
 pub use layout::{shard_bytes, wire_bytes};
 pub use plan::{Place, Plan};

@@ -8,11 +8,19 @@ use std::sync::Arc;
 
 use thresh_pool::{Pool, Priority, Reservation};
 
-use crate::hash_table::{STAGE, bytes_per_key};
+use crate::hash_table::STAGE;
+
+/// A table or a list that has reserved more than this is freed after use, however large the pool.
+const KEPT_BYTES_MAX: u64 = 64 << 20;
 
 /// The memory that a table or a list may use without asking. Nodes count it as part of their fixed overhead.
 fn own_bytes(pool: &Pool) -> usize {
-    pool.limit().min(2 << 20) as usize
+    pool.limit().clamp(16 << 10, 2 << 20) as usize
+}
+
+/// Whether these reservations are a part of the pool that other threads may miss.
+fn is_large(reservations: &[Reservation], pool: &Pool) -> bool {
+    reservations.iter().map(Reservation::bytes).sum::<u64>() > (pool.limit() / 32).min(KEPT_BYTES_MAX)
 }
 
 /// The number of keys that one hash table may hold. It only grows, as the table does.
@@ -24,10 +32,10 @@ pub struct TableQuota {
 }
 
 impl TableQuota {
-    /// Whether a table of `K` that holds so many keys may take another [`STAGE`] of them.
+    /// Whether a table that holds so many keys, of `key_bytes` each, may take another [`STAGE`] of them.
     #[inline(always)]
-    pub fn admits<K>(&mut self, keys: usize, pool: &Arc<Pool>) -> bool {
-        keys + STAGE <= self.keys || self.raise(keys + STAGE, bytes_per_key::<K>(), pool)
+    pub fn admits(&mut self, keys: usize, key_bytes: usize, pool: &Arc<Pool>) -> bool {
+        keys + STAGE <= self.keys || self.raise(keys + STAGE, key_bytes, pool)
     }
 
     /// The most keys that are admitted without asking the pool again.
@@ -35,9 +43,9 @@ impl TableQuota {
         self.keys.saturating_sub(STAGE)
     }
 
-    /// Whether the table should be freed because memory is short and it has room for far more keys than it needs.
-    pub fn is_wasteful(&self, needed_keys: usize, pool: &Pool) -> bool {
-        !self.reservations.is_empty() && self.keys > 4 * needed_keys && pool.spilled_bytes() > 0
+    /// Whether the table should be freed once it is empty, because it holds a part of the pool that others may miss.
+    pub fn is_wanted_back(&self, pool: &Pool) -> bool {
+        is_large(&self.reservations, pool)
     }
 
     #[cold]
@@ -72,8 +80,8 @@ impl ListQuota {
         true
     }
 
-    /// The size that is admitted without asking the pool again.
-    pub fn bytes(&self, pool: &Pool) -> usize {
-        own_bytes(pool) + self.reserved_bytes
+    /// Whether the list should be freed after use, because it holds a part of the pool that others may miss.
+    pub fn is_wanted_back(&self, pool: &Pool) -> bool {
+        is_large(&self.reservations, pool)
     }
 }

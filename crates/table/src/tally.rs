@@ -86,15 +86,6 @@ impl<const W: usize> Tallier<W> {
         self.hot_min = self.hottest.get(HOTTEST - 1).map_or(1, |last| last.0.0);
     }
 
-    /// Adds what another tallier has seen of other k-mers.
-    pub fn merge(&mut self, other: Self) {
-        self.tally.merge(&other.tally);
-        self.common.iter_mut().zip(other.common).for_each(|(kmers, more)| *kmers += more);
-        self.hottest.extend(other.hottest);
-        self.hottest.sort_unstable();
-        self.hottest.truncate(HOTTEST);
-    }
-
     pub fn finish(mut self, k: usize) -> Tally {
         (0..).zip(self.common).for_each(|(count, kmers)| self.tally.spectrum.add(count, kmers));
         let spell = |kmer: Kmer<W>| kmer.letters(k).into_iter().map(char::from).collect();
