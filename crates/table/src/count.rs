@@ -1,10 +1,10 @@
-//! Counts one shard. Its super-k-mers are first sorted by partition. Then, one partition at a time, the equal
-//! super-k-mers are merged and the k-mers of the distinct ones are counted. Both hash tables thus stay in the cache.
+//! Counts one shard. Its equal super-k-mers are merged and sorted by partition, and then the k-mers of each partition
+//! are counted in turn. K-mers below the threshold exist only in the hash table of the partition that is being counted.
 //!
-//! K-mers below the threshold exist only in the hash table of the partition that is being counted.
-//!
-//! If the sorted records do not fit in memory, they go to buckets that can spill. If the table of super-k-mers cannot
-//! grow, it is emptied whenever it is full, so some equal records stay apart, which costs time and changes no count.
+//! It is fastest to merge the whole shard in one hash table, since only the distinct records then have to be sorted.
+//! But that table takes several times the size of the shard. When memory is short, the records are sorted first and are
+//! merged one partition at a time, in a small table. If even the sorted records do not fit, they go to buckets that
+//! can spill.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per
 use crate::instructions::Instructions;
 use crate::kmer_counter::KmerCounter;
 use crate::plan::Plan;
-use crate::quota::{ListQuota, TableQuota};
+use crate::quota::{ListQuota, OWN_BYTES_MAX, TableQuota};
 use crate::record::{CARRIED, Record, RecordSlice, SLACK, encoded_len};
 use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
@@ -30,15 +30,24 @@ pub struct Counted {
     pub kept: Option<Shard>,
 }
 
-/// The table of super-k-mers starts with room for at most so many, since a large partition may have few distinct ones.
+/// A table for a whole shard may take one part in so many of the pool. The tables of k-mers need the memory more.
+const WHOLE_SHARD_TABLES_PER_POOL: u64 = 16;
+/// The same limit for the sorted records of one shard.
+const SORTED_SHARDS_PER_POOL: u64 = 8;
+/// The table for one partition starts with room for at most so many records, since there may be few distinct ones.
 const EXPECTED_RECORDS_MAX: usize = 1 << 13;
 
 /// One thread's hash tables and buffers for counting shards.
 pub struct Counter<const W: usize> {
     k: usize,
+    records: Counts<Record<W>>,
+    records_quota: TableQuota,
+    /// Whether records are sorted before they are merged. It is set for good once a whole shard has not fitted.
+    sorts_first: bool,
     /// The records of the present shard, by partition.
     partitions: Vec<Vec<u8>>,
-    merger: Merger<W>,
+    /// The number of records that have been put into the table since this was last reset.
+    inserts: usize,
     kmer_counter: KmerCounter<W>,
 }
 
@@ -46,8 +55,9 @@ impl<const W: usize> Counter<W> {
     /// The tables start empty and grow as needed.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        let (k, partitions) = (plan.k(), vec![Vec::new(); plan.partitions()]);
-        Self { k, partitions, merger: Merger { k, ..Merger::default() }, kmer_counter: KmerCounter::new() }
+        let (records, records_quota, sorts_first, inserts) = Default::default();
+        let (partitions, kmer_counter) = (vec![Vec::new(); plan.partitions()], KmerCounter::new());
+        Self { k: plan.k(), records, records_quota, sorts_first, partitions, inserts, kmer_counter }
     }
 
     /// Counts a shard whose messages have all been added, and hands over the solid k-mers of each partition that has any.
@@ -69,35 +79,29 @@ impl<const W: usize> Counter<W> {
         let (mut quota, mut overflow) = (ListQuota::default(), None);
         self.clear_partitions();
         let earlier_inserts = bins.drain(shard, |padded| {
-            self.sort_by_partition(padded);
-            if quota.admits(self.partitions.iter().map(Vec::len).sum(), pool) {
-                return Ok(());
-            }
-            let overflow =
-                overflow.get_or_insert_with(|| Buckets::for_bulk(self.partitions.len(), 1 << 20, SLACK, pool));
-            (0..).zip(&mut self.partitions).try_for_each(|(at, records)| overflow.append(at, &std::mem::take(records)))
-        })?;
-        tallier.add_inserts(earlier_inserts);
+            self.add(padded, pool);
+            self.limit_partitions(&mut quota, &mut overflow, pool)
+        });
+        // The table is emptied even after an error, since this counter may be given another shard.
+        self.flush();
+        self.inserts += earlier_inserts?;
+        self.limit_partitions(&mut quota, &mut overflow, pool)?;
 
         let mut kept = Shard::new(self.k, shard, min_count, keep, pool);
-        for (partition, records) in self.partitions.iter_mut().enumerate() {
-            self.merger.begin(records.len());
-            self.merger.add_unpadded(records, pool);
-            if let Some(overflow) = &overflow {
-                overflow.drain(partition, |padded| {
-                    self.merger.add(padded, pool);
-                    Ok(())
-                })?;
-            }
-            tallier.add_inserts(self.merger.finish(pool));
-            let distinct = &mut self.merger.distinct;
-            let _reservation = pool.reserve(distinct.len())?;
-            distinct.extend_from_slice(&[0; SLACK]);
-            let slice = RecordSlice { padded: distinct, k: self.k };
+        for partition in 0..self.partitions.len() {
+            self.merge_partition(partition, overflow.as_ref(), pool)?;
+            let records = &mut self.partitions[partition];
+            let _reservation = overflow.as_ref().map(|_| pool.reserve(records.len())).transpose()?;
+            records.extend_from_slice(&[0; SLACK]);
+            let slice = RecordSlice { padded: records, k: self.k };
             let all_solids = self.kmer_counter.count(slice, min_count, pool, &mut tallier, &mut on_partition)?;
-            kept.iter_mut().try_for_each(|kept| kept.push(distinct, all_solids))?;
+            kept.iter_mut().try_for_each(|kept| kept.push(records, all_solids))?;
+            if overflow.is_some() {
+                *records = Vec::new();
+            }
         }
         self.kmer_counter.release(pool);
+        tallier.add_inserts(self.inserts);
         Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
@@ -106,20 +110,27 @@ impl<const W: usize> Counter<W> {
     pub fn condense(&mut self, bins: &Bins) -> io::Result<()> {
         loop {
             self.clear_partitions();
-            let Some(merging) = bins.take_due(|padded| self.sort_by_partition(padded))? else { return Ok(()) };
-            let mut inserts = 0;
-            for records in &mut self.partitions {
-                self.merger.begin(records.len());
-                self.merger.add_unpadded(records, bins.pool());
-                inserts += self.merger.finish(bins.pool());
-                records.clear();
-                records.extend_from_slice(&self.merger.distinct);
-            }
-            bins.put_back(merging, &self.partitions, inserts)?;
+            let Some(merging) = bins.take_due(|padded| self.add(padded, bins.pool()))? else { return Ok(()) };
+            self.flush();
+            (0..self.partitions.len()).try_for_each(|partition| self.merge_partition(partition, None, bins.pool()))?;
+            bins.put_back(merging, &self.partitions, self.inserts)?;
         }
     }
 
-    fn sort_by_partition(&mut self, padded: &[u8]) {
+    /// Takes in some of the shard's records.
+    fn add(&mut self, padded: &[u8], pool: &Arc<Pool>) {
+        if self.sorts_first {
+            return self.sort(padded);
+        }
+        if !self.insert(padded, pool.limit() / WHOLE_SHARD_TABLES_PER_POOL, pool) {
+            self.flush();
+            (self.records, self.records_quota) = Default::default();
+            self.sorts_first = true;
+        }
+    }
+
+    /// Appends each record to its partition as it is.
+    fn sort(&mut self, padded: &[u8]) {
         let (slice, partitions) = (RecordSlice { padded, k: self.k }, &mut *self.partitions);
         Instructions::best().run(
             #[inline(always)]
@@ -132,9 +143,92 @@ impl<const W: usize> Counter<W> {
         );
     }
 
+    /// Puts records into the table, and says whether they all fitted. A table that cannot grow, or may not reserve more
+    /// than `bytes_max`, is flushed whenever it is full. Some equal records then stay apart, which changes no count.
+    fn insert(&mut self, padded: &[u8], bytes_max: u64, pool: &Arc<Pool>) -> bool {
+        let (slice, key_bytes) = (RecordSlice { padded, k: self.k }, bytes_per_key::<Record<W>>());
+        let keys_max = usize::try_from(bytes_max / 2).unwrap_or(usize::MAX) / key_bytes;
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                let mut entries = slice.entries().map(
+                    #[inline(always)]
+                    |(_, entry)| (slice.record(entry), state_of(entry.weight)),
+                );
+                let mut fits = true;
+                while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
+                    self.inserts += added;
+                    let keys = self.records.len_bound();
+                    let may_grow = keys <= keys_max.max(self.records_quota.keys()).max(STAGE);
+                    if !(may_grow && self.records_quota.admits(keys, key_bytes, pool)) {
+                        self.flush();
+                        fits = false;
+                    }
+                }
+                fits
+            },
+        )
+    }
+
+    /// Empties the table of records into the partitions.
+    fn flush(&mut self) {
+        let Self { k, records, partitions, .. } = self;
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                records.drain(
+                    #[inline(always)]
+                    |record, state| encode(record, state, *k, &mut partitions[record.header().partition()]),
+                )
+            },
+        );
+    }
+
+    /// Leaves a partition with each of its distinct records once, including those that went to `overflow`.
+    fn merge_partition(&mut self, partition: usize, overflow: Option<&Buckets>, pool: &Arc<Pool>) -> io::Result<()> {
+        if !self.sorts_first && overflow.is_none() {
+            return Ok(());
+        }
+        let mut sorted = std::mem::take(&mut self.partitions[partition]);
+        self.records.expect((sorted.len() / encoded_len(1, self.k) / 2).min(EXPECTED_RECORDS_MAX));
+        sorted.extend_from_slice(&[0; SLACK]);
+        self.insert(&sorted, u64::MAX, pool);
+        if self.partitions[partition].is_empty() {
+            sorted.clear();
+            self.partitions[partition] = sorted;
+        }
+        let mut insert = |padded: &[u8]| {
+            self.insert(padded, u64::MAX, pool);
+            Ok(())
+        };
+        let read_back = overflow.map_or(Ok(()), |overflow| overflow.drain(partition, &mut insert));
+        self.flush();
+        if self.records_quota.is_wanted_back(pool) {
+            (self.records, self.records_quota) = Default::default();
+        }
+        read_back
+    }
+
+    /// Moves the sorted records to `overflow` if they have outgrown what the pool grants.
+    fn limit_partitions(
+        &mut self,
+        quota: &mut ListQuota,
+        overflow: &mut Option<Buckets>,
+        pool: &Arc<Pool>,
+    ) -> io::Result<()> {
+        // The lists grow by doubling, so on average they take half as much again as they hold.
+        let bytes = self.partitions.iter().map(Vec::len).sum::<usize>() * 3 / 2;
+        if bytes as u64 <= pool.limit() / SORTED_SHARDS_PER_POOL + OWN_BYTES_MAX && quota.admits(bytes, pool) {
+            return Ok(());
+        }
+        let overflow = overflow.get_or_insert_with(|| Buckets::for_bulk(self.partitions.len(), 1 << 20, SLACK, pool));
+        (0..).zip(&mut self.partitions).try_for_each(|(at, records)| overflow.append(at, &std::mem::take(records)))
+    }
+
     /// Empties the partitions, and frees those that have grown far beyond the usual size. Without that, every
     /// partition would in time keep the room that it needed in the one shard where it was the heaviest.
     fn clear_partitions(&mut self) {
+        self.inserts = 0;
         let usual = self.partitions.iter().map(Vec::len).sum::<usize>() / self.partitions.len();
         for records in &mut self.partitions {
             records.clear();
@@ -142,75 +236,6 @@ impl<const W: usize> Counter<W> {
                 *records = Vec::new();
             }
         }
-    }
-}
-
-/// Merges the equal records of one partition at a time.
-#[derive(Default)]
-struct Merger<const W: usize> {
-    k: usize,
-    records: Counts<Record<W>>,
-    quota: TableQuota,
-    inserts: usize,
-    /// The result: each distinct record once, with the number of its occurrences as its weight.
-    distinct: Vec<u8>,
-}
-
-impl<const W: usize> Merger<W> {
-    /// Begins a partition that has about so many bytes of records.
-    fn begin(&mut self, bytes: usize) {
-        // An error may have left the last partition unfinished.
-        self.records.drain(|_, _| ());
-        self.records.expect((bytes / encoded_len(1, self.k) / 2).min(EXPECTED_RECORDS_MAX));
-        self.inserts = 0;
-        self.distinct.clear();
-        self.distinct.shrink_to(1 << 20);
-    }
-
-    fn add_unpadded(&mut self, records: &mut Vec<u8>, pool: &Arc<Pool>) {
-        records.extend_from_slice(&[0; SLACK]);
-        self.add(records, pool);
-    }
-
-    fn add(&mut self, padded: &[u8], pool: &Arc<Pool>) {
-        Instructions::best().run(
-            #[inline(always)]
-            || {
-                let slice = RecordSlice { padded, k: self.k };
-                let mut entries = slice.entries().map(
-                    #[inline(always)]
-                    |(_, entry)| (slice.record(entry), state_of(entry.weight)),
-                );
-                while let added @ 1.. = self.records.add_from(STAGE, &mut entries) {
-                    self.inserts += added;
-                    if !self.quota.admits(self.records.len_bound(), bytes_per_key::<Record<W>>(), pool) {
-                        self.flush();
-                    }
-                }
-            },
-        );
-    }
-
-    /// Completes `distinct`, and returns the number of records that were added.
-    fn finish(&mut self, pool: &Pool) -> usize {
-        self.flush();
-        if self.quota.is_wanted_back(pool) {
-            (self.records, self.quota) = Default::default();
-        }
-        self.inserts
-    }
-
-    fn flush(&mut self) {
-        let Self { k, records, distinct, .. } = self;
-        Instructions::best().run(
-            #[inline(always)]
-            || {
-                records.drain(
-                    #[inline(always)]
-                    |record, state| encode(record, state, *k, distinct),
-                )
-            },
-        );
     }
 }
 

@@ -10,12 +10,14 @@ use thresh_pool::{Pool, Priority, Reservation};
 
 use crate::hash_table::STAGE;
 
+/// The greatest value of `own_bytes`.
+pub const OWN_BYTES_MAX: u64 = 2 << 20;
 /// A table or a list that has reserved more than this is freed after use, however large the pool.
 const KEPT_BYTES_MAX: u64 = 64 << 20;
 
 /// The memory that a table or a list may use without asking. Nodes count it as part of their fixed overhead.
 fn own_bytes(pool: &Pool) -> usize {
-    pool.limit().clamp(16 << 10, 2 << 20) as usize
+    pool.limit().clamp(16 << 10, OWN_BYTES_MAX) as usize
 }
 
 /// Whether these reservations are a part of the pool that other threads may miss.
