@@ -13,7 +13,7 @@ pub fn memory() -> Option<u64> {
     variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0).map(|mebibytes| mebibytes << 20)
 }
 
-/// `None` if it is not set, or not of this type.
+/// Reads an environment variable. Gives `None` if it is not set, or cannot be parsed as this type.
 pub fn variable<T: FromStr>(name: &str) -> Option<T> {
     std::env::var(name).ok()?.parse().ok()
 }

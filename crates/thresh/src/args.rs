@@ -13,13 +13,13 @@ use thresh_rules::Options;
 
 use crate::lanes;
 
-/// Four times the largest job that has been tested.
+/// The limit on `--nodes`. It is four times the largest job that has been tested.
 pub const MOST_NODES: usize = 4096;
 
-/// Stands among the peers for a node that was never started. Connections to it are refused at once.
+/// The address that is listed for a node that was never started. Connections to it are refused at once.
 pub const NOWHERE: &str = "127.0.0.1:0";
 
-/// What to assemble. The result depends on these alone.
+/// The options that say what to assemble. The result depends on no others.
 #[derive(Args)]
 pub struct Assembly {
     /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates (R1 and R2, or _1 and _2) are paired
@@ -300,7 +300,7 @@ fn parse_min_count(text: &str) -> Result<MinCount, String> {
     }
 }
 
-/// A bare K, M, G or T is a power of 1024, as it is for Slurm.
+/// Parses a size in bytes. A bare K, M, G or T is a power of 1024, as it is for Slurm.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
     let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);

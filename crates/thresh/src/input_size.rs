@@ -1,4 +1,4 @@
-//! How much input there is, judged from the start of each file.
+//! Estimates the size of an input file in bases, k-mers and packed bytes, from a sample at its start.
 
 use std::path::Path;
 
@@ -8,7 +8,7 @@ use thresh_reads::{Batch, Input, InputError};
 
 const SAMPLE_BYTES: u64 = 1 << 20;
 
-/// A file's first batch, and how many times its size the whole is.
+/// A file's first batch, and the factor by which the whole file is larger.
 pub struct InputSize {
     sample: Batch,
     scale: f64,
@@ -16,6 +16,7 @@ pub struct InputSize {
     pub is_divisible: bool,
 }
 
+/// Why reading the sample has ended early.
 enum Stop {
     Enough,
     Unreadable(InputError),

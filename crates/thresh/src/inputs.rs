@@ -1,4 +1,4 @@
-//! From the paths on the command line to the inputs that a node declares.
+//! Turns the paths on the command line into the inputs that a node declares to its job.
 
 use std::path::PathBuf;
 

@@ -1,8 +1,9 @@
-//! Starts all nodes of a job on this machine, as child processes, and sees them to the end.
+//! Starts all nodes of a job on this machine, as child processes, and waits for the job to end.
 //!
 //! The launcher opens each node's port and hands it over as the child's standard input, so all addresses are known
 //! before any node starts. The children share one pipe as standard output, and the first to learn how the job has
-//! ended writes that there. The launcher decides nothing: it restarts dead nodes only if the job cannot do without.
+//! ended writes that there. The launcher takes no part in the job itself. It restarts dead nodes only if the job cannot
+//! go on without them.
 
 use std::io::{BufRead, BufReader, PipeWriter, Write};
 use std::net::TcpListener;
@@ -28,7 +29,7 @@ use crate::client::progress;
 use crate::lock::FolderLock;
 use crate::resume::{self, Attempt, FirstAttempt};
 use crate::state::{LAUNCH, PEERS, StateDir, read_json};
-use crate::{Refit, machine, memory, node, output, setup};
+use crate::{PlatformHook, machine, memory, node, output, setup};
 
 const MOST_RESTARTS: usize = 3;
 /// How often the launcher looks whether the job is standing still.
@@ -102,7 +103,7 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
 }
 
 /// Runs one of the nodes that [`run`] has started.
-pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
+pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let Launch { config, secret_file, launcher, mark, first_attempt } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
@@ -120,7 +121,7 @@ pub fn run_child(args: &ChildArgs, refit: Refit) -> Result<()> {
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
     };
     node::runtime_for(&config)?
-        .block_on(node::run(config, args.rank, &state, listener, endpoint, refit, tell_launcher))
+        .block_on(node::run(config, args.rank, &state, listener, endpoint, hook, tell_launcher))
         .map(drop)
 }
 
@@ -130,7 +131,7 @@ struct Children {
     peers: Vec<String>,
     log: Level,
     outcome_pipe: PipeWriter,
-    /// Each with the number of times that it has been restarted.
+    /// Each node's process, and the number of times that it has been restarted.
     processes: Vec<(Child, usize)>,
 }
 

@@ -7,7 +7,7 @@
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
-//! | `machine`, `allocation`, `memory`, `input_size` | What there is to work with, and how much there is to do |
+//! | `machine`, `allocation`, `memory`, `input_size` | The resources of this machine, and the size of the input |
 //! | `log` | Messages on standard error |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -41,7 +41,7 @@ use thresh_cluster::Platform;
 use tracing::Level;
 
 /// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
-pub type Refit = fn(Platform) -> Platform;
+pub type PlatformHook = fn(Platform) -> Platform;
 
 const FIRST_STEPS: &str = "\
 A first run:
@@ -109,27 +109,28 @@ enum Command {
 }
 
 /// Carries out a command line, and ends the process.
-pub fn main(args: impl IntoIterator<Item = OsString>, refit: Refit) -> ! {
+pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     let cli = Cli::parse_from(args);
     log::start(cli.log);
-    // A node with a broken invariant must not limp on. Once it is gone, the others do its work.
+    // A panic in any thread ends the whole process. The other nodes then take over its work, which is safer than going
+    // on with a broken invariant.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         std::process::exit(101);
     }));
-    let result = run(cli.command, cli.log, refit).inspect_err(|error| eprintln!("error: {error:#}"));
+    let result = run(cli.command, cli.log, hook).inspect_err(|error| eprintln!("error: {error:#}"));
     std::process::exit(result.is_err().into());
 }
 
-fn run(command: Command, log: Level, refit: Refit) -> Result<()> {
+fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     match command {
-        Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => peers::run(&job, refit),
+        Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => peers::run(&job, hook),
         Command::Assemble(job) | Command::Node(job) => match slurm::Step::current() {
-            Some(step) if job.cluster.nodes.is_none() => slurm::run(&job, &step, refit),
+            Some(step) if job.cluster.nodes.is_none() => slurm::run(&job, &step, hook),
             _ => launch::run(&job, log),
         },
-        Command::LaunchedNode(args) => launch::run_child(&args, refit),
+        Command::LaunchedNode(args) => launch::run_child(&args, hook),
         Command::Check(job) => output::check_result(&job),
         Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),

@@ -15,7 +15,7 @@ pub fn start(level: Level) {
     tracing_subscriber::registry().with(lines).with(Targets::new().with_target("thresh", level)).init();
 }
 
-/// Takes a whole message at a time, and writes it in one piece so that those of different nodes do not mix.
+/// Writes each message with its prefix in one system call, so that the messages of different nodes do not mix.
 struct Prefixed(&'static [u8]);
 
 impl Write for Prefixed {

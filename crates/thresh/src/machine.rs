@@ -1,4 +1,4 @@
-//! What this machine has to offer.
+//! The cores, memory and other resources that this process may use on its machine.
 
 use std::fs;
 use std::path::Path;
@@ -33,10 +33,10 @@ pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// A leader has a connection from every node.
+/// Raises the limit on open files as far as is allowed, because the leader has a connection from every node.
 pub fn raise_descriptor_limit() {
     let most = getrlimit(Resource::Nofile).maximum;
-    // If that is refused, a small job still runs, and a large one says what it lacks.
+    // If that is refused, a small job still runs, and a large one fails with an error that names the limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 }
 

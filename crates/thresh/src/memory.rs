@@ -1,7 +1,8 @@
-//! Keeps this process within `--memory`, as far as that is up to the allocator and the command line.
+//! Tunes the allocator so that a node stays within `--memory`, and refuses a limit that is too low to start with.
 //!
-//! By default the allocator takes huge pages and keeps what is freed for a second, which is fast but can double what
-//! is resident. A node that has no such slack does without the first, and with far less of the second.
+//! By default the allocator uses huge pages, and keeps freed memory for a second before it returns it to the system.
+//! That is fast, but can double the resident memory. A node that is short of memory therefore turns huge pages off and
+//! returns freed memory within milliseconds.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,52 +13,55 @@ use crate::machine;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// Long enough for a buffer to be used again for the next frame or batch.
-const THRIFTY_DELAY_MILLISECONDS: std::ffi::c_long = 3;
-/// Reading leaves the allocator with about a node's floor, which it does not give back if it turns thrifty only then.
-/// With this many times the floor, that fits in the slack that is left out of the budget.
+/// This is still long enough for a freed buffer to be reused for the next message or batch.
+const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
+/// A node with less than this many times its least possible memory counts as short from the start. Memory that the
+/// allocator has taken while the input was read is not returned if it is tuned only afterwards, and only a node with
+/// more than this can spare that much.
 const READING_SLACK: u64 = 16;
 
-/// Makes the allocator thrifty when the node asks for it.
+/// Watches a node, and tunes the allocator for a small footprint once the node finds that it is short of memory.
 #[derive(Default)]
-pub struct Thrift {
+pub struct AllocatorTuning {
     is_on: AtomicBool,
 }
 
-impl Thrift {
-    /// Begins at once if the node could not even read its input otherwise.
+impl AllocatorTuning {
+    /// Tunes the allocator at once if the node would otherwise exceed its limit just by reading its input.
     pub fn new(config: &Config) -> Self {
-        let thrift = Self::default();
+        let tuning = Self::default();
         if is_short(config) {
-            thrift.run_short();
+            tuning.run_short();
         }
-        thrift
+        tuning
     }
 }
 
-impl Observer for Thrift {
+impl Observer for AllocatorTuning {
     fn run_short(&self) {
-        shun_huge_pages();
+        disable_huge_pages();
         // SAFETY: the option is one word that other threads only read, and either value is valid for them.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, THRIFTY_DELAY_MILLISECONDS) };
+        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, SHORT_PURGE_DELAY_MILLISECONDS) };
         self.is_on.store(true, Relaxed);
-        give_back();
+        return_free_memory();
     }
 
-    /// What one phase has freed is seldom what the next can use. A scatter can use none of it, and may follow a round.
+    /// Returns free memory between phases, because the next phase seldom needs blocks of the same sizes. That is done
+    /// before every scatter, even with memory to spare, since it can reuse nothing that the previous round has freed.
     fn enter(&self, _: u64, _: usize, phase: Phase) {
         if self.is_on.load(Relaxed) || phase == Phase::SCATTER {
-            give_back();
+            return_free_memory();
         }
     }
 }
 
-/// Decides on huge pages for the nodes that this process will start, since they take some before they can decide.
+/// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken
+/// some huge pages already by the time that they could decide for themselves.
 ///
-/// Nodes that outnumber the cores gain little by them, and spend more time than that making the kernel find so many.
+/// Nodes that outnumber the cores do without, since the kernel takes longer to find so many than they save.
 pub fn prepare_children(config: &Config) {
     if is_short(config) || config.spec.peers.len() > machine::cores() {
-        shun_huge_pages();
+        disable_huge_pages();
     }
 }
 
@@ -65,17 +69,17 @@ fn is_short(config: &Config) -> bool {
     config.memory < READING_SLACK * config.workload(0).floor()
 }
 
-fn give_back() {
+fn return_free_memory() {
     // SAFETY: collecting touches only memory that is free.
     unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
-fn shun_huge_pages() {
-    // A kernel that refuses has no such pages.
+fn disable_huge_pages() {
+    // If the kernel refuses, it has no huge pages to turn off.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// Refuses a node that no input would fit in.
+/// Fails if `--memory` is below what a node needs whatever its input, and says what these reads would need.
 pub fn check(config: &Config) -> Result<()> {
     let workload = config.workload(config.inputs.iter().map(|input| input.likely_bases()).sum());
     ensure!(

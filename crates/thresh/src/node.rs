@@ -15,9 +15,9 @@ use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::lock::FolderLock;
-use crate::memory::Thrift;
+use crate::memory::AllocatorTuning;
 use crate::state::StateDir;
-use crate::{Refit, machine};
+use crate::{PlatformHook, machine};
 
 /// A node that the user or Slurm has started, so that no launcher cleans up after it.
 pub struct StandaloneNode {
@@ -32,13 +32,13 @@ pub struct StandaloneNode {
 
 impl StandaloneNode {
     /// Works until the job ends, and clears away its state unless that is of further use.
-    pub fn run(self, job: &Job, own_pipes: Pipes, refit: Refit) -> Result<Outcome> {
+    pub fn run(self, job: &Job, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
         let Self { config, node_id, state, mark, listener, secret_file, shows_progress } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
         let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
             let working =
-                own_pipes.feed_beside(&client, run(config, node_id, &state, listener, endpoint, refit, |_| ()));
+                own_pipes.feed_beside(&client, run(config, node_id, &state, listener, endpoint, hook, |_| ()));
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
@@ -67,7 +67,7 @@ pub async fn run(
     state: &StateDir,
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
-    refit: Refit,
+    hook: PlatformHook,
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
     let own = state.node(node);
@@ -77,7 +77,7 @@ pub async fn run(
     own.write_json("pid", &std::process::id())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
     let platform = Platform::new(endpoint.clone(), Arc::new(Folder(own.path().to_owned())), Arc::new(Threads));
-    let platform = refit(Platform { observer: Arc::new(Thrift::new(&config)), ..platform });
+    let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
     tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),

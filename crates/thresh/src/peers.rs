@@ -9,10 +9,10 @@ use crate::node::{self, StandaloneNode};
 use crate::resume::{self, Attempt};
 use crate::setup::{self, Share};
 use crate::state::{PEERS, StateDir};
-use crate::{Refit, output};
+use crate::{PlatformHook, output};
 
 /// Runs the node until the job ends.
-pub fn run(job: &Job, refit: Refit) -> Result<()> {
+pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
@@ -33,7 +33,7 @@ pub fn run(job: &Job, refit: Refit) -> Result<()> {
     let (_, pipes) = attempt.begin(&state)?;
     state.write(PEERS, &config.spec.peers.join("\n"))?;
     let node = StandaloneNode { config, node_id, state, mark, listener, secret_file, shows_progress: node_id == 0 };
-    node::into_result(node.run(job, pipes, refit)?)
+    node::into_result(node.run(job, pipes, hook)?)
 }
 
 fn listen_as_peer(address: &str) -> Result<TcpListener> {

@@ -1,4 +1,6 @@
-//! `thresh plan`: what a job will need, judged from the start of each file by the model that nodes themselves go by.
+//! `thresh plan`: estimates the nodes, memory and disk that a job will need.
+//!
+//! It samples the start of each file, and applies the same model of memory that the nodes use.
 
 use std::io::{Write, stdout};
 
@@ -15,9 +17,9 @@ use crate::args::{Assembly, MOST_NODES, parse_size};
 use crate::input_size::InputSize;
 use crate::{inputs, machine};
 
-/// With fewer, the loss of one node pauses the job.
+/// With fewer nodes than this, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
-/// The starts of this many files are about as much as a small job samples.
+/// At most this many files are sampled for repeats, which is about as much as a small job samples for itself.
 const SAMPLED_FILES: usize = 32;
 
 const DETAILS: &str = "\
@@ -53,7 +55,7 @@ pub struct Args {
     json: bool,
 }
 
-/// Bytes are those of the node that needs most.
+/// The estimate. Figures in bytes are for the node that needs the most.
 #[derive(Serialize)]
 struct Plan {
     bases: u64,
@@ -125,7 +127,8 @@ impl Plan {
     }
 }
 
-/// The batches of the node that has most. It keeps those that it reads, and its part of the others' second copies.
+/// The bytes of saved batches on the fullest node. A node keeps the batches that it reads, and its share of the other
+/// nodes' second copies. A compressed file is read by one node, so a few large ones make the load uneven.
 fn most_saved(sizes: &[InputSize], nodes: usize) -> u64 {
     let total: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
     let mut wholes: Vec<_> =
@@ -139,7 +142,8 @@ fn most_saved(sizes: &[InputSize], nodes: usize) -> u64 {
     read + (total - read) / (nodes as u64 - 1).max(1)
 }
 
-/// Satellites and adapters take next to no room in a bins, since senders combine their repeats.
+/// The fraction of k-mers that take no memory at their owners. These come from satellites and adapters, whose repeats
+/// are combined before they are sent.
 fn share_spared(sizes: &[InputSize], options: &Options) -> f64 {
     let kmers = |k| sizes.iter().map(|input_size| input_size.kmers(k)).sum();
     let k = options.first_k(kmers);

@@ -1,4 +1,4 @@
-//! From the command line to a node's configuration.
+//! Turns the command line into a node's configuration.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use thresh_table::Remedies;
 use crate::args::{Job, Mechanism};
 use crate::{machine, memory, output};
 
-/// With fewer batches for each node, asking to help costs more than it can save.
+/// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
@@ -25,7 +25,7 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
     Ok(std::fs::read(path)?.trim_ascii().to_vec())
 }
 
-/// What one node has of its machine, unless the user says otherwise.
+/// One node's share of its machine, which applies unless the user gives `--threads` or `--memory`.
 pub struct Share {
     pub cores: usize,
     pub memory: u64,

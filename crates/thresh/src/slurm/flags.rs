@@ -1,7 +1,7 @@
 //! Warns if Slurm will end the whole job at the first fault, however well the job itself could carry on.
 //!
 //! Slurm does not tell a task with which flags it was started. So they are read from the batch script and from the
-//! command line of `srun`. Where either cannot be seen, nothing is said of it.
+//! command line of `srun`. Where either cannot be seen, no warning is given for it.
 
 use std::process::Command;
 use std::thread::JoinHandle;
@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use super::Step;
 use crate::machine;
 
-/// A flag that keeps the job alive, as it is best written, and the variable that can stand for it.
+/// A flag of Slurm that keeps the job alive after a fault: its two spellings, and the environment variable that sets it.
 struct Flag {
     long: &'static str,
     short: &'static str,
@@ -23,7 +23,7 @@ const SRUN_FLAGS: [Flag; 3] = [
 ];
 const SBATCH_FLAG: Flag = Flag { long: "--no-kill", short: "-k", variable: "SBATCH_NO_KILL" };
 
-/// Works in the background, since a busy controller can take long to answer.
+/// Logs a warning for each missing flag. It works in a thread of its own, since Slurm's controller can be slow to answer.
 pub fn warn_if_missing(step: &Step) -> JoinHandle<()> {
     let (job, step) = (step.job.to_string(), format!("{}.{}", step.job, step.number));
     std::thread::spawn(move || {
@@ -46,7 +46,7 @@ fn srun_arguments(step: &str) -> Option<String> {
 }
 
 fn missing_from_srun(command_line: &str) -> Vec<&'static str> {
-    // Our own `-k` comes after the subcommand.
+    // Words after `assemble` are thresh's own options, among which `-k` means something else.
     let words = command_line.split_whitespace().take_while(|&word| word != "assemble").collect::<Vec<_>>();
     let joined = words.join(" ").replace("--wait 0", "--wait=0").replace("-W 0", "-W0");
     SRUN_FLAGS.iter().filter(|flag| !flag.is_in(&joined)).map(|flag| flag.long).collect()

@@ -20,13 +20,13 @@ use crate::node::{self, StandaloneNode};
 use crate::resume::{self, Attempt};
 use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir, read_json};
-use crate::{Refit, machine, output, setup};
+use crate::{PlatformHook, machine, output, setup};
 
 /// Names the council whose log is in a node's folder.
 const LINEAGE: &str = "lineage.json";
 
 /// One of the tasks of `srun`.
-pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
+pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     output::check_for_job(job)?;
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)?;
@@ -66,7 +66,7 @@ pub fn run(job: &Job, step: &Step, refit: Refit) -> Result<()> {
     let mut config = configure(job, step, roster, inputs, &secret)?;
     config.location.host = host_name;
     let node = StandaloneNode { config, node_id: step.task, state, mark, listener, secret_file, shows_progress };
-    let outcome = node.run(job, no_pipes, refit)?;
+    let outcome = node.run(job, no_pipes, hook)?;
     meeting.clear();
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
         shared.remove_if_unused();

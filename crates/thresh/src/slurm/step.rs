@@ -16,13 +16,13 @@ pub struct Step {
     pub tasks: usize,
     /// The tasks on this machine, which share its memory and its disk.
     pub tasks_here: usize,
-    /// This task's own.
+    /// The cores of this task alone.
     pub cores: usize,
     pub node_name: String,
 }
 
 impl Step {
-    /// `None` in a batch script and in a step of one task, such as an interactive shell: those run a local job.
+    /// Gives `None` in a batch script, and in a step of one task such as an interactive shell. Those run a local job.
     pub fn current() -> Option<Self> {
         let number = variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP)?;
         let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1)?;
@@ -46,7 +46,7 @@ impl Step {
     }
 }
 
-/// Looks up a node in a list such as `2(x3),1`.
+/// Finds a host's number of tasks in one of Slurm's lists. `2(x3),1` means three hosts with two tasks and one with one.
 fn tasks_on(list: &str, mut node: usize) -> Option<usize> {
     for run in list.split(',') {
         let (tasks, nodes) = run.trim_end_matches(')').split_once("(x").unwrap_or((run, "1"));

@@ -1,4 +1,4 @@
-//! The CRC-32 of text that is written, and read back, in pieces.
+//! Computes the CRC-32 of a file whose pieces are written, and read back, by many threads and nodes.
 
 use std::fs::File;
 use std::ops::Range;
@@ -7,17 +7,17 @@ use std::os::unix::fs::FileExt;
 use crc32fast::Hasher;
 use thresh_exchange::{Result, Team};
 
-/// What one thread reads at a time. It is still in the second-level cache when it is summed.
+/// The bytes that one thread reads at a time. Such a block is still in the second-level cache when it is summed.
 const BLOCK_BYTES: u64 = 256 << 10;
 
-/// That of a whole, from the CRC-32 and size of each of its pieces.
+/// The CRC-32 of a text, given the CRC-32 and the size of each of its pieces in order.
 pub(super) fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
     let mut whole = Hasher::new();
     pieces.for_each(|(crc32, bytes)| whole.combine(&Hasher::new_with_initial_len(crc32, bytes)));
     whole.finalize()
 }
 
-/// That of a range of a file, read on all of this node's threads.
+/// The CRC-32 of a range of a file, which is read on all of this node's threads.
 pub(super) fn of_range(team: &Team, file: &File, range: Range<u64>) -> Result<u32> {
     let blocks = (range.end - range.start).div_ceil(BLOCK_BYTES) as usize;
     let sums = team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {

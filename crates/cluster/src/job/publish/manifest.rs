@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-/// The files of an output that is left in parts.
+/// Describes each large result, such as `contigs.fa`, by its name. It is written to disk only under `--parts`.
 pub(super) type Manifest = BTreeMap<&'static str, Document>;
 
 #[derive(Serialize)]
 pub(super) struct Document {
     pub bytes: u64,
     pub crc32: u32,
-    /// Concatenated, they are the file.
+    /// The file is the concatenation of these.
     pub parts: Vec<Part>,
 }
 
@@ -19,12 +19,13 @@ pub(super) struct Document {
 pub(super) struct Part {
     pub bytes: u64,
     pub crc32: u32,
-    /// Each is the whole part, in the output folder of its host.
+    /// Each copy holds the whole part, and is in the output folder of its host.
     pub copies: Vec<Copy>,
 }
 
 #[derive(Clone, Serialize)]
 pub(super) struct Copy {
+    /// The rank of the member that writes it.
     #[serde(skip)]
     pub holder: usize,
     pub host: String,

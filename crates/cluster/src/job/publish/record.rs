@@ -1,4 +1,4 @@
-//! Makes the record of the [`Run`] from what each member has noted.
+//! Gathers the figures for `run.json` from all members of the team.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,10 +15,10 @@ use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
 use crate::rpc::VERSION;
 
-/// Lengths below this are tallied in an array.
+/// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
 const COMMON_LENGTHS: usize = 1024;
 
-/// The whole team must call this. Only rank 0 gets every node's load.
+/// Describes the finished run. The whole team must call this, but only rank 0 receives the figures for each node.
 pub(super) fn describe(
     context: &EpochContext,
     reads: &Reads,
@@ -107,7 +107,7 @@ fn resources_used() -> (Duration, u64) {
     )
 }
 
-/// `getrusage` gives the peak of the process that started this one, if that is higher.
+/// The peak resident memory of this process alone. `getrusage` would give its parent's, if that is higher.
 fn own_peak_kibibytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
@@ -133,6 +133,7 @@ fn add_lengths(mut all: Lengths, more: Lengths) -> Lengths {
     all
 }
 
+/// N0 to N100: for each percentage, the greatest length such that contigs at least that long hold so much of the bases.
 fn nx(lengths: &Lengths) -> Vec<u64> {
     let bases: u64 = lengths.iter().map(|(length, contigs)| length * contigs).sum();
     let (mut nx, mut covered) = (Vec::new(), 0);

@@ -1,7 +1,7 @@
-//! Gets each member's range of a file onto the disks that are to hold it, as synced drafts.
+//! Writes a large result as synced drafts. Each member of the team holds one contiguous range of its text.
 //!
-//! Text is then read back, to find what other programs or the filesystem have done to it. That is served from the cache
-//! where it can be, so it does not test the disk.
+//! The text is then read back and compared with its checksum, in case another program or the filesystem has damaged it.
+//! Those reads usually come from the page cache, so they do not test the disk.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -20,6 +20,7 @@ use super::folder::cannot_write;
 use super::manifest::{Copy, Document, Part};
 use crate::job::context::EpochContext;
 
+/// A sync that is slower than this is taken to hang.
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 /// One member's range of a file.
@@ -27,10 +28,11 @@ pub(super) struct Text<'a> {
     pub name: &'static str,
     /// The size of each piece.
     pub sizes: Vec<u64>,
+    /// Appends the text of one piece to a buffer.
     pub write_piece: &'a (dyn Fn(usize, &mut Vec<u8>) + Sync),
 }
 
-/// The files that a member writes into.
+/// Receives text from other members, and writes each sender's text into the file that is meant for it.
 struct Files {
     by_sender: BTreeMap<usize, Arc<File>>,
     scheduler: Arc<dyn Scheduler>,
@@ -51,17 +53,17 @@ impl Sink for Files {
     }
 }
 
-/// What a member has done for a file.
+/// The outcome of writing one file, as one member sees it.
 struct Written {
-    /// Of its own range.
+    /// The checksum of this member's own range.
     crc32: u32,
-    /// The ranges that it is to read back: whose each is, its file and its start.
+    /// The ranges that this member must read back: the rank that made each, the file that holds it, and its offset there.
     to_read: Vec<(usize, Arc<File>, u64)>,
-    /// Those of every member's range.
+    /// For each rank, where the copies of its part are. These lists are empty without `--parts`.
     copies: Vec<Vec<Copy>>,
 }
 
-/// The whole team must call this.
+/// Writes, syncs and verifies the drafts of one file. The whole team must call this.
 pub(super) fn write(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Document> {
     let Written { crc32, to_read, copies } = if context.config().spec.parts {
         write_parts(context, drafts, text)?
@@ -80,8 +82,8 @@ pub(super) fn write(context: &EpochContext, drafts: &Drafts, text: &Text) -> Res
     Ok(Document { bytes: ranges.iter().map(|&(_, bytes)| bytes).sum(), crc32: combined(ranges.into_iter()), parts })
 }
 
-/// Into one draft, which rank 0 makes. What other hosts send is not read back: one host would have to read the whole
-/// output, which may be larger than its cache.
+/// Writes all ranges into one draft, which rank 0 makes. Text from other hosts is not read back, because one host would
+/// then have to read the whole output, which may be larger than its cache.
 fn write_whole(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
     let (team, config) = (&*context.team, context.config());
     let made = (team.rank() == 0).then(|| create(context, drafts, text.name)).transpose()?;
@@ -110,7 +112,7 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
     (filled == expected).then_some(()).ok_or_else(damage)
 }
 
-/// Into a part on each member, and a copy on its partner.
+/// Writes each member's range into a part on its own host, and into a copy on the node that holds its second copies.
 fn write_parts(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
     let team = &*context.team;
     let partner = context.replicator.partners.first().copied();
@@ -136,12 +138,13 @@ fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<Fil
     drafts.create(name).map(Arc::new).map_err(|error| cannot_write(context, error))
 }
 
-/// A member's own trouble is with the output folder here, and not with its disk.
+/// Reports a local I/O error as a problem with OUT. It would otherwise be taken for a fault of this node's state folder.
 fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
     if let Interrupted::Local(error) = cause { cannot_write(context, error) } else { cause }
 }
 
-/// One host may have to sync what all have written, so this is not held against it as lag. It has a limit of its own.
+/// Syncs drafts, with a time-out that grows with their size. One host may have to sync what the whole team has written,
+/// so the leader must not take it for a slow node meanwhile.
 fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
     let limit = 2 * context.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
@@ -187,6 +190,7 @@ fn deliver(
     Ok(combined(checksums.into_values().zip(text.sizes.iter().copied())))
 }
 
+/// The text of one piece, made in `buffer`.
 pub(super) fn rendered<'a>(
     write_piece: &dyn Fn(usize, &mut Vec<u8>),
     piece: usize,

@@ -57,11 +57,11 @@ impl Rig {
 #[ignore = "not a test, but the entry point of the nodes that the tests start"]
 fn node() {
     if std::env::var_os(VARIABLE).is_some() {
-        thresh::main(RIG.args.iter().map(Into::into), refit);
+        thresh::main(RIG.args.iter().map(Into::into), hook);
     }
 }
 
-fn refit(sound: Platform) -> Platform {
+fn hook(sound: Platform) -> Platform {
     let stepper = Arc::new(stepper::Stepper::new(sound.scheduler));
     Platform {
         network: Arc::new(network::Unreliable::new(sound.network)),
