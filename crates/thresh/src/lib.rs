@@ -64,7 +64,7 @@ If a job is interrupted, run the same command again: it resumes.";
 
 /// Assembles short reads into contigs on a cluster, and gives the same bytes whatever fails on the way.
 #[derive(Parser)]
-#[command(version, after_help = FIRST_STEPS, max_term_width = 120)]
+#[command(version = thresh_cluster::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -105,6 +105,9 @@ impl Sequence {
             }
             let command = Command::random(&mut rng, sequence.commands.last());
             sequence.step(command, &format!("seed {seed}, step {step}"));
+            if rng.bool() {
+                sequence.move_away_files_in_the_way_of(&command);
+            }
         }
     }
 
@@ -121,6 +124,20 @@ impl Sequence {
                 self.users_files.insert(name, content);
             }
         }
+    }
+
+    /// Does what the refusal advises, so that later commands get further.
+    fn move_away_files_in_the_way_of(&mut self, command: &Command) {
+        for name in self.users_files_in_the_way_of(command) {
+            fs::remove_file(self.bench.path(&name)).unwrap();
+            self.users_files.remove(&name);
+        }
+    }
+
+    fn users_files_in_the_way_of(&self, command: &Command) -> Vec<String> {
+        let in_out = command.files_in_out().into_iter().map(|name| format!("out/{name}"));
+        let in_state = command.files_in_state().into_iter().map(|name| format!("{}/{name}", self.state_dir));
+        in_out.chain(in_state).filter(|name| self.users_files.contains_key(name)).collect()
     }
 
     fn step(&mut self, command: Command, context: &str) {
@@ -158,16 +175,14 @@ impl Sequence {
             (true, _) => "succeeded",
             (_, true) if before.is_some() && after.is_none() => "killed in the swap",
             (_, true) => "killed",
-            _ => "failed",
+            _ if command.input.is_sound() => "refused",
+            _ => "bad input",
         };
         *TALLY.lock().entry(kind).or_default() += 1;
     }
 
     /// Whether thresh has a documented reason to refuse the command.
     fn clashes(&self, command: &Command, is_finished: bool) -> bool {
-        let is_users = |folder: &str, name: &str| self.users_files.contains_key(&format!("{folder}/{name}"));
-        let in_out = command.files_in_out().iter().any(|name| is_users("out", name));
-        let in_state = command.files_in_state().iter().any(|name| is_users(self.state_dir, name));
         // Under --peers, --force discards the state only of those nodes whose own inputs have changed.
         let is_discarded = |&(start, sample, input): &(Start, &str, Input)| {
             let have_all_changed = self.leftovers.len() == 1 && sample != command.sample && input == Input::Files;
@@ -176,7 +191,7 @@ impl Sequence {
         let is_in_the_way =
             |job: &(Start, &str, Input)| *job != (command.start, command.sample, command.input) && !is_discarded(job);
         let has_other_state = command.start != Start::Reference && self.leftovers.iter().any(is_in_the_way);
-        in_out || in_state || has_other_state || is_finished && !command.force
+        !self.users_files_in_the_way_of(command).is_empty() || has_other_state || is_finished && !command.force
     }
 
     /// A file in OUT, unless it is the user's.
