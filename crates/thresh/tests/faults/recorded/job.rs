@@ -202,14 +202,15 @@ impl RecordedJob {
         });
     }
 
-    /// Drops the packets between two sides, in both directions or in a random one.
+    /// Drops the packets between two sides, in both directions or in a random one. The first side is recorded as the
+    /// nodes that the fault hits.
     pub fn partition(&mut self, mut sides: [&[usize]; 2], is_two_way: bool) -> Vec<Partition> {
-        self.rng.shuffle(&mut sides);
         let Some(namespaces) = &mut self.nodes.lock().namespaces else {
             self.record_fault("skipped partition", &[]);
             return Vec::new();
         };
         self.record_fault(if is_two_way { "partition" } else { "one-way partition" }, sides[0]);
+        self.rng.shuffle(&mut sides);
         (0..=usize::from(is_two_way)).map(|from| namespaces.partition(sides[from], sides[1 - from])).collect()
     }
 
