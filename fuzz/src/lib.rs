@@ -2,11 +2,11 @@
 
 use std::io;
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use thresh_cluster::{Client, Config, Declared, FileFacts, Folder, JobSpec, Network, Node, Platform, SourceKind};
-use thresh_council::BoxFuture;
 use thresh_dna::Kmer;
 use thresh_exchange::{Routing, Threads};
 use thresh_rules::Options;
@@ -79,7 +79,7 @@ impl Job {
 }
 
 impl Network for Wire {
-    fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<io::Result<Stream>> {
+    fn dial<'a>(&'a self, _: &'a str) -> Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + 'a>> {
         let ((caller, outer), (inner, callee)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
         let (node, frames) = (self.node.get().and_then(Weak::upgrade), self.frames.clone());
         let ((mut requests, mut to_caller), (mut answers, mut to_node)) =

@@ -14,47 +14,48 @@ use thresh_transport::Stream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
 use crate::job::context::{EpochContext, NodeContext};
 use crate::job::{self, Cache};
 use crate::platform::Network;
 use crate::protocol::Purpose;
-use crate::protocol::messages::{JobUpdate, State, View};
+use crate::protocol::messages::{JobUpdate, State};
 use crate::rpc;
 
-/// Where a link that a peer has dialled meets this node's wish for it, whichever comes first.
+/// Matches the links that peers dial with this node's wait for them. Either may come first.
 #[derive(Default)]
-pub(crate) struct Lobby {
+pub(crate) struct PendingLinks {
     /// By dialler, for the latest epoch that either side has named.
-    meetings: Mutex<BTreeMap<usize, (JobAndEpoch, Meeting)>>,
+    pending: Mutex<BTreeMap<usize, (JobAndEpoch, Pending)>>,
 }
 
 type JobAndEpoch = (u64, u64);
 
-enum Meeting {
+enum Pending {
     Arrived(Stream),
     Awaited(oneshot::Sender<Stream>),
 }
 
-impl Lobby {
+impl PendingLinks {
     pub fn arrive(&self, job: u64, epoch: u64, from: usize, stream: Stream) {
-        self.meet(job, epoch, from, Meeting::Arrived(stream));
+        self.meet(job, epoch, from, Pending::Arrived(stream));
     }
 
-    fn meet(&self, job: u64, epoch: u64, from: usize, new: Meeting) {
-        let mut meetings = self.meetings.lock();
-        match (meetings.remove(&from), new) {
-            (Some((of, Meeting::Arrived(stream))), Meeting::Awaited(wish))
-            | (Some((of, Meeting::Awaited(wish))), Meeting::Arrived(stream))
+    fn meet(&self, job: u64, epoch: u64, from: usize, new: Pending) {
+        let mut pending = self.pending.lock();
+        match (pending.remove(&from), new) {
+            (Some((of, Pending::Arrived(stream))), Pending::Awaited(waiter))
+            | (Some((of, Pending::Awaited(waiter))), Pending::Arrived(stream))
                 if of == (job, epoch) =>
             {
-                // If the wish has been given up, the link is closed.
-                let _ = wish.send(stream);
+                // If the waiter has given up, the link is closed.
+                let _ = waiter.send(stream);
             }
             (Some(later @ ((of_job, of_epoch), _)), _) if of_job == job && of_epoch > epoch => {
-                meetings.insert(from, later);
+                pending.insert(from, later);
             }
-            (_, new) => drop(meetings.insert(from, ((job, epoch), new))),
+            (_, new) => drop(pending.insert(from, ((job, epoch), new))),
         }
     }
 }
@@ -62,8 +63,9 @@ impl Lobby {
 pub(crate) struct Epochs {
     pub node_context: Arc<NodeContext>,
     pub network: Arc<dyn Network>,
-    pub lobby: Arc<Lobby>,
+    pub pending_links: Arc<PendingLinks>,
     pub progress: Arc<Progress>,
+    pub manifest: Arc<ManifestFile>,
 }
 
 /// Interrupts the program when its epoch ends, for whatever reason.
@@ -108,8 +110,12 @@ impl Epochs {
             }
         };
         if let Some(Membership(team)) = &team {
+            if let Err(cause) = self.manifest.await_job(job_update.job).await {
+                reporter.set_state(State::Broken { accused: Vec::new(), cause });
+                return std::future::pending().await;
+            }
             let handed_on = (&mut *cache).await;
-            *cache = self.start_program(team.clone(), job_update.view, reporter.clone(), handed_on);
+            *cache = self.start_program(team.clone(), job_update, reporter.clone(), handed_on);
             let cause = team.interruption().await;
             report(&reporter, &members, cause);
         }
@@ -118,7 +124,7 @@ impl Epochs {
 
     /// Lower node numbers dial higher ones. On failure, gives whom to accuse and the links that were made.
     async fn form_team(&self, job_update: &JobUpdate, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
-        let (config, epoch, patience) =
+        let (config, epoch, link_timeout) =
             (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
         let grid = Grid::new(members.len(), config.spec.routing);
@@ -130,11 +136,12 @@ impl Epochs {
                         .await
                         .map_err(|it| it.to_string());
                 }
-                let (wish, link) = oneshot::channel();
-                self.lobby.meet(job_update.job, epoch, node, Meeting::Awaited(wish));
+                let (waiter, link) = oneshot::channel();
+                self.pending_links.meet(job_update.job, epoch, node, Pending::Awaited(waiter));
                 link.await.map_err(|_| "it has moved on".to_owned())
             };
-            let linked = timeout(patience, linked).await.unwrap_or_else(|_| Err(format!("none within {patience:.1?}")));
+            let linked =
+                timeout(link_timeout, linked).await.unwrap_or_else(|_| Err(format!("none within {link_timeout:.1?}")));
             linked.map_err(|cause| (node, cause))
         };
         let (mut links, mut failures) = (Vec::new(), Vec::new());
@@ -153,7 +160,7 @@ impl Epochs {
                 grid,
                 threads,
                 send_budget,
-                link_timeout: patience,
+                link_timeout,
                 scheduler,
                 pool: self.node_context.pool.clone(),
                 gauges,
@@ -165,13 +172,15 @@ impl Epochs {
     fn start_program(
         &self,
         team: Arc<Team>,
-        view: View,
+        job_update: JobUpdate,
         reporter: Reporter,
         mut cache: Cache,
     ) -> BoxFuture<'static, Cache> {
         let node_context = self.node_context.clone();
         let program = move || {
-            let context = EpochContext::new(node_context, team.clone(), view, reporter);
+            let context = EpochContext::new(node_context, team.clone(), job_update.view, reporter.clone());
+            // All members have now synced this job's manifest, so a later leader will not draw another job.
+            let context = context.inspect(|_| reporter.work_on(job_update.job));
             if let Err(cause) = context.and_then(|context| job::run(&context, &mut cache)) {
                 team.interrupter().interrupt(cause);
             }

@@ -35,7 +35,7 @@ pub use config::{Config, JobSpec, Location};
 pub use duplicates::FileIdentity;
 pub use node::Node;
 pub use platform::{Disk, File, Folder, Network, Observer, Platform};
-pub use protocol::job_state::{Command, JobState, Outcome};
+pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use rpc::VERSION;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};

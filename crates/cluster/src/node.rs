@@ -1,13 +1,12 @@
 //! A node: its parts put together, and the answers that it gives.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use thresh_council::{Council, Peers, RaftCouncil, Slate};
 use thresh_exchange::{Gauges, Interrupted};
 use thresh_reads::Batch;
 use thresh_transport::Stream;
@@ -16,26 +15,30 @@ use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::control::coordinator::Event;
-use crate::control::diary::Diary;
+use crate::control::discovery::Discovery;
 use crate::control::follower::Follower;
+use crate::control::health::HealthMonitor;
 use crate::control::leader::Leader;
+use crate::control::manifest::ManifestFile;
 use crate::control::progress::Progress;
-use crate::control::seat::{CouncilCalls, CouncilFile, seeds};
-use crate::epochs::{Epochs, Lobby};
+use crate::control::raft::RaftNode;
+use crate::epochs::{Epochs, PendingLinks};
 use crate::job::context::{NodeContext, QueryIndex, RunStats};
 use crate::out;
 use crate::platform::Platform;
-use crate::protocol::job_state::{JobState, Outcome};
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::GATHERING;
+use crate::protocol::raft::VoterId;
+use crate::protocol::status::Status;
 use crate::protocol::{Durability, Purpose, Request, Response};
-use crate::rpc::{self, RpcClient};
+use crate::rpc::{self, CALL_LIMIT, RpcClient};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
 /// A batch that comes while the team is forming waits this long for the team to be ready.
 const SUBMIT_WAIT: Duration = Duration::from_millis(500);
-/// After the end, members of the council stay this long, so that whoever has yet to hear of it can. Those
+/// After the end, voters stay this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
 /// No stream has more batches. It bounds the census, which has a bit for each.
@@ -45,43 +48,21 @@ const MOST_BATCHES: u64 = 1 << 26;
 pub struct Node {
     context: Arc<NodeContext>,
     platform: Platform,
-    council: Arc<dyn Council<JobState>>,
+    raft: Arc<RaftNode>,
+    discovery: Arc<Discovery>,
     leader: Arc<Leader>,
     follower: Follower,
-    lobby: Arc<Lobby>,
+    pending_links: Arc<PendingLinks>,
 }
 
 impl Node {
-    /// Checks what is on the node's disk, and takes its place on the council or beside it.
+    /// Reads and checks what is on the node's disk.
     pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
-        Self::start_with(config, platform, |config, peers, slate| Arc::new(RaftCouncil::start(config, peers, slate)))
-            .await
-    }
-
-    /// Like [`Node::start`], with another council in place of Raft.
-    pub async fn start_with(
-        config: Config,
-        platform: Platform,
-        council: impl FnOnce(thresh_council::Config, Arc<dyn Peers>, Arc<dyn Slate>) -> Arc<dyn Council<JobState>>,
-    ) -> io::Result<Arc<Self>> {
         let config = Arc::new(config);
-        let (own, incarnation) = (platform.clone(), config.incarnation);
-        let open = move || {
-            let store = Arc::new(Store::open(own.clone(), incarnation)?);
-            io::Result::Ok((store.clone(), Arc::new(Diary::open(store, &*own.disk))))
-        };
-        let (store, diary) = platform.scheduler.offload(open).await?;
-
-        let caller = Arc::new(RpcClient::new(platform.network.clone(), &config.spec.peers));
-        let seat = thresh_council::Config {
-            rank: config.node as u32,
-            incarnation,
-            nodes: config.spec.peers.len() as u32,
-            seeds: seeds(&config.spec.peers).into_iter().map(|seed| seed as u32).collect(),
-            job: config.job_id,
-        };
-        let council_file = Arc::new(CouncilFile::open(platform.clone())?);
-        let council = council(seat, Arc::new(CouncilCalls(caller.clone())), council_file.clone());
+        let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
+        let open = move || io::Result::Ok((Store::open(own.clone(), incarnation)?, ManifestFile::open(own, job_id)?));
+        let (store, manifest) = platform.scheduler.offload(open).await?;
+        let (store, manifest) = (Arc::new(store), Arc::new(manifest));
 
         let (gauges, job_update) = (Arc::new(Gauges::default()), watch::Sender::default());
         let context = Arc::new(NodeContext {
@@ -101,21 +82,35 @@ impl Node {
             run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });
-        let leader =
-            Arc::new(Leader::new(config.clone(), council.clone(), caller.clone(), context.leader_messages.clone()));
-        let progress = Arc::new(Progress::new(gauges, platform.observer.clone()));
+        let rpc = Arc::new(RpcClient::new(platform.network.clone(), &config.spec.peers));
+        let raft = Arc::new(RaftNode::new(VoterId { node: config.node, incarnation }, rpc.clone()));
+        let (contact, messages) = (watch::Sender::default(), context.leader_messages.clone());
+        let leader = Arc::new(Leader::new(config.clone(), raft.clone(), rpc.clone(), contact.subscribe(), messages));
+        let discovery = Arc::new(Discovery {
+            config: config.clone(),
+            rpc: rpc.clone(),
+            raft: raft.clone(),
+            leader: leader.clone(),
+            manifest: manifest.clone(),
+            contact: contact.subscribe(),
+        });
         let follower = Follower {
             store: context.store.clone(),
-            diary,
             config,
-            council: council.clone(),
-            council_file,
-            caller,
-            progress,
+            rpc,
+            progress: Arc::new(Progress::new(gauges, platform.observer.clone())),
+            health: Arc::default(),
+            manifest,
             job_update,
-            job: OnceLock::new(),
+            contact,
+            heartbeats_sent: 0.into(),
         };
-        Ok(Arc::new(Self { context, platform, council, leader, follower, lobby: Arc::default() }))
+        Ok(Arc::new(Self { context, platform, raft, discovery, leader, follower, pending_links: Arc::default() }))
+    }
+
+    /// How the job stands, if this node is its leader.
+    pub fn status(&self) -> Option<Status> {
+        if let Response::Status(status) = self.leader.status() { Some(*status) } else { None }
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
@@ -123,22 +118,32 @@ impl Node {
         let epochs = Epochs {
             node_context: self.context.clone(),
             network: self.platform.network.clone(),
-            lobby: self.lobby.clone(),
+            pending_links: self.pending_links.clone(),
             progress: self.follower.progress.clone(),
+            manifest: self.follower.manifest.clone(),
         };
         let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn(self.leader.clone().run(self.context.job_update.clone()));
-        tasks.spawn(self.follower.diary.clone().keep(self.context.job_update.clone()));
+        let (config, job_updates) = (&self.context.config, self.context.job_update.clone());
+        tasks.spawn(self.discovery.clone().run());
+        tasks.spawn(self.leader.clone().run());
+        tasks.spawn(self.follower.manifest.clone().keep_saving());
+        tasks.spawn(HealthMonitor::run(
+            self.follower.health.clone(),
+            config.clone(),
+            self.platform.clone(),
+            job_updates,
+        ));
         tasks.spawn(epochs.run());
-        let peers = &self.context.config.spec.peers;
-        let outcome = self.follower.run(seeds(peers)).await;
+        let peers = &config.spec.peers;
+        let outcome = self.follower.run().await;
         if matches!(outcome, Outcome::Published(_)) {
+            let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
             out::finish(&self.context.config, self.context.job_update.borrow().job);
         }
         on_end(&outcome);
-        let is_voter = self.council.watch().borrow().voters.contains(&(self.context.config.node as u32));
+        let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
         if is_voter && peers.len() > 1 {
-            let was_turned_away = self.context.job_update.borrow().version == 0;
+            let was_turned_away = self.context.job_update.borrow().job == 0;
             tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
         }
         outcome
@@ -154,7 +159,7 @@ impl Node {
     /// Serves a connection from another node or a client.
     pub async fn accept(self: Arc<Self>, mut stream: Stream) {
         match rpc::greet(&mut stream).await {
-            Ok(Purpose::Link { job, epoch, from }) => self.lobby.arrive(job, epoch, from, stream),
+            Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
             Ok(Purpose::Calls) => rpc::serve(stream, |request| self.clone().answer(request)).await,
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }
@@ -164,13 +169,19 @@ impl Node {
         let context = &self.context;
         match request {
             Request::Ping => Response::Done,
-            Request::JobUpdate => Response::JobUpdate(context.job_update.borrow().clone()),
-            Request::Council(message) => Response::Council(self.council.handle(message.into()).await.into()),
+            Request::JobUpdate => self.job_update(),
+            Request::Echo(bytes) => Response::Echo(bytes),
+            Request::CheckLink { to, limit } => self.check_link(to, limit).await,
+            Request::Forward { to, request } => self.forward(to, &request).await,
+            Request::Presence => Response::Presence(Box::new(self.discovery.presence())),
+            Request::Raft { group, to, request } => {
+                Response::Raft(Box::new(self.raft.answer(group, to, *request).await))
+            }
             Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
-            Request::Status => self.direct(self.leader.status()),
-            Request::StillSubmitting => self.direct(self.leader.tell(Event::ClientSeen)),
-            Request::Stop => self.direct(self.leader.stop().await),
-            Request::Close { source, checksum } => self.direct(self.leader.close(source, checksum).await),
+            Request::Status => self.leader.status(),
+            Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
+            Request::Stop => self.leader.stop().await,
+            Request::Close { source, checksum } => self.leader.close(source, checksum).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::PrepareClose { epoch, source, digests } => self.prepare_close(epoch, source, digests).await,
             Request::Replicate { epoch, version, batch, durability } => {
@@ -208,14 +219,28 @@ impl Node {
         counts
     }
 
-    /// Only voters hear of the leader from the council. Without this, a client could ask hundreds of nodes in vain.
-    fn direct(&self, answer: Response) -> Response {
-        let heard = self.context.job_update.borrow();
-        let is_news = heard.version != 0 && heard.leader != self.context.config.node;
-        match answer {
-            Response::NotLeader(None) if is_news => Response::NotLeader(Some(heard.leader)),
-            answer => answer,
-        }
+    /// A node that is cut off from the leader does not pass on what it knows, which may be long out of date.
+    fn job_update(&self) -> Response {
+        let latest = self.context.job_update.borrow().clone();
+        let is_current =
+            latest.outcome.is_some() || self.follower.contact.borrow().leader(&self.context.config).is_some();
+        if is_current { Response::JobUpdate(latest) } else { Response::NotLeader(None) }
+    }
+
+    /// It makes a new connection, because an old one may lead to a process that has since been replaced.
+    async fn check_link(&self, to: usize, limit: Duration) -> Response {
+        let rpc = RpcClient::new(self.platform.network.clone(), &self.context.config.spec.peers);
+        rpc.call_within(limit, to, &Request::Ping).await.unwrap_or_else(|error| Response::Later(error.to_string()))
+    }
+
+    async fn forward(&self, to: usize, request: &[u8]) -> Response {
+        let Ok(request) = postcard::from_bytes(request) else {
+            return Response::Refused("the request to be forwarded is malformed".to_owned());
+        };
+        let answer = self.follower.rpc.call_within(CALL_LIMIT, to, &request).await;
+        answer.unwrap_or_else(|error| {
+            Response::Later(format!("node {} cannot reach node {to}: {error}", self.context.config.node))
+        })
     }
 
     /// Finds the stream that a client names, and the handler of the client's epoch or of a later one.

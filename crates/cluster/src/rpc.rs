@@ -30,8 +30,9 @@ const LARGEST_GREETING: usize = 256;
 const SERVED_BYTES: usize = 8 << 20;
 const LEAST_REQUEST_BYTES: usize = 32 << 10;
 /// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
-/// partition heals, a new connection works long before TCP retries on the old one.
-const STALE_AFTER: Duration = Duration::from_secs(10);
+/// partition heals, a new connection works long before TCP retries on the old one. So no heartbeat and no forwarded
+/// request is waited for any longer.
+pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// Opens a connection, and checks that the other end runs this version.
 pub(crate) async fn connect(network: &dyn Network, address: &str, purpose: Purpose) -> io::Result<Stream> {
@@ -132,7 +133,7 @@ impl RpcClient {
         let mut lines = self.lines.lock();
         let is_sound = |line: &&Arc<Line>| {
             let state = line.state.lock();
-            state.failure.is_none() && state.owing_since.is_none_or(|since| since.elapsed() < STALE_AFTER)
+            state.failure.is_none() && state.owing_since.is_none_or(|since| since.elapsed() < CALL_LIMIT)
         };
         if let Some(line) = lines.get(&node).filter(is_sound) {
             return Ok(line.clone());

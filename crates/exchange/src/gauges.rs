@@ -10,6 +10,7 @@ pub struct Gauges {
     buffered: AtomicU64,
     peak_buffered: AtomicU64,
     waiting: AtomicU64,
+    tasks: AtomicU64,
 }
 
 impl Gauges {
@@ -26,6 +27,15 @@ impl Gauges {
     /// Whether this node's program is waiting for other nodes right now.
     pub fn is_waiting(&self) -> bool {
         self.waiting.load(Relaxed) > 0
+    }
+
+    /// Rises whenever a task is finished or a frame is sent. If it stands still, the program may hang.
+    pub fn activity(&self) -> u64 {
+        self.tasks.load(Relaxed) + self.frames.load(Relaxed)
+    }
+
+    pub(crate) fn count_task(&self) {
+        self.tasks.fetch_add(1, Relaxed);
     }
 
     pub(crate) fn count_frame(&self, bytes: usize) {

@@ -14,6 +14,15 @@ pub trait Scheduler: Send + Sync {
         self.spawn(program);
     }
 
+    /// Runs `work` on so many threads, of which the caller's is one, and returns when all have finished.
+    fn run_together(&self, threads: usize, work: &(dyn Fn() + Sync)) {
+        std::thread::scope(|scope| {
+            let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+            work();
+            others.into_iter().for_each(|other| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        });
+    }
+
     /// Blocks the calling program until the future is done.
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>);
 

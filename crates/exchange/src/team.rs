@@ -249,14 +249,15 @@ impl Team {
                     return Ok(state);
                 }
                 self.check().and_then(|()| task(&mut state, index)).inspect_err(|_| failed.store(true, Relaxed))?;
+                self.switch.gauges.count_task();
             }
         };
-        std::thread::scope(|scope| {
-            let others: Vec<_> = (1..self.threads.min(count)).map(|_| scope.spawn(work)).collect();
-            let own = work();
-            let others = others.into_iter().map(|other| other.join().unwrap_or_else(|p| std::panic::resume_unwind(p)));
-            std::iter::once(own).chain(others).collect()
-        })
+        let results = Mutex::new(Vec::new());
+        self.scheduler.run_together(self.threads.min(count), &|| {
+            let result = work();
+            results.lock().push(result);
+        });
+        results.into_inner().into_iter().collect()
     }
 
     /// Maps items on this node's threads, keeping their order.

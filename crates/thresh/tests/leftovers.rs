@@ -121,7 +121,7 @@ fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_th
     bench.assert_same("new0", "expected", "with a sleeper");
 }
 
-/// As in a shell loop on every host. Nodes outside the council leave first, and come back while it lingers.
+/// As in a shell loop on every host. Nodes that are not voters leave first, and come back while the voters linger.
 #[test]
 fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
     let (bench, peers) = (bench(), peer_addresses(6).join(","));

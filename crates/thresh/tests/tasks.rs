@@ -20,7 +20,7 @@ fn run_step(bench: &Bench, step: usize, args: &str) {
 }
 
 #[test]
-fn a_new_council_does_not_use_the_batches_of_a_file_that_has_changed_in_the_middle() {
+fn a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_in_the_middle() {
     let bench = Bench::new();
     let file = &bench.simulate("--genome-size 50k")[0];
     let args = format!("--keep-state --state-dir scratch --batch-size 64K -o out {file}");
@@ -35,5 +35,5 @@ fn a_new_council_does_not_use_the_batches_of_a_file_that_has_changed_in_the_midd
     bench.write(file, lines.join("\n") + "\n");
     run_step(&bench, 1, &args);
     bench.run(&format!("reference {OPTIONS} -o expected {file}"));
-    bench.assert_same("out", "expected", "with a new council");
+    bench.assert_same("out", "expected", "after a fresh start");
 }

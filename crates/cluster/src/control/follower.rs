@@ -1,138 +1,189 @@
-//! A node's side of the beat: it finds the leader, reports to it, and passes its job updates on.
+//! Sends this node's heartbeats to the leader, and passes the job updates that answer them on to the rest of the node.
 //!
-//! The leader holds each answer back until there is news or a heartbeat's interval has passed, so news travels at once in
+//! The leader holds each answer back until there is news or a heartbeat interval has passed, so news travels at once in
 //! both directions. When no answer comes, the node keeps that call open and tries other nodes one after another:
-//! whoever it was last pointed to, then the voters, then everyone.
+//! whoever it was last pointed to, then the voters, then everyone. If another node still hears the leader, that node is
+//! asked to forward the heartbeat. So the leader can tell a broken link from a dead node.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use thresh_council::Council;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use super::diary::Diary;
-use super::leader::is_gone;
+use super::health::HealthMonitor;
+use super::manifest::ManifestFile;
 use super::progress::Progress;
-use super::seat::CouncilFile;
+use super::raft::voters::seeds;
 use crate::config::Config;
-use crate::protocol::job_state::{JobState, Outcome};
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, LEAST_LINK_TIMEOUT, Report, State, heartbeat_interval};
 use crate::protocol::{Request, Response};
-use crate::rpc::RpcClient;
+use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::hash_of;
 use crate::store::Store;
 
 /// How late the leader's answer may be before other nodes are tried.
-const OVERDUE: Duration = Duration::from_millis(1000);
+const OVERDUE: Duration = Duration::from_secs(1);
 /// While searching, the next node is tried after this long, whether or not the last has answered.
 const STAGGER: Duration = Duration::from_millis(250);
-/// The pause after a node that is not the leader grows from this up to [`STAGGER`].
-const FIRST_RETRY: Duration = Duration::from_millis(2);
-const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
 /// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
-const SECOND: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,
-    pub council: Arc<dyn Council<JobState>>,
-    pub council_file: Arc<CouncilFile>,
-    pub caller: Arc<RpcClient>,
+    pub rpc: Arc<RpcClient>,
     pub progress: Arc<Progress>,
+    pub health: Arc<HealthMonitor>,
     pub store: Arc<Store>,
-    pub diary: Arc<Diary>,
+    pub manifest: Arc<ManifestFile>,
     pub job_update: watch::Sender<JobUpdate>,
-    /// Set by the first leader that answers.
-    pub job: OnceLock<u64>,
+    pub contact: watch::Sender<Contact>,
+    pub heartbeats_sent: AtomicU64,
+}
+
+/// When, and from whom, this node last had an answer to a heartbeat.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Contact {
+    answered: Option<(Route, Instant)>,
+    /// The version of that answer.
+    version: u64,
+    /// Whether the job is over for this node.
+    pub has_ended: bool,
+}
+
+impl Contact {
+    pub fn last_leader(&self) -> Option<usize> {
+        self.answered.map(|(route, _)| route.to)
+    }
+
+    /// The leader, unless its next answer is overdue.
+    pub fn leader(&self, config: &Config) -> Option<usize> {
+        self.answered.filter(|(_, time)| time.elapsed() < answer_limit(config)).map(|(route, _)| route.to)
+    }
+}
+
+fn answer_limit(config: &Config) -> Duration {
+    let interval = heartbeat_interval(config.spec.peers.len());
+    interval + OVERDUE.max(2 * interval)
+}
+
+/// A node that may lead, and the node that forwards heartbeats to it, if one does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    to: usize,
+    via: Option<usize>,
+}
+
+impl Route {
+    fn direct(to: usize) -> Self {
+        Self { to, via: None }
+    }
 }
 
 /// Whom to try for the next job update.
 struct Search {
-    next: VecDeque<usize>,
+    next: VecDeque<Route>,
     voters: Vec<usize>,
     nodes: usize,
     /// Goes round all nodes, one for each round of the voters.
-    stranger: usize,
+    other: usize,
+    /// Since when each node that was tried has given no answer.
+    unanswered: BTreeMap<usize, Instant>,
 }
 
 impl Search {
-    fn prefer(&mut self, node: usize) {
-        self.next.retain(|&other| other != node);
-        self.next.push_front(node);
+    /// Takes the word of `from` that `leader` leads.
+    fn follow_hint(&mut self, from: usize, leader: usize) {
+        let is_out_of_reach = self.unanswered.get(&leader).is_some_and(|since| since.elapsed() >= OVERDUE);
+        for via in [None].into_iter().chain(is_out_of_reach.then_some(Some(from))) {
+            self.next.retain(|&other| other != Route { to: leader, via });
+            self.next.push_front(Route { to: leader, via });
+        }
     }
 
-    fn next(&mut self) -> usize {
+    fn next(&mut self) -> Route {
         if self.next.is_empty() {
-            self.stranger = (self.stranger + 1) % self.nodes;
-            self.next.extend(self.voters.iter().chain([&self.stranger]));
+            self.other = (self.other + 1) % self.nodes;
+            self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
         }
-        self.next.pop_front().expect("it has just been filled")
+        let route = self.next.pop_front().expect("it has just been filled");
+        self.unanswered.entry(route.to).or_insert_with(Instant::now);
+        route
     }
 }
 
 impl Follower {
     /// Follows the job to its end.
-    pub async fn run(&self, seeds: Vec<usize>) -> Outcome {
-        let mut heartbeats = 0;
-        loop {
-            let known = self.job_update.borrow().clone();
-            let voters = if known.voters.is_empty() { seeds.clone() } else { known.voters.clone() };
-            let leader = (known.version != 0).then_some(known.leader);
-            let search = Search { next: VecDeque::new(), voters, nodes: self.nodes(), stranger: self.config.node };
-            let mut latest = match self.next_job_update(leader, search, &mut heartbeats).await {
-                Ok(latest) => latest,
-                Err(reason) => return Outcome::Failed(reason),
-            };
-            latest.sources = latest.sources.or(known.sources);
-            let outcome = latest.outcome.clone();
-            if latest.version != known.version {
-                self.diary.hear(&latest);
-                self.job_update.send_replace(latest);
+    pub async fn run(&self) -> Outcome {
+        let outcome = loop {
+            match self.next_job_update().await.and_then(|latest| self.take(latest)) {
+                Ok(()) => {}
+                Err(outcome) => break outcome,
             }
-            if let Some(outcome) = outcome {
-                return outcome;
-            }
-        }
+        };
+        self.contact.send_modify(|contact| contact.has_ended = true);
+        outcome
     }
 
-    async fn next_job_update(
-        &self,
-        leader: Option<usize>,
-        mut search: Search,
-        heartbeats: &mut u64,
-    ) -> Result<JobUpdate, String> {
-        let began = Instant::now();
-        let interval = heartbeat_interval(self.nodes());
-        let mut changes = self.progress.state_changes();
-        let mut call = |node, hello| {
-            *heartbeats += 1;
-            self.heartbeat(node, *heartbeats, hello)
-        };
-        let mut calls: FuturesUnordered<_> = leader.map(|leader| call(leader, false)).into_iter().collect();
-        let mut asked: BTreeSet<usize> = leader.into_iter().collect();
-        let mut next_try = began + leader.map_or(Duration::ZERO, |_| interval + OVERDUE.max(2 * interval));
-        let (mut retry, mut other_version, mut has_met_stranger) = (FIRST_RETRY, None, false);
-        let (mut seconds, mut next_second) = (0, began + SECOND);
+    /// Passes an update on. The error is the job's outcome, if it has one.
+    fn take(&self, mut latest: JobUpdate) -> Result<(), Outcome> {
+        let known = self.job_update.borrow().clone();
+        // The leader of a new Raft group is behind until it has heard from enough nodes.
+        let is_behind = latest.view.epoch < known.view.epoch;
+        if latest.version == known.version || is_behind {
+            return latest.outcome.map_or(Ok(()), Err);
+        }
+        (latest.sources, latest.arguments) = (latest.sources.or(known.sources), latest.arguments.or(known.arguments));
+        latest.manifest().into_iter().for_each(|manifest| self.manifest.merge(manifest));
+        let outcome = latest.outcome.clone();
+        self.job_update.send_replace(latest);
+        outcome.map_or(Ok(()), Err)
+    }
+
+    async fn next_job_update(&self) -> Result<JobUpdate, Outcome> {
+        let (began, nodes) = (Instant::now(), self.config.spec.peers.len());
+        // The direct route is always tried too, so that a forwarding node is used no longer than it is needed.
+        let last = self.contact.borrow().answered.map(|(route, _)| route);
+        let usual: BTreeSet<Route> = last.into_iter().flat_map(|route| [route, Route::direct(route.to)]).collect();
+        let voters = Some(self.manifest.last_voters().1)
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(|| seeds(&self.config.spec.peers));
+        let unanswered = last.map(|route| (route.to, began)).into_iter().collect();
+        let mut search = Search { next: VecDeque::new(), voters, nodes, other: self.config.node, unanswered };
+
+        let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
+        let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
+        let mut asked = usual.clone();
+        let mut next_try = began + last.map_or(Duration::ZERO, |_| answer_limit(&self.config));
+        let (mut retry, mut other_version, mut has_met_stranger) = (STAGGER / 128, None, false);
+        let (mut seconds, mut next_second) = (0, began + Duration::from_secs(1));
         loop {
             tokio::select! {
                 biased;
-                Some((node, answer)) = calls.next() => {
+                Some((route, answer)) = calls.next() => {
+                    if answer.is_ok() && route.via.is_none() {
+                        search.unanswered.remove(&route.to);
+                    }
                     match answer {
-                        Ok(Response::JobUpdate(latest)) if latest.view.epoch >= self.job_update.borrow().view.epoch => {
+                        Ok(Response::JobUpdate(latest)) => {
+                            let answered = Some((route, Instant::now()));
+                            self.contact.send_replace(Contact { answered, version: latest.version, has_ended: false });
                             return Ok(latest);
                         }
-                        Ok(Response::Refused(reason)) => return Err(reason),
-                        Ok(Response::Introduce(job)) => {
-                            self.job.get_or_init(|| job);
-                            calls.push(call(node, true));
+                        Ok(Response::Refused(reason)) => {
+                            return Err(self.progress.report().published.map_or(Outcome::Failed(reason), Outcome::Published));
+                        }
+                        Ok(Response::Introduce) => {
+                            calls.push(self.send_heartbeat(route, true));
                             continue;
                         }
-                        Ok(Response::NotLeader(Some(hint))) => search.prefer(hint),
+                        Ok(Response::NotLeader(Some(leader))) if leader < nodes => search.follow_hint(route.to, leader),
                         Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
                         Err(error) if error.kind() == ErrorKind::PermissionDenied && !has_met_stranger => {
                             tracing::warn!("{error}; give every node the same --secret-file");
@@ -140,111 +191,92 @@ impl Follower {
                         }
                         Ok(_) | Err(_) => {}
                     }
-                    asked.remove(&node);
+                    asked.remove(&route);
                     next_try = next_try.min(Instant::now() + retry);
                     retry = (retry * 3 / 2).min(STAGGER);
                 }
-                _ = changes.changed() => calls.extend(leader.filter(|it| asked.contains(it)).map(|it| call(it, false))),
+                // The leader hears of these changes at once, without waiting for the answer to the last heartbeat.
+                () = async { tokio::select! { biased; _ = reports.changed() => {}, _ = syncs.changed() => {} } } => {
+                    calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, false)));
+                }
                 () = sleep_until(next_try) => {
-                    let node = search.next();
-                    if asked.insert(node) {
-                        calls.push(call(node, true));
+                    // A node whose answer is still awaited is passed over.
+                    if let Some(route) = (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it)) {
+                        calls.push(self.send_heartbeat(route, false));
                     }
                     next_try = Instant::now() + STAGGER;
                 }
                 // Seconds are counted one by one, so that time for which this process was stopped does not count.
                 () = sleep_until(next_second) => {
-                    (seconds, next_second) = (seconds + 1, Instant::now() + SECOND);
-                    if let Some(ending) = self.after_leaderless(seconds, &search, other_version.as_deref()) {
-                        return ending;
-                    }
+                    (seconds, next_second) = (seconds + 1, Instant::now() + Duration::from_secs(1));
+                    self.after_leaderless(seconds, &search, other_version.as_deref())?;
                 }
             }
         }
     }
 
-    /// What comes of so many seconds without a leader, if anything does.
-    fn after_leaderless(
-        &self,
-        seconds: u64,
-        search: &Search,
-        other_version: Option<&str>,
-    ) -> Option<Result<JobUpdate, String>> {
+    /// Gives the job's outcome as an error, if so many seconds without a leader settle it.
+    fn after_leaderless(&self, seconds: u64, search: &Search, other_version: Option<&str>) -> Result<(), Outcome> {
         if seconds < REMINDER_SECONDS {
-            return None;
+            return Ok(());
         }
         if let Some(place) = self.progress.report().published {
-            return Some(Ok(JobUpdate {
-                outcome: Some(Outcome::Published(place)),
-                ..self.job_update.borrow().clone()
-            }));
+            return Err(Outcome::Published(place));
         }
         if let Some(complaint) = other_version {
-            return Some(Err(complaint.to_owned()));
+            return Err(Outcome::Failed(complaint.to_owned()));
         }
         if seconds >= self.leaderless_limit() {
-            return Some(Err(self.want_of_leader(search, seconds)));
+            return Err(Outcome::Failed(self.want_of_leader(search, seconds)));
         }
         if seconds.is_multiple_of(REMINDER_SECONDS) {
             tracing::warn!("{}", self.want_of_leader(search, seconds));
         }
-        None
+        Ok(())
     }
 
-    async fn heartbeat(&self, to: usize, number: u64, hello: bool) -> (usize, io::Result<Response>) {
+    async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
         let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
-        let job = self.job.get().copied();
-        let hello = hello.then(|| Hello {
-            job,
+        let hello = with_hello.then(|| Hello {
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),
             out: hash_of(&out.as_os_str().as_encoded_bytes()),
-            recollection: job.map(|job| self.diary.recollection(job)).unwrap_or_default(),
+            manifest: self.manifest.latest(),
+            is_stopping: known.is_stopping,
         });
-        let sources_version = known.sources.map(|_| known.sources_version);
-        let is_stuck =
-            self.store.sync_age() > LEAST_LINK_TIMEOUT || !known.admitted && self.progress.is_program_running();
-        let report = Report { is_stuck, ..self.progress.report() };
+        let report = Report {
+            is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
+                || !known.admitted && self.progress.is_program_running(),
+            health: self.health.health(),
+            synced_manifest: self.manifest.synced_version(),
+            ..self.progress.report()
+        };
         let heartbeat = Heartbeat {
             node: *node,
             incarnation: *incarnation,
-            number,
+            number: 1 + self.heartbeats_sent.fetch_add(1, Relaxed),
             hello,
+            is_forwarded: route.via.is_some(),
             report,
-            version: known.version,
-            sources_version,
+            version: self.contact.borrow().version,
+            sources_version: known.sources.map(|_| known.sources_version),
         };
-        let answer = self.caller.call_within(CALL_LIMIT, to, &Request::Heartbeat(Box::new(heartbeat))).await;
-        let is_broken = answer.as_ref().is_err_and(|error| error.kind() != ErrorKind::TimedOut);
-        if is_broken && self.council.watch().borrow().leader == Some(to as u32) && is_gone(&self.caller, to).await {
-            self.council.suspect_leader(to as u32);
-        } else if matches!(&answer, Ok(Response::JobUpdate(it)) if it.view.epoch < known.view.epoch) {
-            // A leader that is behind would answer every beat at once.
-            sleep(STAGGER).await;
-        }
-        (to, answer)
+        let request = Request::Heartbeat(Box::new(heartbeat));
+        let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
+        (route, self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await)
     }
 
     fn want_of_leader(&self, search: &Search, seconds: u64) -> String {
-        if let Some(failure) = self.council_file.failure() {
-            return format!(
-                "node {} has found no leader for {seconds} s, and cannot write in its state folder: {failure}; make room \
-                 or mend the disk, and run the same command again",
-                self.config.node
-            );
-        }
         let trouble = match self.progress.report().state {
             State::Broken { cause, .. } => format!(" (its last trouble: {cause})"),
             _ => String::new(),
         };
         format!(
-            "node {} has found no leader for {} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and within reach, \
-             with their state folders; start them, or run the same command again on all; if those folders are lost or \
-             too old, remove them all and start afresh",
+            "node {} has found no leader for {seconds} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and \
+             within reach; start them, with empty state folders if theirs are lost, or run the same command again on all",
             self.config.node,
-            seconds,
             self.leaderless_limit(),
             search.voters,
         )
@@ -253,9 +285,5 @@ impl Follower {
     /// However short the pause limit, an election gets its time.
     fn leaderless_limit(&self) -> u64 {
         self.config.pause_limit.as_secs().max(REMINDER_SECONDS)
-    }
-
-    fn nodes(&self) -> usize {
-        self.config.spec.peers.len()
     }
 }

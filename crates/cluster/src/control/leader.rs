@@ -1,148 +1,155 @@
-//! Runs the [`Coordinator`] for as long as this node leads the council, and answers on its behalf.
+//! Runs the [`Coordinator`] for as long as Raft has this node lead, and answers nodes and clients on its behalf.
 
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use thresh_council::{Candidate, Council, Standing};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use super::coordinator::{Coordinator, Effect, Event, Unheard};
+use super::coordinator::{Coordinator, Effect, Event, Rejection};
+use super::follower::Contact;
+use super::raft::{Group, RaftNode, failover_time};
 use crate::config::Config;
-use crate::protocol::job_state::{Command, JobState};
+use crate::protocol::job_state::Command;
 use crate::protocol::messages::{Heartbeat, JobUpdate, heartbeat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
 use crate::source::{SourceChecksum, SourceId};
 
 const TICK: Duration = Duration::from_millis(50);
-/// A beat that comes during an election waits this long for its result.
-const ELECTION_WAIT: Duration = Duration::from_millis(200);
-const PROBE_LIMIT: Duration = Duration::from_secs(2);
+/// A request that needs other nodes is answered within this time, one way or the other.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Leader {
     config: Arc<Config>,
-    council: Arc<dyn Council<JobState>>,
-    caller: Arc<RpcClient>,
+    raft: Arc<RaftNode>,
+    rpc: Arc<RpcClient>,
+    contact: watch::Receiver<Contact>,
     started: Instant,
-    office: Mutex<Option<Office>>,
-    /// `None` while this node does not lead.
+    term: Mutex<Option<Term>>,
+    /// What followers are told. It is `None` while this node does not lead.
     job_update: watch::Sender<Option<JobUpdate>>,
+    /// Counts the heartbeats, for the run's report.
     messages: Arc<AtomicU64>,
 }
 
-struct Office {
-    term: u64,
+/// One Raft term in which this node leads.
+struct Term {
+    group: Arc<Group>,
     coordinator: Coordinator,
-    /// Holds at most one proposal, and one probe for each node.
+    /// Holds at most one proposal, and one probe and one check for each accusation.
     effects: mpsc::UnboundedSender<Effect>,
 }
 
 impl Leader {
     pub fn new(
         config: Arc<Config>,
-        council: Arc<dyn Council<JobState>>,
-        caller: Arc<RpcClient>,
+        raft: Arc<RaftNode>,
+        rpc: Arc<RpcClient>,
+        contact: watch::Receiver<Contact>,
         messages: Arc<AtomicU64>,
     ) -> Self {
-        let job_update = watch::Sender::new(None);
-        Self { config, council, caller, started: Instant::now(), office: Mutex::default(), job_update, messages }
+        let (term, job_update) = Default::default();
+        Self { config, raft, rpc, contact, started: Instant::now(), term, job_update, messages }
     }
 
-    /// Takes office whenever the council elects this node. `heard` is what it knows as a follower.
-    pub async fn run(self: Arc<Self>, heard: watch::Receiver<JobUpdate>) {
-        let mut standing = self.council.watch();
+    /// Leads whenever Raft elects this node, in whichever group. It never returns.
+    pub async fn run(self: Arc<Self>) {
+        let mut groups = self.raft.watch();
         loop {
-            let Ok(elected) = standing.wait_for(|standing| standing.leading.is_some()).await.map(|it| it.clone())
-            else {
-                return;
+            let group = groups.borrow_and_update().clone();
+            let lead = async {
+                if let Some(group) = group {
+                    self.lead_when_elected(group).await;
+                }
+                std::future::pending().await
             };
-            let former = Some(heard.borrow().clone()).filter(|heard| heard.view.epoch > 0).map(|heard| heard.leader);
-            self.serve_term(elected, former, &mut standing).await;
-            *self.office.lock() = None;
-            self.job_update.send_replace(None);
+            tokio::select! { biased; _ = groups.changed() => {}, () = lead => {} }
+            self.step_down();
         }
     }
 
-    async fn serve_term(
-        &self,
-        elected: Standing<JobState>,
-        former: Option<usize>,
-        standing: &mut watch::Receiver<Standing<JobState>>,
-    ) {
-        let term = elected.leading.expect("this node leads");
-        let (effects, mut queue) = mpsc::unbounded_channel();
-        let (coordinator, first) = Coordinator::new(self.now(), self.config.clone(), elected.ledger, former);
-        *self.office.lock() = Some(Office { term, coordinator, effects });
-        let mut tasks = JoinSet::new();
-        first.into_iter().for_each(|effect| self.carry_out(effect, &mut tasks));
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut candidates = Vec::new();
+    async fn lead_when_elected(&self, group: Arc<Group>) {
+        let mut metrics = group.raft.metrics();
         loop {
-            let latest = standing.borrow_and_update().clone();
-            if latest.leading != Some(term) {
+            if let Some(term) = group.leading_term() {
+                tracing::debug!("node {} leads Raft group {} in term {term}", self.config.node, group.id.generation);
+                self.lead(&group, term).await;
+                self.step_down();
+            } else if metrics.changed().await.is_err() {
                 return;
             }
-            self.refresh(&latest);
+        }
+    }
+
+    fn step_down(&self) {
+        *self.term.lock() = None;
+        self.job_update.send_replace(None);
+    }
+
+    async fn lead(&self, group: &Arc<Group>, term: u64) {
+        let (mut state, former) = (group.state.clone(), self.contact.borrow().last_leader());
+        let coordinator = Coordinator::new(self.now(), self.config.clone(), state.borrow_and_update().clone(), former);
+        let (effects, mut queue) = mpsc::unbounded_channel();
+        *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
+        let (mut tasks, mut upkeep) = (JoinSet::new(), JoinSet::new());
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while group.leading_term() == Some(term) {
+            self.refresh();
             tokio::select! {
                 biased;
-                _ = standing.changed() => {}
-                Some(effect) = queue.recv() => self.carry_out(effect, &mut tasks),
+                Ok(()) = state.changed() => {}
+                Some(effect) = queue.recv() => self.carry_out(group, effect, &mut tasks),
                 Some(Ok(event)) = tasks.join_next() => {
                     // The coordinator must see what it proposed before it proposes again.
-                    self.refresh(&standing.borrow().clone());
-                    self.feed(event);
+                    self.refresh();
+                    self.term.lock().as_mut().expect("this node leads").feed(self.now(), event);
                 }
                 _ = ticks.tick() => {
-                    self.feed(Event::Tick);
-                    if let Some(latest) = self.candidates().filter(|latest| *latest != candidates) {
-                        candidates = latest;
-                        self.council.set_candidates(candidates.clone());
+                    self.in_office(|term| term.feed(self.now(), Event::Tick));
+                    if upkeep.try_join_next().is_some() || upkeep.is_empty() {
+                        self.in_office(|term| term.keep_up_group(self.now(), &mut upkeep));
                     }
                 }
             }
         }
     }
 
-    fn carry_out(&self, effect: Effect, tasks: &mut JoinSet<Event>) {
+    fn carry_out(&self, group: &Arc<Group>, effect: Effect, tasks: &mut JoinSet<Event>) {
+        let (group, rpc) = (group.clone(), self.rpc.clone());
         match effect {
             Effect::Warn(warning) => tracing::warn!("{warning}"),
-            Effect::Propose(command) => {
-                let proposal = self.council.propose(command);
-                tasks.spawn(async {
-                    // A refusal means that the term is over, which the standing shows.
-                    let _ = proposal.await;
-                    Event::Answered
-                });
-            }
+            Effect::Propose(command) => drop(tasks.spawn(async move {
+                if !group.propose(command).await {
+                    sleep(group.id.heartbeat_interval).await;
+                }
+                Event::Answered
+            })),
             Effect::Probe(node) => {
-                let caller = self.caller.clone();
-                tasks.spawn(async move {
-                    if is_gone(&caller, node).await { Event::Gone(node) } else { Event::NotGone(node) }
-                });
+                drop(tasks.spawn(async move { Event::Probed { node, is_gone: is_gone(&rpc, node).await } }))
             }
+            Effect::CheckLink { from, to, limit } => drop(tasks.spawn(async move {
+                let answer = rpc.call_within(2 * limit, from, &Request::CheckLink { to, limit }).await;
+                Event::LinkChecked { from, to, works: answer.ok().map(|answer| matches!(answer, Response::Done)) }
+            })),
         }
     }
 
-    /// Brings the coordinator and the job update up to date with the council.
-    fn refresh(&self, standing: &Standing<JobState>) {
-        let mut office = self.office.lock();
-        let Some(office) = office.as_mut().filter(|office| Some(office.term) == standing.leading) else { return };
-        if !std::ptr::eq(office.coordinator.job_state(), &*standing.ledger) {
-            let effects = office.coordinator.on(self.now(), Event::Committed(standing.ledger.clone()));
-            office.queue(effects);
+    /// Brings the coordinator up to date with Raft, and the job update with the coordinator.
+    fn refresh(&self) {
+        let mut term = self.term.lock();
+        let Some(term) = term.as_mut() else { return };
+        let state = term.group.state.borrow().clone();
+        if !std::ptr::eq(term.coordinator.state(), &*state) {
+            term.feed(self.now(), Event::Committed(state));
         }
-        if office.coordinator.is_raft_group_whole() != standing.is_whole {
-            let effects = office.coordinator.on(self.now(), Event::CouncilWhole(standing.is_whole));
-            office.queue(effects);
-        }
-        let latest = office.coordinator.job_update(voters(standing));
+        let latest = term.coordinator.job_update(term.group.voters().0.iter().map(|id| id.node).collect());
         self.job_update.send_if_modified(|known| {
             let is_news = known.as_ref().is_none_or(|known| known.version != latest.version);
             if is_news {
@@ -152,122 +159,121 @@ impl Leader {
         });
     }
 
-    fn feed(&self, event: Event) -> Option<()> {
-        let mut office = self.office.lock();
-        let office = office.as_mut()?;
-        let effects = office.coordinator.on(self.now(), event);
-        office.queue(effects);
-        Some(())
+    /// Acts if this node leads and has a quorum. Without one it may have been replaced, so it sends callers elsewhere.
+    /// The outcome of the job is final, though, and can be told without a quorum.
+    fn in_office<T>(&self, act: impl FnOnce(&mut Term) -> T) -> Option<T> {
+        self.term
+            .lock()
+            .as_mut()
+            .filter(|term| term.group.has_quorum() || term.coordinator.state().outcome.is_some())
+            .map(act)
     }
 
-    fn candidates(&self) -> Option<Vec<Candidate>> {
-        let office = self.office.lock();
-        let mut hosts = BTreeMap::new();
-        let candidates = office.as_ref()?.coordinator.candidates()?.map(|(node, incarnation, host)| {
-            let next = hosts.len() as u32;
-            Candidate { rank: node as u32, incarnation, host: *hosts.entry(host).or_insert(next) }
-        });
-        Some(candidates.collect())
+    pub fn is_in_office(&self) -> bool {
+        self.in_office(|_| ()).is_some()
     }
 
+    pub fn unheard_nodes(&self) -> Vec<usize> {
+        self.in_office(|term| term.coordinator.unheard_nodes()).unwrap_or_default()
+    }
+
+    /// Takes a heartbeat. The answer is held back until there is news or a heartbeat interval has passed.
     pub async fn heartbeat(&self, heartbeat: Heartbeat) -> Response {
-        let mut job_update = self.job_update.subscribe();
-        if job_update.borrow().is_none() {
-            self.await_election(&mut job_update).await;
+        let (mut job_update, interval) =
+            (self.job_update.subscribe(), heartbeat_interval(self.config.spec.peers.len()));
+        if self.raft.group().is_some_and(|group| group.leader().is_none()) {
+            // An election may be under way, and this node may win it.
+            let _ = timeout(TICK, async { drop(job_update.wait_for(Option::is_some).await) }).await;
         }
         let Heartbeat { node, incarnation, version, sources_version, .. } = heartbeat;
-        let taken = self.office.lock().as_mut().map(|office| {
+        let taken = self.in_office(|term| {
             self.messages.fetch_add(1, Relaxed);
-            office.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| office.queue(effects))
+            term.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| term.queue(effects))
         });
         match taken {
             None => return self.not_leader(),
-            Some(Err(Unheard::Stranger)) => return self.introduce(&mut job_update).await,
-            Some(Err(Unheard::Early)) => return Response::NotLeader(None),
-            Some(Err(Unheard::OtherJob)) => return self.turn_away(node).await,
-            Some(Err(Unheard::Refused(reason))) => return Response::Refused(reason),
+            Some(Err(Rejection::Unknown)) => return Response::Introduce,
+            Some(Err(Rejection::Early)) => return Response::NotLeader(None),
+            Some(Err(Rejection::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}
         }
         let news = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.version != version));
         // With no news in time, the same job update shows that the leader is alive.
-        let _ = timeout(heartbeat_interval(self.config.spec.peers.len()), async { drop(news.await) }).await;
-
-        let office = self.office.lock();
-        let (Some(office), Some(mut latest)) = (office.as_ref(), job_update.borrow().clone()) else {
-            return self.not_leader();
-        };
-        latest.admitted = office.coordinator.job_state().view.members.get(&node) == Some(&incarnation);
-        latest.sources.take_if(|_| sources_version == Some(latest.sources_version));
-        Response::JobUpdate(latest)
-    }
-
-    /// Names the job to a stranger, which in a new job must wait for the first commit.
-    async fn introduce(&self, job_update: &mut watch::Receiver<Option<JobUpdate>>) -> Response {
-        let founded = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.job != 0));
-        let job = timeout(ELECTION_WAIT, async { founded.await.ok()?.as_ref().map(|latest| latest.job) }).await;
-        job.ok().flatten().map_or_else(|| self.not_leader(), Response::Introduce)
-    }
-
-    /// Refuses a node of another job, unless it is this leader that is left over: then it cannot commit anything.
-    async fn turn_away(&self, node: usize) -> Response {
-        match self.council.propose(Command::All(Vec::new())).await {
-            Ok(()) => Response::Refused(format!("node {node} is left over from an earlier job; start it again")),
-            Err(_) => Response::NotLeader(None),
-        }
-    }
-
-    /// Waits, though not for long, until this node or another leads.
-    async fn await_election(&self, job_update: &mut watch::Receiver<Option<JobUpdate>>) {
-        let mut standing = self.council.watch();
-        let own_rank = self.config.node as u32;
-        let elected = async {
-            tokio::select! {
-                biased;
-                _ = job_update.wait_for(Option::is_some) => {}
-                _ = standing.wait_for(|standing| standing.leader.is_some_and(|leader| leader != own_rank)) => {}
+        let _ = timeout(interval, async { drop(news.await) }).await;
+        let answer = self.in_office(|term| {
+            if !term.coordinator.is_welcome(self.now(), node, incarnation) {
+                return Some(Response::Introduce);
             }
-        };
-        // With no result in time, the caller hears that nobody leads.
-        let _ = timeout(ELECTION_WAIT, elected).await;
+            let mut latest = job_update.borrow().clone()?;
+            latest.admitted = term.coordinator.is_admitted(node);
+            if sources_version == Some(latest.sources_version) {
+                (latest.sources, latest.arguments) = (None, None);
+            }
+            Some(Response::JobUpdate(latest))
+        });
+        answer.flatten().unwrap_or_else(|| self.not_leader())
     }
 
     pub fn status(&self) -> Response {
-        let standing = self.council.watch().borrow().clone();
-        let status = self.office.lock().as_ref().map(|office| office.coordinator.status(self.now(), voters(&standing)));
+        let status = self.in_office(|term| {
+            let (voters, are_settled) = term.group.voters();
+            term.coordinator.status(self.now(), &voters, are_settled)
+        });
         status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
     }
 
     /// Passes on what a client says.
     pub fn tell(&self, event: Event) -> Response {
-        self.feed(event).map_or_else(|| self.not_leader(), |()| Response::Done)
+        self.in_office(|term| term.feed(self.now(), event)).map_or_else(|| self.not_leader(), |()| Response::Done)
     }
 
     pub async fn stop(&self) -> Response {
-        if self.office.lock().as_ref().is_some_and(|office| office.coordinator.is_published()) {
-            return self.council.propose(Command::Stop).await.map_or_else(|_| self.not_leader(), |()| Response::Done);
+        match self.in_office(|term| (term.coordinator.is_published(), term.coordinator.may_stop())) {
+            Some((true, _)) if self.commit(Command::Stop).await => Response::Done,
+            Some((false, true)) => self.tell(Event::Stop),
+            Some((false, false)) => Response::Later("the contigs are not published yet".to_owned()),
+            _ => self.not_leader(),
         }
-        if self.office.lock().as_ref().is_some_and(|office| !office.coordinator.may_stop()) {
-            return Response::Later("the contigs are not published yet".to_owned());
-        }
-        self.tell(Event::Stop)
     }
 
+    /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
     pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
-        let is_in_office = self.feed(Event::ClientSeen).is_some();
-        let is_committed = self.council.propose(Command::Close(id, checksum)).await.is_ok();
-        if !is_in_office || !is_committed {
+        if !matches!(self.tell(Event::ClientSeen), Response::Done) || !self.commit(Command::Close(id, checksum)).await {
             return self.not_leader();
         }
-        match self.council.watch().borrow().ledger.source(id) {
-            Some(source) if source.closed == Some(checksum) => Response::Done,
-            Some(source) => Response::Refused(format!("{source} was closed with other reads than these")),
-            None => Response::Refused("the job has no such stream".to_owned()),
+        let verdict = |term: &mut Term| match term.coordinator.state().manifest.source(id) {
+            None if term.coordinator.state().manifest.job == 0 => {
+                Some(Response::Later("the job has not begun".to_owned()))
+            }
+            None => Some(Response::Refused("the job has no such stream".to_owned())),
+            Some(source) if source.closed.is_some_and(|closed| closed != checksum) => {
+                Some(Response::Refused(format!("{source} was closed with other reads than these")))
+            }
+            Some(source) => {
+                (source.closed.is_some() && term.coordinator.are_closings_saved()).then_some(Response::Done)
+            }
+        };
+        let began = Instant::now();
+        while began.elapsed() < ANSWER_LIMIT {
+            self.refresh();
+            match self.in_office(verdict) {
+                None => return self.not_leader(),
+                Some(Some(response)) => return response,
+                Some(None) => sleep(TICK / 10).await,
+            }
         }
+        Response::Later("the end of the stream is not yet saved on two nodes".to_owned())
     }
 
+    async fn commit(&self, command: Command) -> bool {
+        let Some(group) = self.in_office(|term| term.group.clone()) else { return false };
+        group.propose(command).await
+    }
+
+    /// Only voters hear of the leader from Raft. The others point to whoever answers their heartbeats.
     fn not_leader(&self) -> Response {
-        let leader = self.council.watch().borrow().leader;
-        Response::NotLeader(leader.map(|leader| leader as usize).filter(|&leader| leader != self.config.node))
+        let leader = self.raft.group().and_then(|group| group.leader()).or(self.contact.borrow().leader(&self.config));
+        Response::NotLeader(leader.filter(|&leader| leader != self.config.node))
     }
 
     fn now(&self) -> Duration {
@@ -275,24 +281,41 @@ impl Leader {
     }
 }
 
-impl Office {
+impl Term {
+    fn feed(&mut self, now: Duration, event: Event) {
+        let effects = self.coordinator.on(now, event);
+        self.queue(effects);
+    }
+
     fn queue(&self, effects: Vec<Effect>) {
         // Effects that come as a term ends are void.
         effects.into_iter().for_each(|effect| drop(self.effects.send(effect)));
     }
-}
 
-fn voters(standing: &Standing<JobState>) -> Vec<usize> {
-    standing.voters.iter().map(|&voter| voter as usize).collect()
+    /// Starts to hand over the leadership, or to replace voters, if the coordinator wants either.
+    fn keep_up_group(&self, now: Duration, upkeep: &mut JoinSet<()>) {
+        let (group, (voters, are_settled)) = (self.group.clone(), self.group.voters());
+        if let Some(successor) = self.coordinator.successor(&voters) {
+            upkeep.spawn(async move {
+                // An error means that Raft has been shut down. If the transfer fails, it is tried again.
+                let _ = group.raft.trigger().transfer_leader(successor).await;
+                sleep(failover_time(group.id)).await;
+            });
+        } else if let Some(wanted) =
+            self.coordinator.wanted_voters(now, &voters).filter(|it| *it != voters || !are_settled)
+        {
+            upkeep.spawn(async move { group.change_voters(wanted).await });
+        }
+    }
 }
 
 /// Whether a node's address refuses connections. A process that is dying may first break a few instead.
-pub(super) async fn is_gone(caller: &RpcClient, node: usize) -> bool {
+async fn is_gone(rpc: &RpcClient, node: usize) -> bool {
     for attempt in 0..6 {
-        match caller.call_within(PROBE_LIMIT, node, &Request::Ping).await.map_err(|error| error.kind()) {
+        match rpc.call_within(ANSWER_LIMIT, node, &Request::Ping).await.map_err(|error| error.kind()) {
             Err(ErrorKind::ConnectionRefused) => return true,
             Ok(_) | Err(ErrorKind::TimedOut) => return false,
-            Err(_) => tokio::time::sleep(Duration::from_millis(1 << attempt)).await,
+            Err(_) => sleep(Duration::from_millis(1 << attempt)).await,
         }
     }
     false

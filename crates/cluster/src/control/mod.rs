@@ -1,15 +1,19 @@
-//! Who is in the job, and whether it is over.
+//! Decides which nodes are in the team, and whether the job is over.
 //!
-//! The [job state](crate::protocol::job_state) holds the few facts that must outlive any node, and the council replicates it. The council's leader
-//! runs the [`coordinator`], which hears every node's beat and starts a new *epoch* whenever the team has to change.
-//! Each node [follows](follower) the leader's job updates.
+//! - The [`manifest`] is the only coordination state on disk. It holds the few facts that must outlive a run.
+//! - Three or five nodes form a [`raft`] group, in memory. It elects a leader and replicates the job state.
+//! - When no group can elect a leader, as at the start of a run, [`discovery`] founds a new one.
+//! - The [`leader`] runs the [`coordinator`], which starts a new *epoch* whenever the team has to change.
+//! - Every node is a [`follower`]: it sends heartbeats with its [`progress`] and [`health`], and is answered with updates.
 //!
-//! None of this is on the data path: the leader sees no batch, no shard and no barrier. Nor can it change an answer.
-//! A wrong eviction, or two leaders at once, only has work done twice.
+//! None of this is on the data path: the leader sees no batch, shard or barrier, and it cannot change a count or a
+//! contig. Evicting a node by mistake, or having two leaders for a while, only has work done twice.
 
 pub mod coordinator;
-pub mod diary;
+pub mod discovery;
 pub mod follower;
+pub mod health;
 pub mod leader;
+pub mod manifest;
 pub mod progress;
-pub mod seat;
+pub mod raft;

@@ -1,4 +1,4 @@
-//! What a node has to report, written by its job and read for each beat.
+//! What a node has to report, which its program writes and each heartbeat reads.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Phase, Report, State};
+use crate::protocol::messages::{Phase, Report, State, epoch_counter};
 
 /// More than the phases of any stage.
 const POSITIONS_PER_STAGE: u32 = 256;
@@ -34,16 +34,17 @@ impl Progress {
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
-        self.report
-            .send_modify(|report| *report = Report { epoch, published: report.published.take(), ..Report::default() });
+        self.report.send_modify(|report| {
+            *report = Report { job: report.job, epoch, published: report.published.take(), ..Report::default() }
+        });
         Reporter { progress: self.clone(), epoch }
     }
 
     pub fn report(&self) -> Report {
-        Report { waiting: self.gauges.is_waiting(), ..self.report.borrow().clone() }
+        Report { waiting: self.gauges.is_waiting(), activity: self.gauges.activity(), ..self.report.borrow().clone() }
     }
 
-    /// A node runs one program at a time.
+    /// Notes that the program is running, so that one that never ends can be reported. A node runs one at a time.
     pub fn while_program_runs<T>(&self, program: impl FnOnce() -> T) -> T {
         self.is_program_running.store(true, Relaxed);
         let result = program();
@@ -61,6 +62,11 @@ impl Progress {
 }
 
 impl Reporter {
+    /// Ties the process to a job. Unlike the rest, this holds even if a later epoch has begun.
+    pub fn work_on(&self, job: u64) {
+        self.progress.report.send_modify(|report| report.job = Some(job));
+    }
+
     /// Moves on to the position of the stage that has `number` stages before it.
     pub fn begin_stage(&self, number: u16) {
         self.update(|report| report.position = report.position.max(u32::from(number) * POSITIONS_PER_STAGE));
@@ -69,7 +75,7 @@ impl Reporter {
     pub fn enter(&self, k: usize, phase: Phase) {
         self.update(|report| report.position += 1);
         self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
-        self.progress.observer.enter(self.epoch, k, phase);
+        self.progress.observer.enter(epoch_counter(self.epoch), k, phase);
     }
 
     pub fn finish_at(&self, phase: Phase) {

@@ -1,47 +1,59 @@
-//! The replicated state of a job.
+//! The state of a job: the part that outlives a run, and the part that Raft replicates during one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
+use super::messages::View;
 use crate::source::{Declared, Source, SourceChecksum, SourceId, hash_of};
 
-/// Older faults are forgotten, which bounds the job state and the job updates.
+/// Older faults are forgotten, which bounds the manifest and the job updates.
 const MOST_FAULTS: usize = 200;
 
-/// The facts that outlive any node, and any restart of the whole job.
+/// The facts that outlive any node, and any restart of the whole job. Every node keeps a copy on its disk.
+///
+/// Copies of one job's manifest can be merged: the id and the sources never change, a stream that is closed in any copy
+/// is closed, and the rest is taken from the copy with the highest epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct JobState {
-    /// Drawn when the job is founded.
-    pub(crate) job: Option<u64>,
-    pub(crate) sources: Arc<Vec<Source>>,
-    /// What each node named when it first joined. If all name the same, that is under node 0.
-    pub(crate) declarations: BTreeMap<usize, Vec<SourceId>>,
-    pub(crate) view: ViewRecord,
-    pub(crate) faults: Vec<Fault>,
-    /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
-    pub(crate) is_stopping: bool,
-    /// With the incarnations that it applies to. Processes started later begin a new run on the same sources.
-    pub(crate) outcome: Option<(Outcome, BTreeSet<u64>)>,
+pub(crate) struct JobManifest {
+    /// Drawn at random once all inputs have been named. It is 0 until then.
+    pub job: u64,
+    pub sources: Arc<Vec<Source>>,
+    pub arguments: Arc<Arguments>,
+    /// The latest team.
+    pub view: View,
+    /// The nodes that were voters when the manifest was last heard from a leader.
+    pub voters: Vec<usize>,
+    pub faults: Vec<Fault>,
 }
 
-/// The team of one epoch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ViewRecord {
-    /// 0 before the first team.
-    pub(crate) epoch: u64,
-    /// Each member's node number and incarnation.
-    pub(crate) members: BTreeMap<usize, u64>,
-    /// A digest of the OUT of each node that has been a member since the team was last wholly new.
-    pub(crate) outs: BTreeMap<usize, u64>,
-    /// How long a link between members may be silent.
-    pub(crate) link_timeout: Duration,
-    /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
-    pub(crate) spans_hosts: bool,
+/// What each node was started with, so that a process that is meant for another job is not taken for a restarted one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Arguments {
+    /// The sources that each node named. If all must name the same, they are listed under node 0 only.
+    pub inputs: BTreeMap<usize, Vec<SourceId>>,
+    /// A digest of the OUT of each node that has been a member since all nodes were last restarted together.
+    pub outs: BTreeMap<usize, u64>,
 }
+
+/// What the Raft group replicates. It is lost when the group is, and the next leader rebuilds it from the manifests.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct JobState {
+    pub manifest: JobManifest,
+    /// The process that is each member of the team. It is empty if the team was formed by an earlier group.
+    pub incarnations: BTreeMap<usize, u64>,
+    /// The links between live nodes that were known to be broken when the team was formed.
+    pub broken_links: BTreeSet<Link>,
+    /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
+    pub is_stopping: bool,
+    pub outcome: Option<Outcome>,
+}
+
+/// Two node numbers, the lesser first.
+pub(crate) type Link = (usize, usize);
 
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,94 +68,104 @@ pub enum Outcome {
 
 /// A change to the job state. Applying one twice does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Command {
-    /// Gives the job its identity.
-    Found(u64),
-    /// Commits the job to the inputs that a node names.
-    Declare(usize, Vec<Declared>),
-    /// Ends a stream.
+pub(crate) enum Command {
+    /// Makes this the group's job, unless it has one.
+    Adopt(JobManifest),
+    /// Ends a stream, unless it has been ended.
     Close(SourceId, SourceChecksum),
-    /// Starts an epoch, because of these faults.
-    Regroup(ViewRecord, Vec<Fault>),
+    /// Starts an epoch.
+    ChangeView(ViewChange),
     /// Has a job that serves lookups confirm its contigs and end.
     Stop,
-    /// Ends the run of these incarnations.
-    End(Outcome, BTreeSet<u64>),
-    /// Forgets a run that has ended, and keeps its sources.
-    Restart,
-    /// Several changes in one entry.
-    All(Vec<Command>),
+    /// Ends the run.
+    End(Outcome),
 }
 
-impl thresh_council::Ledger for JobState {
-    type Command = Command;
+/// A new team, and the faults that made it necessary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ViewChange {
+    pub view: View,
+    pub incarnations: BTreeMap<usize, u64>,
+    pub outs: BTreeMap<usize, u64>,
+    pub broken_links: BTreeSet<Link>,
+    pub faults: Vec<Fault>,
+}
 
-    fn apply(&mut self, command: Command) {
-        match command {
-            Command::Found(job) => self.job = self.job.or(Some(job)),
-            Command::Declare(slot, inputs) => self.declare(slot, inputs),
-            Command::Close(id, checksum) => {
-                for source in Arc::make_mut(&mut self.sources).iter_mut().filter(|source| source.id == id) {
-                    source.closed.get_or_insert(checksum);
-                }
-            }
-            Command::Regroup(view, faults) if view.epoch > self.view.epoch => {
-                self.view = view;
-                self.faults.extend(faults);
-                self.faults.drain(..self.faults.len().saturating_sub(MOST_FAULTS));
-            }
-            Command::Regroup(..) => {}
-            Command::End(outcome, incarnations) => drop(self.outcome.get_or_insert((outcome, incarnations))),
-            Command::Stop => self.is_stopping = true,
-            Command::Restart => {
-                self.is_stopping = false;
-                self.outcome = None;
-                self.faults.clear();
-                self.view.members.clear();
-            }
-            Command::All(commands) => commands.into_iter().for_each(|command| self.apply(command)),
-        }
+/// `openraft` needs this for its log messages.
+impl fmt::Display for Command {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{self:?}")
     }
 }
 
 impl JobState {
-    /// Whether it holds a job yet.
-    pub fn is_founded(&self) -> bool {
-        self.job.is_some()
-    }
-
-    fn declare(&mut self, slot: usize, inputs: Vec<Declared>) {
-        let Some(job) = self.job.filter(|_| !self.declarations.contains_key(&slot)) else { return };
-        let named = self.declarations.entry(slot).or_default();
-        let sources = Arc::make_mut(&mut self.sources);
-        for declared in inputs {
-            let id = declared.id(job).expect("absent files are never committed to");
-            named.push(id);
-            if sources.iter().all(|source| source.id != id) {
-                sources.push(Source { id, declared, closed: None });
+    pub fn apply(&mut self, command: Command) {
+        let manifest = &mut self.manifest;
+        match command {
+            Command::Adopt(adopted) if manifest.job == 0 => *manifest = adopted,
+            Command::Close(source, checksum) => manifest.close(source, checksum),
+            Command::ChangeView(change) if change.view.epoch > manifest.view.epoch => {
+                (manifest.view, self.incarnations, self.broken_links) =
+                    (change.view, change.incarnations, change.broken_links);
+                Arc::make_mut(&mut manifest.arguments).outs = change.outs;
+                manifest.faults.extend(change.faults);
+                manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
+            Command::Adopt(_) | Command::ChangeView(_) => {}
+            Command::Stop => self.is_stopping = true,
+            Command::End(outcome) => drop(self.outcome.get_or_insert(outcome)),
         }
     }
+}
 
-    pub(crate) fn source(&self, id: SourceId) -> Option<&Source> {
+impl JobManifest {
+    /// The manifest of a new job, given what each node names. A file that several nodes name is one source.
+    pub fn new<'a>(job: u64, named: impl IntoIterator<Item = (usize, &'a [Declared])>) -> Self {
+        let (mut sources, mut arguments, mut seen) = (Vec::new(), Arguments::default(), BTreeSet::new());
+        for (node, inputs) in named {
+            let ids = arguments.inputs.entry(node).or_default();
+            for declared in inputs {
+                let id = declared.id(job).expect("a node that cannot find its files is refused");
+                ids.push(id);
+                if seen.insert(id) {
+                    sources.push(Source { id, declared: declared.clone(), closed: None });
+                }
+            }
+        }
+        Self { job, sources: Arc::new(sources), arguments: Arc::new(arguments), ..Self::default() }
+    }
+
+    pub fn source(&self, id: SourceId) -> Option<&Source> {
         self.sources.iter().find(|source| source.id == id)
     }
 
-    /// Differs whenever the sources do, even from those of a job state that has been lost or rolled back.
-    pub(crate) fn sources_version(&self) -> u64 {
-        hash_of(&self.sources.iter().map(|source| (source.id, source.closed)).collect::<Vec<_>>())
+    pub fn close(&mut self, id: SourceId, checksum: SourceChecksum) {
+        if let Some(index) = self.sources.iter().position(|source| source.id == id && source.is_open()) {
+            Arc::make_mut(&mut self.sources)[index].closed = Some(checksum);
+        }
     }
 
-    /// Says how inputs differ from those that the job has committed to under `slot`.
-    pub(crate) fn changed_input(&self, slot: usize, inputs: &[Declared]) -> Option<String> {
-        let job = self.job?;
-        let named: Vec<&Source> = self.declarations.get(&slot)?.iter().filter_map(|&id| self.source(id)).collect();
+    /// The streams that have been closed, each with what it was closed with.
+    pub fn closings(&self) -> impl Iterator<Item = (SourceId, SourceChecksum)> {
+        self.sources.iter().filter_map(|source| Some((source.id, source.closed?)))
+    }
+
+    /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
+    pub fn sources_version(&self) -> u64 {
+        hash_of(&(self.job, Vec::from_iter(self.closings()), &self.arguments.outs))
+    }
+
+    /// Says how `inputs` differ from those that are listed under `node`, if they do.
+    pub fn changed_input(&self, node: usize, inputs: &[Declared]) -> Option<String> {
+        let named: Vec<&Source> = self.arguments.inputs.get(&node)?.iter().filter_map(|&id| self.source(id)).collect();
         if let Some(dropped) = named.iter().find(|old| inputs.iter().all(|new| new.name != old.declared.name)) {
             return Some(format!("{dropped} is no longer named"));
         }
         inputs.iter().find_map(|new| match named.iter().find(|old| old.declared.name == new.name) {
             None => Some(format!("`{}` was not among them", new.name)),
-            Some(old) if new.id(job).map_or(old.is_stream(), |id| id != old.id) => Some(format!("{old} has changed")),
+            Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
+                Some(format!("{old} has changed"))
+            }
             Some(_) => None,
         })
     }

@@ -1,4 +1,4 @@
-//! What a node and its leader tell each other. Neither a heartbeat nor a job update grows with the number of nodes.
+//! What a node and its leader tell each other: heartbeats, and the job updates that answer them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,52 +8,54 @@ use serde::{Deserialize, Serialize};
 pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
-use super::job_state::Outcome;
+use super::job_state::{Arguments, JobManifest, Outcome};
 use crate::config::Location;
-use crate::source::{Declared, Source, SourceChecksum, SourceId};
+use crate::source::{Declared, Source};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);
 /// No link is given up after a shorter silence.
-pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(6);
+pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// An epoch's number is its counter times this, plus a number that stands for the leader that started it.
+const EPOCH_RADIX: u64 = 1_000_000;
+
+/// The number of the epoch that the leader with this incarnation starts after `latest`.
+///
+/// Epochs are ordered by their counters, and then by their founders. So two leaders that do not know of each other
+/// still start different epochs, and whatever is fenced by an epoch knows which of the two is later.
+pub(crate) fn next_epoch(latest: u64, incarnation: u64) -> u64 {
+    (epoch_counter(latest) + 1) * EPOCH_RADIX + incarnation % EPOCH_RADIX
+}
+
+/// What users are shown of an epoch's number: 1 for the job's first team, 2 for the next, and so on.
+pub(crate) fn epoch_counter(epoch: u64) -> u64 {
+    epoch / EPOCH_RADIX
+}
 
 /// The time between a node's heartbeats. It grows with the job so that the leader hears at most a thousand a second.
 pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
 }
 
-/// What a node says of itself once.
+/// What a process says of itself to each leader that it meets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    /// The first job that this process has heard of, which is the only one that it will join.
-    pub job: Option<u64>,
     pub spec: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
-    /// What it has heard of that job. A job state from old disks may be behind it.
-    pub recollection: Recollection,
+    /// What it knows of the job, from earlier leaders or from its disk.
+    pub manifest: Option<JobManifest>,
+    /// Whether an earlier leader has told it that a client has asked the job to end.
+    pub is_stopping: bool,
 }
 
-/// The facts in the job state that nodes and clients rely on never to be undone.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Recollection {
-    pub epoch: u64,
-    pub closed: BTreeMap<SourceId, SourceChecksum>,
-}
-
-impl Recollection {
-    pub fn of(job_update: &JobUpdate) -> Self {
-        let sources = job_update.sources.iter().flat_map(|sources| sources.iter());
-        let closed = sources.filter_map(|source| Some((source.id, source.closed?))).collect();
-        Self { epoch: job_update.view.epoch, closed }
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        self.epoch = self.epoch.max(other.epoch);
-        self.closed.extend(&other.closed);
-    }
+/// How long a node's disk and its network have lately taken to answer a probe.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub disk: Duration,
+    pub network: Duration,
 }
 
 /// How a node's part in its epoch stands. The leader hears of a change at once.
@@ -76,6 +78,9 @@ pub(crate) enum State {
 /// How far a node has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// The job that this process has worked on, if any. It will join no other, since it holds that job's results.
+    pub job: Option<u64>,
+    /// The latest epoch in which it was a member.
     pub epoch: u64,
     pub state: State,
     /// Rises with each phase. A team that skips stages comes to a stage at the same position as one that ran them, so
@@ -87,6 +92,8 @@ pub(crate) struct Report {
     /// Units of this phase's work.
     pub done: u64,
     pub total: u64,
+    /// Rises with each task that it finishes and each frame that it sends, even where a phase counts no units.
+    pub activity: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
     /// Whether the input is complete, and all that it holds of it is synced.
@@ -96,15 +103,20 @@ pub(crate) struct Report {
     /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
+    pub health: Health,
+    /// The [`JobManifest::sources_version`] of the manifest that it has synced.
+    pub synced_manifest: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub node: usize,
     pub incarnation: u64,
-    /// Rises with each beat, so that a late one cannot undo a newer.
+    /// Rises with each heartbeat, so that a late one cannot undo a newer.
     pub number: u64,
     pub hello: Option<Hello>,
+    /// Whether it comes through another node, because the leader has not answered directly.
+    pub is_forwarded: bool,
     pub report: Report,
     /// The version of the last job update. The answer is held back while it would be the same.
     pub version: u64,
@@ -124,28 +136,43 @@ pub(crate) struct JobUpdate {
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
     pub sources_version: u64,
-    /// Left out before the first epoch, and if the node has this version.
+    /// This and `arguments` grow with the job, so they are left out if the node has this version of them.
     pub sources: Option<Arc<Vec<Source>>>,
+    pub arguments: Option<Arc<Arguments>>,
     pub faults: Vec<Fault>,
     /// Whether a client has asked a job that serves lookups to end.
     pub is_stopping: bool,
     pub outcome: Option<Outcome>,
 }
 
-/// A view, told by who is not in it.
+impl JobUpdate {
+    /// The part that outlives a run, once the leader has a job.
+    pub fn manifest(&self) -> Option<JobManifest> {
+        let (sources, arguments) = self.sources.clone().zip(self.arguments.clone()).filter(|_| self.job != 0)?;
+        let (view, voters, faults) = (self.view.clone(), self.voters.clone(), self.faults.clone());
+        Some(JobManifest { job: self.job, sources, arguments, view, voters, faults })
+    }
+}
+
+/// The team of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct View {
+    /// It is 0 before the first team. See [`next_epoch`].
     pub epoch: u64,
-    /// Ascending.
+    /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
     pub absent: Vec<usize>,
+    /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
+    pub suppliers: Vec<usize>,
+    /// How long a link between members may be silent.
     pub link_timeout: Duration,
+    /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
     pub spans_hosts: bool,
 }
 
 impl View {
     /// How long saving a batch may take. A busy disk is slower than any link.
     pub fn disk_timeout(&self) -> Duration {
-        4 * self.link_timeout.max(LEAST_LINK_TIMEOUT)
+        6 * self.link_timeout.max(LEAST_LINK_TIMEOUT)
     }
 
     /// The node number of each rank of the team.

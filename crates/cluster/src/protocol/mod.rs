@@ -5,13 +5,17 @@
 pub mod directory;
 pub mod job_state;
 pub mod messages;
+pub mod raft;
 pub mod status;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
+use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
@@ -48,8 +52,16 @@ pub(crate) enum Request {
     Ping,
     /// To any node: the latest that it has heard from the leader.
     JobUpdate,
-    /// Between members of the council.
-    Council(Bytes),
+    /// To any node: send these bytes back. It measures the network.
+    Echo(Bytes),
+    /// To any node: see whether a new connection to another can be made within this time.
+    CheckLink { to: usize, limit: Duration },
+    /// To any node: pass this encoded request on to another, which the sender cannot reach, and return its answer.
+    Forward { to: usize, request: Bytes },
+    /// To any node, from one that is looking for a leader.
+    Presence,
+    /// From one voter to another.
+    Raft { group: GroupId, to: VoterId, request: Box<RaftRequest> },
     /// To the leader, from a node.
     Heartbeat(Box<Heartbeat>),
     /// To the leader.
@@ -74,6 +86,13 @@ pub(crate) enum Request {
     Lookup { plan: u64, keys: Bytes },
 }
 
+impl Request {
+    /// Wraps this request, so that whichever node gets it passes it on to `to`.
+    pub fn forwarded_to(&self, to: usize) -> Self {
+        Self::Forward { to, request: postcard::to_stdvec(self).expect("requests can be encoded").into() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
     Done,
@@ -83,10 +102,12 @@ pub(crate) enum Response {
     Refused(String),
     /// This node does not lead, and thinks that the given one does.
     NotLeader(Option<usize>),
-    /// The leader does not know this node: beat again, with a hello. A node that has no job yet takes this one.
-    Introduce(u64),
+    /// The leader does not know this process, which should send its heartbeat again with a hello.
+    Introduce,
     JobUpdate(JobUpdate),
-    Council(Bytes),
+    Echo(Bytes),
+    Presence(Box<Presence>),
+    Raft(Box<RaftResponse>),
     Status(Box<Status>),
     Directory(Directory),
     Counts(Vec<u64>),

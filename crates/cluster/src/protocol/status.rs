@@ -13,9 +13,9 @@ pub struct Status {
     pub epoch: u64,
     /// The node that gave this status.
     pub leader: usize,
-    /// The members of the council.
+    /// The nodes that vote in the Raft group.
     pub voters: Vec<usize>,
-    /// Whether all of them can vote. If not, the council survives fewer losses until they have been replaced.
+    /// Whether all of them are alive, and none is about to be replaced.
     pub is_raft_group_whole: bool,
     /// That of the slowest member.
     pub phase: Phase,

@@ -20,7 +20,7 @@ const MOST_PARTNERS: usize = 16;
 ///
 /// They are in another rack if the team has one, or else on another host if it has one. They are chosen so that every
 /// rank is the partner of about as many others.
-pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
+fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     let others = || (rank + 1..locations.len()).chain(0..rank);
     let distance = |other: usize| locations[rank].distance(&locations[other]);
     let farthest = others().map(distance).max();
@@ -29,6 +29,16 @@ pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     let among_near = (0..rank).filter(|&other| Some(distance(other)) != farthest).count();
     let count = far.len().min(MOST_PARTNERS);
     (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect()
+}
+
+/// Like [`partners`], but it passes over ranks that are unfit, unless no others are on another host.
+pub(crate) fn fit_partners(rank: usize, locations: &[Location], is_unfit: impl Fn(usize) -> bool) -> Vec<usize> {
+    let fit: Vec<usize> = (0..locations.len()).filter(|&other| other == rank || !is_unfit(other)).collect();
+    let fit_locations: Vec<Location> = fit.iter().map(|&other| locations[other].clone()).collect();
+    if !Location::span_hosts(&fit_locations) {
+        return partners(rank, locations);
+    }
+    partners(fit.partition_point(|&other| other < rank), &fit_locations).into_iter().map(|place| fit[place]).collect()
 }
 
 /// Counts whose turn it is among the partners. Each source has a counter of its own, so that it is spread evenly

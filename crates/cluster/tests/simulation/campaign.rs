@@ -13,7 +13,7 @@ use crate::disk::Ailment;
 use crate::judge::Judge;
 use crate::workload::{self, Workload};
 use crate::world::World;
-use crate::{entropy, schedule};
+use crate::{entropy, scenarios, schedule};
 
 const ORDER: &str = "THRESH_SIMULATION_ORDER";
 const VERDICT_MARK: &str = "verdict: ";
@@ -29,6 +29,19 @@ pub enum Plant {
     LostRead,
 }
 
+/// What to do with a seed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Run {
+    /// Draw a job and its faults.
+    Random,
+    /// The same, but with one thread for each node and no partial faults, which are drawn last. So a seed that failed
+    /// before those were added keeps its job and its faults.
+    Basic,
+    Planted(Plant),
+    /// Run the scenario of this name.
+    Scripted(String),
+}
+
 /// Of a seed that has passed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
@@ -37,12 +50,12 @@ pub struct Verdict {
 }
 
 /// Gives the seed's verdict, or why it failed.
-pub fn run(seed: u64, plant: Option<Plant>) -> Result<Verdict, String> {
+pub fn run(seed: u64, how: &Run) -> Result<Verdict, String> {
     // Results are synced, which is slow on a real disk.
     let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let mut child = Command::new(std::env::current_exe().unwrap());
     child.args(["one_seed", "--exact", "--ignored", "--nocapture"]);
-    let output = child.env(ORDER, serde_json::to_string(&(seed, plant, folder.path())).unwrap()).output().unwrap();
+    let output = child.env(ORDER, serde_json::to_string(&(seed, how, folder.path())).unwrap()).output().unwrap();
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     match stdout.lines().find_map(|line| line.split_once(VERDICT_MARK)) {
         Some((_, verdict)) => {
@@ -53,9 +66,22 @@ pub fn run(seed: u64, plant: Option<Plant>) -> Result<Verdict, String> {
     }
 }
 
+/// The seeds that the environment asks for, in place of a test's usual ones.
+pub fn chosen_seeds() -> Option<std::ops::Range<u64>> {
+    let seeds = std::env::var("THRESH_SEEDS").ok()?;
+    Some(match seeds.split_once("..") {
+        Some((first, end)) => first.parse().unwrap()..end.parse().unwrap(),
+        None => seeds.parse().map(|seed| seed..seed + 1).unwrap(),
+    })
+}
+
+pub fn run_scenario(name: &str, seeds: u64) {
+    run_all(chosen_seeds().unwrap_or(0..seeds).collect(), &Run::Scripted(name.to_owned()));
+}
+
 /// Panics unless all pass, and gives the sum of their tallies.
-pub fn run_all(seeds: Vec<u64>) -> BTreeMap<String, u64> {
-    let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run(seed, None)).collect();
+pub fn run_all(seeds: Vec<u64>, how: &Run) -> BTreeMap<String, u64> {
+    let results: Vec<_> = seeds.par_iter().with_max_len(1).map(|&seed| run(seed, how)).collect();
     let mut tally = BTreeMap::<String, u64>::new();
     for (what, times) in results.iter().flatten().flat_map(|verdict| &verdict.tally) {
         *tally.entry(what.clone()).or_default() += times;
@@ -69,53 +95,59 @@ pub fn run_all(seeds: Vec<u64>) -> BTreeMap<String, u64> {
 /// The child's side of [`run`].
 pub fn obey() {
     let Ok(order) = std::env::var(ORDER) else { return };
-    let (seed, plant, folder): (u64, Option<Plant>, std::path::PathBuf) = serde_json::from_str(&order).unwrap();
+    let (seed, how, folder): (u64, Run, std::path::PathBuf) = serde_json::from_str(&order).unwrap();
     // A seed writes its files to the working directory, which must not be the crate's own folder.
     std::env::set_current_dir(folder).unwrap();
     // SAFETY: it only sets a timer, whose signal ends the process.
     unsafe { libc::alarm(WATCHDOG) };
     // A new thread has drawn no keys for its hash maps yet.
-    let verdict = std::thread::spawn(move || simulate(seed, plant)).join().unwrap();
+    let verdict = std::thread::spawn(move || simulate(seed, how)).join().unwrap();
     println!("{VERDICT_MARK}{}", serde_json::to_string(&verdict).unwrap());
 }
 
-fn simulate(seed: u64, plant: Option<Plant>) -> Verdict {
+fn simulate(seed: u64, how: Run) -> Verdict {
     entropy::seed(seed);
     // The keys are drawn now, or else a log would change the moment at which they are.
     let _keys = std::hash::RandomState::new();
-    let (mut workload, schedule) = (Workload::draw(), schedule::draw());
-    if let Some(Plant::LostRead) = plant {
+    fail_on_panic();
+    if let Run::Scripted(name) = &how {
+        let (_, script) = scenarios::ALL.iter().find(|(other, _)| other == name).unwrap();
+        script().finish();
+        return Verdict { digest: 0, tally: BTreeMap::new() };
+    }
+    let (mut workload, mut schedule) = (Workload::draw(), schedule::draw());
+    if let Run::Random = how {
+        schedule::add_partial_faults(&mut schedule);
+        workload.draw_threads();
+    }
+    if let Run::Planted(Plant::LostRead) = how {
         workload.reads.push(workload.reads[0].clone());
         workload.expected = workload::assemble(&workload.reads, &workload.spec.options);
     }
     let judge = Arc::new(Judge::new(Arc::new(workload)));
-    if let Some(Plant::LyingDisks) = plant {
+    if let Run::Planted(Plant::LyingDisks) = how {
         (0..judge.workload.nodes()).for_each(|node| judge.disk(node).set_ailment(Some(Ailment::Lying)));
     }
     log_if_asked(&judge);
-    fail_on_panic(&judge);
     let Workload { spec, pause_limit, inputs, .. } = &*judge.workload;
     let inputs: Vec<_> = inputs.iter().map(|it| (&it.declared.name, it.named_by, it.batches.len())).collect();
     tracing::info!("{spec:?}, {inputs:?}, pausing for up to {pause_limit:?}");
     let digest = World::new(judge.clone(), schedule).run();
+    judge.count("jobs with several threads", usize::from(judge.workload.threads > 1));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }
 
-/// Tokio would swallow the panic of a task. Only Raft may panic, and only once voters have forgotten.
-fn fail_on_panic(judge: &Arc<Judge>) {
-    let judge = judge.clone();
-    std::panic::set_hook(Box::new(move |panic| {
-        if panic.location().is_some_and(|it| it.file().contains("openraft")) && judge.has_council_forgotten() {
-            return judge.count("assertions of Raft's, after voters had forgotten", 1);
-        }
+/// Tokio would swallow the panic of a task.
+fn fail_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
         eprintln!("{}", panic.to_string().replace('\n', " "));
         std::process::exit(1);
     }));
 }
 
 /// The log is set up on another thread, so that it draws nothing from this one's generator.
-fn log_if_asked(judge: &Arc<Judge>) {
+pub fn log_if_asked(judge: &Arc<Judge>) {
     use tracing_subscriber::prelude::*;
     let Ok(filter) = std::env::var("THRESH_SIMULATION_LOG") else { return };
     let (filter, judge): (tracing_subscriber::filter::Targets, _) = (filter.parse().unwrap(), judge.clone());

@@ -1,5 +1,6 @@
 //! What clients do, through the real [`Client`].
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,13 +22,26 @@ const FORGERS_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Submits a stream from its start, several batches at a time and some of them twice, and closes it.
 pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
+    submit_range(client.clone(), judge.clone(), input, 0..judge.workload.inputs[input].batches.len()).await?;
+    close(client, judge, input).await
+}
+
+pub async fn submit_range(
+    client: Arc<Client>,
+    judge: Arc<Judge>,
+    input: usize,
+    ordinals: Range<usize>,
+) -> Result<(), ClientError> {
     tokio::spawn(client.clone().keep_job_waiting());
     let stream = client.stream(&judge.workload.inputs[input].declared.name).await?;
-    let batches = &judge.workload.inputs[input].batches;
-    let ordinals: Vec<usize> = (0..batches.len()).flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
+    let ordinals: Vec<usize> = ordinals.flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
     let submit = |ordinal| submit_batch(&stream, &judge, input, ordinal);
-    stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect::<()>().await?;
+    stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect().await
+}
 
+pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
+    let Input { declared, batches, .. } = &judge.workload.inputs[input];
+    let stream = client.stream(&declared.name).await?;
     judge.closing(input);
     stream.close(&batches.iter().map(Batch::digest).collect()).await
 }

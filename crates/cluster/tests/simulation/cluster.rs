@@ -6,8 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_cluster::{Client, JobState, Node, Observer, Outcome, Phase, Platform};
-use thresh_council::{Council, RaftCouncil, Standing};
+use thresh_cluster::{Client, ClientError, Node, Observer, Outcome, Phase, Platform, Status};
 
 use crate::clients;
 use crate::entropy::pick;
@@ -48,7 +47,7 @@ pub struct Cluster {
 #[derive(Default)]
 struct Window {
     place: Option<Place>,
-    council: Option<Arc<dyn Council<JobState>>>,
+    node: Option<Arc<Node>>,
     exit: Option<Result<(), String>>,
 }
 
@@ -94,12 +93,16 @@ impl Cluster {
     pub fn start(&mut self, port: Port) {
         tracing::info!("{:?} {port} starts", self.roles[port]);
         self.network.lock().unpowered.remove(&port);
-        let (window, now) = (Arc::<Mutex<Window>>::default(), self.judge.now());
-        let process = match self.roles[port] {
-            Role::Node => Process::start(now, self.node(port, window.clone())),
-            _ => Process::start(now, self.client(port, window.clone())),
-        };
-        self.running.insert(port, (process, window));
+        let is_calm = self.is_calm.clone();
+        match self.roles[port] {
+            Role::Node => {
+                let window = Arc::<Mutex<Window>>::default();
+                self.running.insert(port, (Process::start(self.judge.now(), self.node(port, window.clone())), window));
+            }
+            Role::Submitter(input) => self.start_client(port, |client, judge| clients::submit(client, judge, input)),
+            Role::Forger => self.start_client(port, clients::forge),
+            Role::Querier => self.start_client(port, |client, judge| clients::query(client, judge, is_calm)),
+        }
     }
 
     fn node(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
@@ -112,14 +115,11 @@ impl Cluster {
         };
         window.lock().place = Some(Place::default());
         async move {
-            let started = Node::start_with(config, platform, |config, peers, slate| {
-                window.lock().council.insert(Arc::new(RaftCouncil::start(config, peers, slate))).clone()
-            });
-            let node = match started.await {
+            let node = match Node::start(config, platform).await {
                 Ok(node) => node,
                 Err(error) => return window.lock().exit = Some(Err(format!("{CANNOT_START}: {error}"))),
             };
-            let server = node.clone();
+            let server = window.lock().node.insert(node.clone()).clone();
             tokio::spawn(async move {
                 while let Some(stream) = incoming.recv().await {
                     tokio::spawn(server.clone().accept(stream));
@@ -131,18 +131,19 @@ impl Cluster {
         }
     }
 
-    fn client(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
-        let (role, judge, is_calm) = (self.roles[port], self.judge.clone(), self.is_calm.clone());
+    pub fn start_client<F>(&mut self, port: Port, program: impl FnOnce(Arc<Client>, Arc<Judge>) -> F)
+    where
+        F: Future<Output = Result<(), ClientError>> + Send + 'static,
+    {
         let dialler = Arc::new(Dialler(self.network.clone(), port));
-        let client = Arc::new(Client::new(dialler, &judge.workload.spec.peers, CLIENT_PATIENCE));
-        async move {
-            let result = match role {
-                Role::Submitter(input) => clients::submit(client, judge, input).await,
-                Role::Forger => clients::forge(client, judge).await,
-                _ => clients::query(client, judge, is_calm).await,
-            };
-            window.lock().exit = Some(result.map_err(|error| error.to_string()));
-        }
+        let client = Arc::new(Client::new(dialler, &self.judge.workload.spec.peers, CLIENT_PATIENCE));
+        let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());
+        let own = window.clone();
+        let main = async move {
+            let result = program.await;
+            own.lock().exit = Some(result.map_err(|error| error.to_string()));
+        };
+        self.running.insert(port, (Process::start(self.judge.now(), main), window));
     }
 
     pub fn kill(&mut self, port: Port) {
@@ -175,17 +176,17 @@ impl Cluster {
         self.running.values().filter_map(|(_, window)| window.lock().place)
     }
 
-    pub fn knows_of_job(&self, node: Port) -> bool {
-        self.standing(node).is_some_and(|standing| standing.ledger.is_founded())
+    pub fn place_of(&self, node: Port) -> Option<Place> {
+        self.running.get(&node)?.1.lock().place
     }
 
-    /// The node that leads in the latest term, and how it sees the council.
-    pub fn leader(&self) -> Option<(Port, Standing<JobState>)> {
-        let standings = self.running.keys().filter_map(|&port| Some((port, self.standing(port)?)));
-        standings.filter(|(_, it)| it.leading.is_some()).max_by_key(|(_, it)| it.leading)
+    /// What each node that takes itself to lead says of the job.
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.running.values().filter_map(|(process, window)| process.enter(|| window.lock().node.as_ref()?.status()))
     }
 
-    fn standing(&self, node: Port) -> Option<Standing<JobState>> {
-        Some(self.running.get(&node)?.1.lock().council.as_ref()?.watch().borrow().clone())
+    /// What the leader of the latest epoch says of the job.
+    pub fn status(&self) -> Option<Status> {
+        self.statuses().max_by_key(|status| status.epoch)
     }
 }

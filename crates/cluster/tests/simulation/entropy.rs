@@ -47,3 +47,26 @@ unsafe extern "C" fn getrusage(_who: libc::c_int, usage: *mut libc::rusage) -> l
     unsafe { usage.write_bytes(0, 1) };
     0
 }
+
+/// Nodes tell each other when they modified their results, so the real clock would show in the trace.
+///
+/// # Safety
+///
+/// As for the C function: `path` is a C string, and `facts` may be written.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(
+    folder: i32,
+    path: *const libc::c_char,
+    flags: i32,
+    mask: u32,
+    facts: *mut libc::statx,
+) -> i32 {
+    // SAFETY: the arguments are the caller's, and the kernel has filled in `facts` if it gives 0.
+    unsafe {
+        let result = libc::syscall(libc::SYS_statx, folder, path, flags, mask, facts);
+        if result == 0 {
+            ((*facts).stx_mtime.tv_sec, (*facts).stx_mtime.tv_nsec) = (0, 0);
+        }
+        result as i32
+    }
+}

@@ -9,6 +9,9 @@ use crate::entropy::{one_in, pick};
 use crate::network::{Port, Trouble};
 use crate::schedule::{Kind, Victims};
 
+/// More than any fault adds to the network.
+const TROUBLES_PER_FAULT: usize = 1000;
+
 /// A fault that is in force.
 pub struct Blow {
     /// Its place in the schedule.
@@ -29,7 +32,7 @@ pub fn choose(cluster: &Cluster, kind: Kind, victims: Victims) -> Vec<Port> {
             (0..cluster.roles.len()).filter(|&port| submits(port) && cluster.is_running(port)).collect()
         }
         Victims::AnyNode => vec![any],
-        Victims::Leader => vec![cluster.leader().map_or(any, |(leader, _)| leader)],
+        Victims::Leader => vec![cluster.status().map_or(any, |status| status.leader)],
         Victims::AnyHost => nodes.filter(|&node| hosts[node] == hosts[any]).collect(),
         Victims::AnyHalf => nodes.filter(|&node| node == any || one_in(2)).collect(),
         Victims::All => nodes.collect(),
@@ -60,21 +63,19 @@ impl Blow {
             match self.kind {
                 Kind::PowerLoss => judge.disk(port).lose_power(),
                 Kind::WipedDisk | Kind::LostForGood => judge.harm(port, false, |_| Disk::default()),
-                Kind::OldDisk => {
-                    judge.note_old_disk();
-                    judge.harm(port, false, |_| Disk::holding(backups[port].clone()));
-                }
+                Kind::OldDisk => judge.harm(port, false, |_| Disk::holding(backups[port].clone())),
                 Kind::FlippedBits => judge.harm(port, true, |disk| (disk.rot(), disk).1),
                 Kind::FullDisk => judge.disk(port).set_ailment(Some(Ailment::Full)),
                 Kind::FailingDisk => judge.disk(port).set_ailment(Some(Ailment::Failing)),
                 Kind::SlowDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(pick(&[50, 1000, 10_000])))),
+                Kind::SickDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(400))),
                 Kind::Pause => cluster.pauses[port] += 1,
                 Kind::Resets => cluster.network.lock().reset(port),
                 _ => {}
             }
         }
         let troubles = self.troubles(cluster.roles.len(), judge.workload.nodes());
-        cluster.network.lock().troubles.extend((2 * self.number..).zip(troubles));
+        cluster.network.lock().troubles.extend((TROUBLES_PER_FAULT * self.number..).zip(troubles));
     }
 
     /// Clients are on either side of a partition, or on both.
@@ -85,10 +86,20 @@ impl Blow {
             (0..ports).filter(|&port| !inside.contains(&port) && (port < nodes || one_in(2))).collect();
         if self.kind == Kind::BrokenLink {
             outside.retain(|&port| port == self.other);
+        } else if self.kind == Kind::PartialPartition {
+            outside.retain(|&port| port < nodes);
+            fastrand::shuffle(&mut outside);
+            outside.truncate(2);
         }
         let (inward, outward) = (Trouble::Cut(outside.clone(), inside.clone()), Trouble::Cut(inside.clone(), outside));
         match self.kind {
-            Kind::Partition | Kind::BrokenLink => vec![inward, outward],
+            Kind::Partition | Kind::BrokenLink | Kind::PartialPartition => vec![inward, outward],
+            Kind::ScatteredCuts => {
+                let others = |from| (0..nodes).filter(|&to| to != from && one_in(6)).collect();
+                (0..nodes).map(|from| Trouble::Cut(vec![from], others(from))).collect()
+            }
+            Kind::LossyLink => vec![Trouble::Lossy(self.ports.clone(), 20)],
+            Kind::ThinLink => vec![Trouble::Thin(self.ports.clone(), pick(&[200_000, 2_500_000]))],
             Kind::Deafness => vec![inward],
             Kind::Muteness => vec![outward],
             Kind::SlowNetwork => vec![Trouble::Slow(inside, pick(&[30, 300, 3000]))],
@@ -98,10 +109,12 @@ impl Blow {
     }
 
     pub fn mend(&self, cluster: &mut Cluster) {
-        cluster.network.lock().troubles.retain(|key, _| key / 2 != self.number);
+        cluster.network.lock().troubles.retain(|key, _| key / TROUBLES_PER_FAULT != self.number);
         for &port in &self.ports {
             match self.kind {
-                Kind::FullDisk | Kind::SlowDisk | Kind::FailingDisk => cluster.judge.disk(port).set_ailment(None),
+                Kind::FullDisk | Kind::SlowDisk | Kind::SickDisk | Kind::FailingDisk => {
+                    cluster.judge.disk(port).set_ailment(None)
+                }
                 Kind::Pause => cluster.pauses[port] -= 1,
                 _ => {}
             }

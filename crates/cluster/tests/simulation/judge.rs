@@ -27,11 +27,6 @@ struct Record {
     harms: Vec<Harm>,
     /// The nodes that have begun their program in each epoch.
     teams: BTreeMap<u64, BTreeSet<usize>>,
-    /// As the latest leader sees them.
-    voters: Vec<usize>,
-    /// The nodes that have been seen to vote, knowing of the job. One that missed the founding is first a learner.
-    seated: BTreeSet<usize>,
-    has_council_forgotten: bool,
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
     closing: BTreeSet<usize>,
@@ -83,24 +78,9 @@ impl Judge {
         self.record.lock().excuse.get_or_insert(excuse);
     }
 
-    pub fn see_council(&self, voters: Vec<usize>, seated: impl Iterator<Item = usize>) {
-        let mut record = self.record.lock();
-        record.voters = voters;
-        record.seated.extend(seated);
-    }
-
-    pub fn can_council_spare(&self, nodes: &BTreeSet<usize>) -> bool {
-        let record = self.record.lock();
-        !record.voters.is_empty() && !record.lacks_quorum(nodes.clone())
-    }
-
-    pub fn note_old_disk(&self) {
-        self.record.lock().has_council_forgotten = true;
-    }
-
-    /// Whether a vote may have been cast by a seat that had forgotten its past.
-    pub fn has_council_forgotten(&self) -> bool {
-        self.record.lock().has_council_forgotten
+    /// How many nodes have had something destroyed on their disks.
+    pub fn harmed_nodes(&self) -> usize {
+        BTreeSet::from_iter(self.record.lock().harms.iter().map(|harm| harm.node)).len()
     }
 
     /// Lets a fault destroy what a node has synced, and sees whether that was too much.
@@ -111,9 +91,8 @@ impl Judge {
         let before = if is_hidden { disk.written() } else { disk.usable() };
         record.harms.push(Harm { when, node, before, is_hidden });
         record.disks[node] = harm(disk);
-        if record.lacks_quorum(BTreeSet::new()) {
-            record.has_council_forgotten = true;
-            record.excuse.get_or_insert("most voters have lost their disks");
+        if (0..record.disks.len()).all(|node| record.harms.iter().any(|harm| harm.node == node)) {
+            record.excuse.get_or_insert("every copy of the manifest may be lost");
         }
         let images = record.images();
         if record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty()) {
@@ -256,15 +235,6 @@ impl Judge {
 }
 
 impl Record {
-    /// Whether too few voters are sure to have a whole log. One of two nodes can learn it all from the other.
-    fn lacks_quorum(&self, mut harmed: BTreeSet<usize>) -> bool {
-        harmed.extend(self.harms.iter().map(|harm| harm.node));
-        let is_weak = |node: &&usize| harmed.contains(node) || !self.seated.contains(node);
-        let spare = |voters: usize| [0, 0, 1, 1, 1, 2][voters.min(5)];
-        // While the council is being changed, its voters are not all that matters.
-        harmed.len() > spare(self.disks.len()) || self.voters.iter().filter(is_weak).count() > spare(self.voters.len())
-    }
-
     fn images(&self) -> Vec<Image> {
         self.disks.iter().map(Disk::usable).collect()
     }

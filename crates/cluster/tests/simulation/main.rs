@@ -1,11 +1,13 @@
 //! Runs whole jobs, real nodes with their real Raft and real clients, on a simulated network, disks and clock.
 //!
 //! A seed draws a `workload` and a `schedule` of `faults`. The `world` runs them on one thread, and the `judge` holds
-//! the job to its promises. A seed replays exactly, for as long as the code is the same.
+//! the job to its promises. A seed replays exactly, for as long as the code is the same. The `scenarios` are
+//! scripted instead, on the same nodes and under the same judge.
 //!
 //! ```text
 //! THRESH_SEEDS=0..10000 cargo test -p thresh-cluster --test simulation seeds_keep -- --nocapture
 //! THRESH_SEEDS=17 THRESH_SIMULATION_LOG=simulation=info,thresh=debug cargo test ... (the same)
+//! THRESH_SEEDS=3 THRESH_SIMULATION_LOG=... cargo test -p thresh-cluster --test simulation NAME_OF_A_SCENARIO
 //! ```
 
 #![cfg(target_os = "linux")]
@@ -19,25 +21,25 @@ mod faults;
 mod judge;
 mod network;
 mod process;
+mod scenarios;
 mod schedule;
+mod script;
 mod workload;
 mod world;
 
-use campaign::Plant;
+use campaign::{Plant, Run};
 use schedule::{Kind, PHASES};
 
 const USUAL_SEEDS: std::ops::Range<u64> = 0..300;
 
 #[test]
 fn seeds_keep_every_promise() {
-    let seeds = std::env::var("THRESH_SEEDS").map_or(USUAL_SEEDS, |seeds| match seeds.split_once("..") {
-        Some((first, end)) => first.parse().unwrap()..end.parse().unwrap(),
-        None => seeds.parse().map(|seed| seed..seed + 1).unwrap(),
-    });
-    let tally = campaign::run_all(seeds.clone().collect());
+    let seeds = campaign::chosen_seeds().unwrap_or(USUAL_SEEDS);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Random);
     if seeds.count() >= USUAL_SEEDS.count() {
         let phases = PHASES.map(|phase| format!("faults in phase {phase}"));
-        let kinds = Kind::ALL.map(|kind| format!("faults of kind {kind:?}"));
+        let kinds =
+            Vec::from_iter(Kind::BASIC.iter().chain(&Kind::PARTIAL).map(|kind| format!("faults of kind {kind:?}")));
         let others = [
             "faults after the first round",
             "faults never mended",
@@ -45,6 +47,7 @@ fn seeds_keep_every_promise() {
             "forgeries refused",
             "forgeries saved beside the true batch",
             "lookups checked",
+            "jobs with several threads",
         ]
         .map(String::from);
         for what in phases.iter().chain(&kinds).chain(&others) {
@@ -70,15 +73,15 @@ fn seeds_that_once_failed_pass() {
         ("the job failed while it looked for a broken link", &[2588, 5772]),
         ("a node kept the sources of a lost job_state", &[3054]),
         ("a copy to a partner out of reach waited as if for a disk", &[17775, 18540, 24883]),
-        ("a council file that could not be read was written over", &[21471]),
+        ("a manifest that could not be read was written over", &[21471]),
         ("failing disks made a broken link slow to find", &[1304]),
     ];
-    campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect());
+    campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect(), &Run::Basic);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let runs = |seed| [(); 2].map(|()| campaign::run(seed, None));
+    let runs = |seed| [(); 2].map(|()| campaign::run(seed, &Run::Random));
     let digests: std::collections::BTreeSet<u64> = (0..10)
         .map(runs)
         .map(|[first, second]| {
@@ -94,7 +97,8 @@ fn planted_defects_are_caught() {
     for (plant, promise) in
         [(Plant::LyingDisks, "promise 1"), (Plant::LostRead, "promise 3"), (Plant::LostRead, "promise 4")]
     {
-        let is_caught = |seed| campaign::run(seed, Some(plant)).is_err_and(|failure| failure.contains(promise));
+        let is_caught =
+            |seed| campaign::run(seed, &Run::Planted(plant)).is_err_and(|failure| failure.contains(promise));
         assert!((0..40).any(is_caught), "{plant:?} does not break {promise}");
     }
 }

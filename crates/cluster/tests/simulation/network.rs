@@ -21,6 +21,10 @@ use crate::entropy::{millis, one_in};
 
 pub type Port = usize;
 
+const PACKET_BYTES: usize = 9000;
+/// As in Linux. It doubles each time that the same packet is lost.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub struct Network {
     now: Duration,
@@ -34,6 +38,8 @@ pub struct Network {
     listeners: BTreeMap<Port, mpsc::UnboundedSender<Stream>>,
     /// Each fault that is in force, by its number.
     pub troubles: BTreeMap<usize, Trouble>,
+    /// When each thin port will have sent, or received, all that is queued for it.
+    queues: BTreeMap<(Port, bool), Duration>,
     pub unpowered: BTreeSet<Port>,
     /// Of every frame that has arrived, and when.
     pub digest: u64,
@@ -45,6 +51,10 @@ pub enum Trouble {
     Cut(Vec<Port>, Vec<Port>),
     /// Frames to and from these ports take up to this many milliseconds.
     Slow(Vec<Port>, u64),
+    /// These ports lose so many percent of their packets, each of which is then sent again after a time-out.
+    Lossy(Vec<Port>, u32),
+    /// These ports send, and receive, so many bytes a second.
+    Thin(Vec<Port>, u64),
     /// Frames are duplicated, and overtake each other.
     Jumbled,
 }
@@ -139,6 +149,18 @@ impl Network {
             match trouble {
                 Trouble::Slow(ports, most) if ports.contains(&pipe.from) || ports.contains(&pipe.to) => {
                     due += millis(most / 4..=*most);
+                }
+                Trouble::Lossy(ports, percent) if ports.contains(&pipe.from) != ports.contains(&pipe.to) => {
+                    let losses = |_| (0..4).take_while(|_| fastrand::u32(..100) < *percent).count();
+                    let most_losses = (0..frame.len().div_ceil(PACKET_BYTES)).map(losses).max().unwrap_or(0);
+                    due += RETRANSMISSION_TIMEOUT * ((1 << most_losses) - 1);
+                }
+                Trouble::Thin(ports, rate) if ports.contains(&pipe.from) != ports.contains(&pipe.to) => {
+                    let is_outward = ports.contains(&pipe.from);
+                    let free =
+                        self.queues.entry((if is_outward { pipe.from } else { pipe.to }, is_outward)).or_default();
+                    *free = due.max(*free) + Duration::from_secs_f64(frame.len() as f64 / *rate as f64);
+                    due = *free;
                 }
                 Trouble::Jumbled if pipe.has_greeted && one_in(3) => {
                     (copies, place) = (fastrand::usize(1..=2), fastrand::usize(..=place));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use futures_util::future::join_all;
 use thresh_exchange::Scheduler;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, advance, sleep, sleep_until};
@@ -30,6 +31,12 @@ impl Process {
         let began = (now, runtime.block_on(async { Instant::now() }));
         runtime.spawn(main);
         Self { runtime: ManuallyDrop::new(runtime), began, ran_until: now }
+    }
+
+    /// Looks into the process between its turns, with its own clock.
+    pub fn enter<T>(&self, look: impl FnOnce() -> T) -> T {
+        let _within = self.runtime.enter();
+        look()
     }
 
     /// If it has missed turns, it finds that its clock has jumped, as after SIGCONT.
@@ -95,6 +102,15 @@ impl Scheduler for Coroutines {
             program();
             RUNNING.set(None);
         }))));
+    }
+
+    fn run_together(&self, threads: usize, work: &(dyn Fn() + Sync)) {
+        // SAFETY: this function does not return before every coroutine that has the reference has ended. If the process
+        // is killed meanwhile, none of them runs again.
+        let work: &'static (dyn Fn() + Sync) = unsafe { std::mem::transmute(work) };
+        let others: Vec<_> = (1..threads).map(|_| (self as &dyn Scheduler).offload(work)).collect();
+        work();
+        park(pin!(async { drop(join_all(others).await) }));
     }
 
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {

@@ -38,10 +38,23 @@ pub enum Kind {
     /// They start again from the beginning.
     ClientsDie,
     ClientsDieForGood,
+    /// Each victim is cut off from two other nodes, and reaches the rest.
+    PartialPartition,
+    /// A third of all links are broken, some of them in one direction only.
+    ScatteredCuts,
+    /// The victims lose a fifth of their packets.
+    LossyLink,
+    ThinLink,
+    /// The victims' disks do about 20 operations a second.
+    SickDisk,
 }
 
 impl Kind {
-    pub const ALL: [Kind; 19] = {
+    /// Faults under which nodes stay up and partly work.
+    pub const PARTIAL: [Kind; 5] =
+        [Kind::PartialPartition, Kind::ScatteredCuts, Kind::LossyLink, Kind::ThinLink, Kind::SickDisk];
+
+    pub const BASIC: [Kind; 19] = {
         use Kind::*;
         [
             Kill,
@@ -66,7 +79,7 @@ impl Kind {
         ]
     };
 
-    fn destroys_data(self) -> bool {
+    pub fn destroys_data(self) -> bool {
         matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits)
     }
 }
@@ -117,8 +130,24 @@ pub fn draw() -> Vec<Fault> {
     faults
 }
 
+/// Adds partial faults to half of all schedules. The last may stay for good, if no other fault does or destroys data.
+pub fn add_partial_faults(faults: &mut Vec<Fault>) {
+    for _ in 0..pick(&[0, 0, 0, 1, 1, 2]) {
+        let kind = pick(&Kind::PARTIAL);
+        let may_stay =
+            kind != Kind::ScatteredCuts && faults.iter().all(|it| it.lasts.is_some() && !it.kind.destroys_data());
+        let lasts = if may_stay && one_in(2) { None } else { Some(millis(3000..=30_000)) };
+        faults.push(Fault {
+            kind,
+            victims: pick(&[Victims::AnyNode, Victims::Leader]),
+            lasts,
+            ..draw_fault(one_in(2))
+        });
+    }
+}
+
 fn draw_fault(follows: bool) -> Fault {
-    let kind = if one_in(4) { pick(&[Kind::Kill, Kind::PowerLoss, Kind::Pause]) } else { pick(&Kind::ALL) };
+    let kind = if one_in(4) { pick(&[Kind::Kill, Kind::PowerLoss, Kind::Pause]) } else { pick(&Kind::BASIC) };
     let is_wide = one_in(if kind.destroys_data() { 6 } else { 2 });
     let victims: &[_] = if is_wide {
         &[Victims::AnyHost, Victims::AnyHalf, Victims::All]

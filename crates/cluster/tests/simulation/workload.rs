@@ -29,6 +29,7 @@ pub struct Workload {
     pub reads: Vec<Vec<u8>>,
     pub expected: Assembly,
     pub pause_limit: Duration,
+    pub threads: usize,
     has_shared_out: bool,
     memory: u64,
     send_budget: usize,
@@ -46,13 +47,33 @@ impl Workload {
     pub fn draw() -> Self {
         let nodes = pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10, 12]);
         let host_count = pick(&[1, 2, 3, nodes]).min(nodes);
-        let hosts: Vec<usize> = (0..nodes).map(|node| node * host_count / nodes).collect();
+        Self::on((0..nodes).map(|node| node * host_count / nodes).collect(), false)
+    }
+
+    /// A job for a script: it has one stream and nothing else, and it does not wait for nodes to name their inputs.
+    pub fn streamed(hosts: &[usize]) -> Self {
+        let mut workload =
+            Self { pause_limit: LONG_PAUSE_LIMIT, send_budget: 4 << 20, ..Self::on(hosts.to_vec(), true) };
+        // Every link is then in use, so a script that breaks one knows that it matters.
+        workload.spec.routing = Routing::Direct;
+        workload
+    }
+
+    /// Compressed files are inflated by threads of the operating system, which would escape the simulation.
+    pub fn draw_threads(&mut self) {
+        let is_compressed = |input: &Input| fs::read(&input.declared.name).is_ok_and(|bytes| bytes[0] != b'>');
+        if !self.inputs.iter().any(is_compressed) {
+            self.threads = pick(&[1, 2, 3]);
+        }
+    }
+
+    fn on(hosts: Vec<usize>, is_one_stream: bool) -> Self {
         let spec = JobSpec {
             job_name: None,
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),
-            own_inputs: one_in(2),
-            serve: one_in(3),
+            own_inputs: !is_one_stream && one_in(2),
+            serve: !is_one_stream && one_in(3),
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             remedies: Remedies::default(),
@@ -60,8 +81,9 @@ impl Workload {
             replicate_shards: one_in(2),
         };
         let reads = draw_reads();
-        let shares = reads.chunks(reads.len().div_ceil(fastrand::usize(1..=3)));
-        let inputs = shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec)).collect();
+        let shares = reads.chunks(reads.len().div_ceil(if is_one_stream { 1 } else { fastrand::usize(1..=3) }));
+        let inputs =
+            shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec, is_one_stream)).collect();
         let expected = assemble(&reads, &spec.options);
         let workload = Self {
             spec,
@@ -70,6 +92,7 @@ impl Workload {
             reads,
             expected,
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
+            threads: 1,
             has_shared_out: one_in(2),
             memory: pick(&[64 << 10, 64 << 20, 64 << 20]),
             send_budget: pick(&[4 << 10, 1 << 20]),
@@ -111,7 +134,7 @@ impl Workload {
             location: Location { host, rack: None },
             inputs: named.map(|input| input.declared.clone()).collect(),
             spill_dir,
-            threads: 1,
+            threads: self.threads,
             memory: self.memory,
             send_budget: self.send_budget,
             force: false,
@@ -133,11 +156,11 @@ impl Workload {
 }
 
 impl Input {
-    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec) -> Self {
+    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool) -> Self {
         let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
         let (name, batch_size) = (format!("reads-{number}"), pick(&[300, 700, 2000]));
         let batches = Mutex::new(Vec::new());
-        let kind = if spec.peers.len() > 1 && one_in(2) {
+        let kind = if must_stream || spec.peers.len() > 1 && one_in(2) {
             let keep = |_, batch| {
                 batches.lock().push(batch);
                 Ok::<_, InputError>(())

@@ -38,6 +38,8 @@ pub struct World {
     done: BTreeSet<Port>,
     /// Processes that have given up, or been lost, for good.
     gone: BTreeSet<Port>,
+    /// Each set of voters that a leader has had, and that some node may therefore take for the latest.
+    voters: BTreeSet<Vec<Port>>,
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
@@ -58,6 +60,7 @@ impl World {
             forsaken: BTreeSet::new(),
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
+            voters: BTreeSet::new(),
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: Duration::ZERO,
@@ -104,8 +107,9 @@ impl World {
             for &port in blow.ports.iter().filter(|&&port| !self.cluster.is_running(port)) {
                 self.starts.insert(port, now + millis(0..=300));
             }
-            // An old copy of a voter's disk can undo the closing of a stream. The job then asks for it again.
-            if blow.kind == Kind::OldDisk || self.judge.excuse().is_some() && one_in(2) {
+            // Two disks that are lost or put back can undo the closing of a stream. The job then asks for it again.
+            if self.judge.harmed_nodes() >= 2 && blow.kind.destroys_data() || self.judge.excuse().is_some() && one_in(2)
+            {
                 self.starts.extend(self.done.iter().map(|&port| (port, now + RESUBMISSION)));
             }
             self.last_disturbed = now;
@@ -144,6 +148,9 @@ impl World {
             let is_lost = |port: &&Port| blow.ports.contains(port) || self.nodes().contains(port);
             let lost = self.gone.iter().filter(is_lost).copied().collect();
             faults::need_of(&self.cluster, &lost).into_iter().for_each(|need| self.judge.grant_excuse(need));
+            if blow.kind == Kind::LostForGood && !self.can_voters_spare(&lost) {
+                self.judge.grant_excuse("most voters are gone for good");
+            }
         }
         blow.strike(&mut self.cluster, &self.backups);
         self.last_disturbed = self.judge.now();
@@ -153,12 +160,23 @@ impl World {
     /// Writes off the victims of a fault that is never mended, if the job can do without them.
     fn forsake(&mut self, blow: &Blow) -> bool {
         let victims = blow.ports.iter().copied().chain((blow.kind == Kind::BrokenLink).then_some(blow.other)).collect();
-        if self.judge.can_council_spare(&victims) && faults::need_of(&self.cluster, &victims).is_none() {
+        if !self.voters.is_empty()
+            && self.can_voters_spare(&victims)
+            && faults::need_of(&self.cluster, &victims).is_none()
+        {
             tracing::info!("nodes {victims:?} will never be mended");
             self.judge.count("faults never mended", 1);
             self.forsaken = victims;
         }
         !self.forsaken.is_empty()
+    }
+
+    /// Whether the nodes that are left can found a Raft group, if these stay silent.
+    fn can_voters_spare(&self, silent: &BTreeSet<Port>) -> bool {
+        let silent = Vec::from_iter(silent.iter().filter(|port| self.nodes().contains(port)));
+        let is_minority_of =
+            |voters: &Vec<Port>| 2 * silent.iter().filter(|it| voters.contains(it)).count() <= voters.len();
+        2 * silent.len() < self.nodes().len() && silent.len() <= 2 && self.voters.iter().all(is_minority_of)
     }
 
     /// That of the foremost node.
@@ -180,11 +198,7 @@ impl World {
         if epoch > self.epoch.0 {
             self.epoch = (epoch, now);
         }
-        if let Some((_, standing)) = self.cluster.leader() {
-            let voters: Vec<Port> = standing.voters.iter().map(|&voter| voter as Port).collect();
-            let seated = voters.iter().copied().filter(|&voter| standing.is_whole && self.cluster.knows_of_job(voter));
-            self.judge.see_council(voters.clone(), seated);
-        }
+        self.voters.extend(self.cluster.status().map(|status| status.voters));
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);

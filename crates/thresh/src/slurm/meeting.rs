@@ -30,7 +30,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// What a task says of itself.
 pub struct Card {
     pub address: String,
-    /// The council whose log it has, if its state has survived from an earlier attempt.
+    /// The lineage of its state folder, if that has survived from an earlier attempt.
     pub lineage: Option<u64>,
 }
 
@@ -39,7 +39,7 @@ pub struct Card {
 pub struct Roster {
     /// By task. One that has not come is [`NOWHERE`], so the others keep their numbers and their folders.
     pub peers: Vec<String>,
-    /// Tells this council's log from those of earlier attempts.
+    /// A random number that attempts share if each resumes the one before. The state of other lineages is ignored.
     pub lineage: u64,
 }
 
@@ -60,7 +60,7 @@ impl Meeting {
     }
 
     /// Waits for the roster. Gives `None` if it was drawn up without this task.
-    pub fn attend(&self, card: &Card) -> Result<Option<Roster>> {
+    pub fn attend(&self, card: &Card, has_streams: bool) -> Result<Option<Roster>> {
         let place = self.folder.path().display();
         let left = self.folder.write(&card.file_name(self.task), b"");
         left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
@@ -78,7 +78,7 @@ impl Meeting {
             }
             let have_stopped_coming = last_arrival.elapsed() > LULL.min(self.limit / 2);
             if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
-                self.propose(&Roster::of(&cards, self.tasks))?;
+                self.propose(&Roster::of(&cards, self.tasks, has_streams))?;
                 continue;
             }
             ensure!(
@@ -130,11 +130,12 @@ impl Card {
 }
 
 impl Roster {
-    /// The earlier council goes on if at most one task lacks its log. With more lost, it might never regain its
-    /// quorum, so a new one is founded. It reads the files again.
-    fn of(cards: &BTreeMap<usize, Card>, tasks: usize) -> Self {
+    /// An attempt resumes the last one if at most one task has lost its state. With more lost, the files must be read
+    /// again anyway, so it starts afresh. But streamed reads cannot be read again, so a job with streams always resumes.
+    fn of(cards: &BTreeMap<usize, Card>, tasks: usize, has_streams: bool) -> Self {
         let holders = |lineage: &u64| cards.values().filter(|card| card.lineage == Some(*lineage)).count();
-        let survivor = cards.values().filter_map(|card| card.lineage).take(2).find(|it| holders(it) + 1 >= tasks);
+        let commonest = cards.values().filter_map(|card| card.lineage).max_by_key(holders);
+        let survivor = commonest.filter(|lineage| has_streams || holders(lineage) + 1 >= tasks);
         let address = |task| cards.get(&task).map_or(NOWHERE, |card| &card.address).to_owned();
         Self { peers: (0..tasks).map(address).collect(), lineage: survivor.unwrap_or_else(|| fastrand::u64(..)) }
     }
@@ -149,11 +150,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_council_outlives_the_loss_of_one_log_but_not_of_two() {
-        let goes_on = |lineages: &[Option<u64>]| {
+    fn a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams() {
+        let resumes = |lineages: &[Option<u64>], has_streams| {
             let cards = lineages.iter().map(|&lineage| Card { address: "host:1".to_owned(), lineage });
-            Roster::of(&cards.enumerate().collect(), 4).lineage == 7
+            Roster::of(&cards.enumerate().collect(), 4, has_streams).lineage == 7
         };
+        assert!(resumes(&[None, None, Some(7), Some(7)], true));
+        let goes_on = |lineages: &[Option<u64>]| resumes(lineages, false);
         assert!(goes_on(&[Some(7); 4]));
         assert!(goes_on(&[Some(7); 3]));
         assert!(goes_on(&[Some(8), Some(7), Some(7), Some(7)]));

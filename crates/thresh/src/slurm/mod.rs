@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Config, Declared, Outcome};
+use thresh_cluster::{Config, Declared, Outcome, SourceKind};
 
 use self::meeting::{Card, Meeting, Roster};
 pub use self::step::Step;
@@ -22,7 +22,7 @@ use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir, read_json};
 use crate::{PlatformHook, machine, output, setup};
 
-/// Names the council whose log is in a node's folder.
+/// The file in a node's folder that says which series of attempts its state belongs to.
 const LINEAGE: &str = "lineage.json";
 
 /// One of the tasks of `srun`.
@@ -50,7 +50,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let secret_file = shared.secret_file(job)?;
     let secret = setup::read_secret(&secret_file)?;
     let meeting = Meeting::new(&shared, mark, step, job.cluster.pause_limit)?;
-    let Some(roster) = meeting.attend(&card)? else {
+    let Some(roster) = meeting.attend(&card, inputs.iter().any(|input| input.kind == SourceKind::Stream))? else {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
@@ -76,7 +76,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     node::into_result(outcome)
 }
 
-/// The lineage is part of the job's identity, so that a new council ignores the logs of an earlier one.
+/// The lineage is part of the job's identity, so that a job that starts afresh ignores the manifests of an earlier one.
 fn configure(job: &Job, step: &Step, roster: Roster, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
     let identity = xxhash_rust::xxh3::xxh3_64_with_seed(secret, roster.lineage ^ step.tasks as u64);
     let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };

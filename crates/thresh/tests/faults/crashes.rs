@@ -61,9 +61,11 @@ fn founders_that_start_late_do_not_leave_one_host_a_majority_of_the_votes() {
     let mut job = on_three_hosts().prepare();
     (0..3).for_each(|node| job.start_node(node));
     job.await_pause("have not joined");
-    assert_eq!(job.await_status("there is a leader", |_| true).voters.len(), 5);
     (3..6).for_each(|node| job.start_node(node));
     job.await_first_team();
+    let voters = job.await_whole_raft_group().voters;
+    let on_host = |host| voters.iter().filter(|&&voter| job.setup.hosts[voter] == host).count();
+    assert!(voters.len() == 5 && (0..3).all(|host| on_host(host) <= 2), "the voters are {voters:?}");
     job.run_until([0], Spot::INGEST);
     job.kill([0, 1]);
     job.survives_losing(&[0, 1]);

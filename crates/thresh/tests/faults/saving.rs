@@ -35,6 +35,36 @@ fn acknowledged_batches_outlive_a_whole_host() {
     job.survives_losing(&[3, 4, 5]);
 }
 
+/// The first host has most of the voters, and its nodes come back empty. They must not take the job for a new one,
+/// whether the survivors are still running or are started again only after them.
+#[test]
+fn acknowledged_batches_outlive_the_first_of_two_hosts() {
+    for hosts in [vec![0, 0, 1], vec![0, 0, 1, 1], vec![0, 0, 0, 0, 1, 1]] {
+        for (is_closed, do_survivors_stop) in [(false, false), (true, false), (true, true)] {
+            let mut job = Setup { hosts: hosts.clone(), ..Setup::nodes(hosts.len()) }.run();
+            let (lost, survivors): (Vec<_>, Vec<_>) = job.all().partition(|&node| hosts[node] == 0);
+            let stream = job.half_saved();
+            if is_closed {
+                job.hold(0, Spot::SCATTER);
+                stream.finish();
+            }
+            job.kill(if do_survivors_stop { job.all().collect() } else { lost.clone() });
+            lost.iter().for_each(|&node| job.wipe(node));
+            lost.iter().for_each(|&node| job.start_node(node));
+            if do_survivors_stop {
+                if 2 * lost.len() > hosts.len() {
+                    job.await_pause("have not joined");
+                }
+                survivors.iter().for_each(|&node| job.start_node(node));
+            }
+            if !is_closed {
+                stream.finish();
+            }
+            job.succeeds();
+        }
+    }
+}
+
 /// Neighbouring hosts share a rack, so a copy that merely left its host would often stay in the rack.
 #[test]
 fn every_batch_is_in_two_racks_whether_read_streamed_or_restored() {

@@ -1,19 +1,18 @@
-//! When a silent node is given up.
+//! Decides when a node whose heartbeats have stopped is given up for dead.
 //!
-//! The time-out follows the longest gap lately seen between the heartbeats of a node that turned out to be alive. Time for
-//! which the leader itself did not run is not held against anyone. And when many fall silent at once, the likelier
-//! cause is the network or a shared machine, so they get several times as long.
+//! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be alive,
+//! so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against anyone.
+//! And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get longer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
 const MOST_TIMEOUT: Duration = Duration::from_secs(60);
-/// A pause between ticks that is longer than this is the leader's own.
+/// A pause between ticks that is longer than this means that the leader itself did not run.
 const OWN_STALL: Duration = Duration::from_millis(500);
-/// The memory of a gap fades over about this long.
-const FADING: Duration = Duration::from_secs(60);
-const BRAKE: u32 = 4;
+/// Nodes that fall silent together get this many time-outs.
+const TIMEOUTS_IF_MANY: u32 = 4;
 
 pub(super) struct Liveness {
     heard: BTreeMap<usize, Duration>,
@@ -37,6 +36,11 @@ impl Liveness {
         self.heard.insert(node, since);
     }
 
+    /// Like [`Liveness::expect`], for the former leader, whose silence is what caused the election.
+    pub fn expect_soon(&mut self, node: usize, now: Duration) {
+        self.expect(node, now.saturating_sub(self.least_timeout * 2 / 5));
+    }
+
     pub fn hear(&mut self, node: usize, now: Duration) {
         if let Some(before) = self.heard.insert(node, now) {
             // One node that was stopped for an hour says little about the others.
@@ -55,7 +59,8 @@ impl Liveness {
     /// Gives the time that has passed while the leader was running.
     pub fn tick(&mut self, now: Duration) -> Duration {
         let passed = now - std::mem::replace(&mut self.ticked, now);
-        self.worst_gap = self.worst_gap.mul_f64(1.0 - passed.div_duration_f64(FADING).min(1.0));
+        // The memory of a long gap fades over about a minute.
+        self.worst_gap = self.worst_gap.mul_f64(1.0 - passed.div_duration_f64(MOST_TIMEOUT).min(1.0));
         if passed <= OWN_STALL {
             return passed;
         }
@@ -69,7 +74,7 @@ impl Liveness {
         let silent_for = |limit| self.heard.iter().filter(move |&(_, &heard)| now.saturating_sub(heard) > limit);
         let many = silent_for(self.timeout() / 2).count() > (self.heard.len() / 4).max(1);
         let silent: Vec<usize> =
-            silent_for(self.timeout() * if many { BRAKE } else { 1 }).map(|(&node, _)| node).collect();
+            silent_for(self.timeout() * if many { TIMEOUTS_IF_MANY } else { 1 }).map(|(&node, _)| node).collect();
         silent.iter().for_each(|&node| self.forget(node));
         silent
     }
@@ -79,15 +84,15 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    const BEAT: Duration = Duration::from_millis(250);
+    const HEARTBEAT: Duration = Duration::from_millis(250);
 
     /// The first time that any of eight nodes is given up, in heartbeats, when node n heartbeats at time t if `heartbeats(n, t)`.
     fn first_eviction(leader_runs: impl Fn(u32) -> bool, heartbeats: impl Fn(usize, u32) -> bool) -> Option<u32> {
-        let mut liveness = Liveness::new(Duration::ZERO, BEAT);
+        let mut liveness = Liveness::new(Duration::ZERO, HEARTBEAT);
         (0..400).filter(|&time| leader_runs(time)).find(|&time| {
-            liveness.tick(time * BEAT);
-            let evicts = !liveness.give_up(time * BEAT).is_empty();
-            (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * BEAT));
+            liveness.tick(time * HEARTBEAT);
+            let evicts = !liveness.give_up(time * HEARTBEAT).is_empty();
+            (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * HEARTBEAT));
             evicts
         })
     }

@@ -1,48 +1,62 @@
-//! The leader's decisions. It takes events and returns effects, and knows no socket and no clock.
+//! The leader's decisions. The coordinator takes events and returns effects, and knows no socket and no clock.
 //!
-//! The team changes when a member is lost, when living members cannot work together, when one holds up all the rest,
-//! and when a node on standby is worth the restart that admitting it costs. A job that cannot go on pauses, and fails
-//! once it has made no headway for the pause limit.
+//! | Module | What it decides |
+//! |---|---|
+//! | `adoption` | Which job a new Raft group runs: one from the nodes' manifests, or a new one |
+//! | `admission` | Which processes belong to the job |
+//! | `liveness` | That a node is dead, because its heartbeats have stopped |
+//! | `links` | Whom to leave out when live members cannot reach each other |
+//! | `deadline` | What to do when a step does not finish |
+//! | `sickness` | That a host's disk or network is far slower than the others' |
+//! | `view_change` | When an epoch starts, and who is in its team |
+//! | `ending` | When the job pauses, and when it ends |
+//! | `status` | What nodes, clients and Raft are told |
 
 mod admission;
-mod hold_ups;
+mod adoption;
+mod deadline;
+mod ending;
+mod links;
 mod liveness;
-mod outlook;
-mod regrouping;
-mod standstill;
-mod strikes;
+mod sickness;
+mod status;
 #[cfg(test)]
 mod tests;
+mod view_change;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::deadline::Deadline;
+use self::links::Links;
 use self::liveness::Liveness;
-use self::strikes::Strikes;
-use crate::config::{Config, Location};
-use crate::protocol::job_state::{Command, JobState};
-use crate::protocol::messages::{Phase, Recollection, Report, heartbeat_interval};
-use crate::source::Declared;
-
-/// A leader is replaced only after a silence, which counts against it as a member too.
-const FORMER_LEADER_SILENCE: Duration = Duration::from_millis(1000);
+use self::sickness::Sickness;
+use self::view_change::Quarantine;
+use crate::config::Config;
+use crate::protocol::job_state::{Command, JobManifest, JobState};
+use crate::protocol::messages::{Hello, Phase, Report, heartbeat_interval};
 
 pub(crate) enum Event {
     Tick,
-    /// No process listens at this node's address.
-    Gone(usize),
-    /// A probe has ended without finding that.
-    NotGone(usize),
+    /// The result of [`Effect::Probe`].
+    Probed {
+        node: usize,
+        is_gone: bool,
+    },
+    /// The result of [`Effect::CheckLink`]. It is `None` if the leader could not reach the node that was to check.
+    LinkChecked {
+        from: usize,
+        to: usize,
+        works: Option<bool>,
+    },
     /// The job state has changed.
     Committed(Arc<JobState>),
-    /// Whether every voter now has its seat and answers.
-    CouncilWhole(bool),
     /// The last proposal has been committed or refused.
     Answered,
     /// A client has more reads to come.
     ClientSeen,
-    /// A client wants the job to end.
+    /// A client wants the job to end without its contigs.
     Stop,
 }
 
@@ -51,28 +65,34 @@ pub(crate) enum Effect {
     Propose(Command),
     /// See whether this node's process is still there.
     Probe(usize),
+    /// Have one node try to connect to another within this time.
+    CheckLink {
+        from: usize,
+        to: usize,
+        limit: Duration,
+    },
     /// Tell the user.
     Warn(String),
 }
 
 /// Why a heartbeat was not taken.
-pub(crate) enum Unheard {
-    /// The node has yet to say hello to this job.
-    Stranger,
-    /// It has said hello to another.
-    OtherJob,
-    /// Its predecessor saw this job succeed, so it has come for the next, and must not take this one's end for its own.
+pub(crate) enum Rejection {
+    /// The process has yet to introduce itself to this leader.
+    Unknown,
+    /// This job has succeeded, and the process has been started for the next one. It must wait until this one is gone.
     Early,
     Refused(String),
 }
 
-/// A node that is alive, as far as the leader knows.
+/// A process that is alive, as far as the leader knows.
 struct Follower {
     incarnation: u64,
-    location: Location,
-    out: u64,
-    /// Until the job state holds them.
-    inputs: Option<Vec<Declared>>,
+    /// Its manifest has been taken out, into [`Coordinator::manifests`].
+    hello: Hello,
+    /// The job of that manifest.
+    manifest_job: Option<u64>,
+    /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
+    misfit: Option<String>,
     heartbeat_number: u64,
     report: Report,
 }
@@ -80,137 +100,143 @@ struct Follower {
 pub(crate) struct Coordinator {
     config: Arc<Config>,
     spec: BTreeMap<String, String>,
-    job_state: Arc<JobState>,
+    state: Arc<JobState>,
+    /// The node numbers of the present team.
+    members: BTreeSet<usize>,
     followers: BTreeMap<usize, Follower>,
-    /// All that nodes have said they heard from earlier leaders. Only old disks can leave the job state behind it.
-    recalled: Recollection,
-    liveness: Liveness,
-    strikes: Strikes,
-    /// Members of the present view that are to be left out, and why.
-    lost: BTreeMap<usize, String>,
-    /// The furthest that a member has come in the present view. Phases end in barriers, so only reports lag behind it.
-    reached: (u32, Phase),
-    /// Why each node that is not in the team left it.
+    /// The manifests that followers have brought, merged by job.
+    manifests: BTreeMap<u64, JobManifest>,
+    /// Members that are to be left out of the next team.
+    lost: BTreeSet<usize>,
+    /// Why each node was last left out.
     departures: BTreeMap<usize, String>,
-    /// When the first complaint about the present view came, and whom all of them accuse.
-    complaints: Option<(Duration, BTreeSet<usize>)>,
-    /// The accused whose probes are under way.
-    probing: BTreeSet<usize>,
-    is_raft_group_whole: bool,
-    proposing: bool,
-    stopping: bool,
+    liveness: Liveness,
+    links: Links,
+    deadline: Deadline,
+    sickness: Sickness,
+    quarantine: Quarantine,
+    /// What has made the present team give up, though it has lost no member.
+    breakdown: Option<String>,
+    /// Why the job is to fail at once.
+    failure: Option<String>,
+    pause: Option<String>,
+    /// Since when the job has been pausing or changing its team without getting further than `furthest`.
+    troubled_since: Option<Duration>,
+    /// The furthest position that a whole team has reached.
+    furthest: u32,
+    /// The position and the phase of the foremost member of the present team.
+    reached: (u32, Phase),
     epoch_began: Duration,
-    /// For how long no member's report has changed.
-    stillness: Duration,
     last_arrival: Duration,
     client_seen: Duration,
-    /// Since when the job has paused or regrouped without getting further than `furthest`.
-    troubled_since: Option<Duration>,
-    furthest: u32,
-    pause: Option<String>,
+    is_proposing: bool,
+    /// What is to be returned from the present call.
+    effects: Vec<Effect>,
 }
 
 impl Coordinator {
-    /// Takes over a job. Its members have from now until the time-out to find their new leader.
-    pub fn new(
-        now: Duration,
-        config: Arc<Config>,
-        job_state: Arc<JobState>,
-        former: Option<usize>,
-    ) -> (Self, Vec<Effect>) {
-        let mut liveness = Liveness::new(now, heartbeat_interval(config.spec.peers.len()));
-        job_state.view.members.keys().for_each(|&node| liveness.expect(node, now));
-        let former = former.filter(|&node| node != config.node && job_state.view.members.contains_key(&node));
-        former.inspect(|&node| liveness.expect(node, now.saturating_sub(FORMER_LEADER_SILENCE)));
-        let coordinator = Self {
+    /// Takes over a job. `former` is the node that led before, which has already been silent for a while.
+    pub fn new(now: Duration, config: Arc<Config>, state: Arc<JobState>, former: Option<usize>) -> Self {
+        let mut coordinator = Self {
             spec: config.spec.by_name(),
+            liveness: Liveness::new(now, heartbeat_interval(config.spec.peers.len())),
+            links: Links::new(state.broken_links.clone()),
             config,
-            job_state,
+            state: Arc::default(),
+            members: BTreeSet::new(),
             followers: BTreeMap::new(),
-            recalled: Recollection::default(),
-            liveness,
-            strikes: Strikes::default(),
-            lost: BTreeMap::new(),
-            reached: (0, Phase::START),
+            manifests: BTreeMap::new(),
+            lost: BTreeSet::new(),
             departures: BTreeMap::new(),
-            complaints: None,
-            probing: BTreeSet::new(),
-            is_raft_group_whole: true,
-            proposing: false,
-            stopping: false,
-            epoch_began: now,
-            stillness: Duration::ZERO,
-            last_arrival: now,
-            client_seen: now,
+            deadline: Deadline::default(),
+            sickness: Sickness::default(),
+            quarantine: Quarantine::default(),
+            breakdown: None,
+            failure: None,
+            pause: None,
             troubled_since: None,
             furthest: 0,
-            pause: None,
+            reached: Default::default(),
+            epoch_began: now,
+            last_arrival: now,
+            client_seen: now,
+            is_proposing: false,
+            effects: Vec::new(),
         };
-        (coordinator, former.map(Effect::Probe).into_iter().collect())
+        coordinator.take_state(now, state);
+        if let Some(former) =
+            former.filter(|&node| node != coordinator.config.node && coordinator.members.contains(&node))
+        {
+            coordinator.liveness.expect_soon(former, now);
+            coordinator.effects.push(Effect::Probe(former));
+        }
+        coordinator
     }
 
     pub fn on(&mut self, now: Duration, event: Event) -> Vec<Effect> {
-        let mut warning = None;
         match event {
-            Event::Tick => warning = self.tick(now),
-            Event::Gone(node) => self.lose(node, "its process is gone"),
-            Event::NotGone(node) => _ = self.probing.remove(&node),
-            Event::Committed(job_state) => self.adopt(now, job_state),
-            Event::CouncilWhole(is_whole) => self.is_raft_group_whole = is_whole,
-            Event::Answered => self.proposing = false,
+            Event::Tick => self.tick(now),
+            Event::Probed { node, is_gone } => self.take_probe(node, is_gone),
+            Event::LinkChecked { from, to, works } => self.take_link_check(from, to, works),
+            Event::Committed(state) => self.take_state(now, state),
+            Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.client_seen = now,
-            Event::Stop => self.stopping = true,
+            Event::Stop => self.failure = Some("stopped by a client".to_owned()),
         }
-        warning.map(Effect::Warn).into_iter().chain(self.decide(now)).collect()
+        self.decide(now);
+        std::mem::take(&mut self.effects)
     }
 
-    fn tick(&mut self, now: Duration) -> Option<String> {
+    fn tick(&mut self, now: Duration) {
         let passed = self.liveness.tick(now);
         let timeout = self.liveness.timeout();
         for node in self.liveness.give_up(now) {
             self.lose(node, &format!("it was silent for over {timeout:.1?}"));
         }
-        let warning = self.watch_for_hold_ups(now, passed);
-        let reached = self.reports().map(|(_, report)| report.position).min().unwrap_or_default();
-        let is_calm = self.pause.is_none() && self.complaints.is_none() && self.lost.is_empty();
-        let has_lasted = now - self.epoch_began > 3 * self.job_state.view.link_timeout && !self.stands_still();
-        if is_calm && (reached > self.furthest || has_lasted) {
-            self.furthest = self.furthest.max(reached);
-            self.troubled_since = None;
+        if self.state.outcome.is_none() {
+            self.watch_links(now);
+            self.watch_deadline(now, passed);
+            self.watch_health(now, passed);
+            self.watch_headway(now);
         }
-        warning
     }
 
-    fn decide(&mut self, now: Duration) -> Vec<Effect> {
-        if self.proposing || self.outcome().is_some() {
-            return Vec::new();
+    /// Proposes the next change to the job state, if one is due. There is one proposal at a time.
+    fn decide(&mut self, now: Duration) {
+        if self.is_proposing || self.state.outcome.is_some() {
+            return;
         }
-        let mut effects = Vec::new();
-        let mut commands = self.bookkeeping();
-        let regrouping = self.regrouping(now, &commands);
-        let pause = self.reason_to_pause(now, &commands).filter(|_| regrouping.is_none());
-        if pause.is_some() || regrouping.as_ref().is_some_and(|(_, faults)| !faults.is_empty()) {
+        let change = if self.manifest().job == 0 {
+            self.adoption(now).ok().map(Command::Adopt)
+        } else {
+            self.forgotten_command().or_else(|| self.view_change(now).map(Command::ChangeView))
+        };
+        let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };
+        let pause = if change.is_none() { self.reason_to_pause(now) } else { None };
+        if pause.is_some() || !faults.is_empty() {
             self.troubled_since.get_or_insert(now);
         }
         if let Some(reason) = pause.as_ref().filter(|_| pause != self.pause) {
-            effects.push(Effect::Warn(format!("paused for up to {} s: {reason}", self.time_left(now).as_secs())));
+            self.effects.push(Effect::Warn(format!("paused for up to {} s: {reason}", self.time_left(now).as_secs())));
         }
         self.pause = pause;
 
-        if let Some(outcome) = self.ending(now, regrouping.as_ref().and_then(|(_, faults)| faults.last())) {
-            let incarnations = self.followers.values().map(|follower| follower.incarnation);
-            let members = self.job_state.view.members.values().copied();
-            commands
-                .push(Command::End(outcome, incarnations.chain(members).chain([self.config.incarnation]).collect()));
-        } else if let Some((view, faults)) = regrouping {
-            effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
-            commands.push(Command::Regroup(view, faults));
+        let ending = self.ending(now, faults.last());
+        if ending.is_none() {
+            self.effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
         }
-        if !commands.is_empty() {
-            self.proposing = true;
-            effects.push(Effect::Propose(Command::All(commands)));
+        if let Some(command) = ending.map(Command::End).or(change) {
+            self.is_proposing = true;
+            self.effects.push(Effect::Propose(command));
         }
-        effects
+    }
+
+    pub fn state(&self) -> &JobState {
+        &self.state
+    }
+
+    fn manifest(&self) -> &JobManifest {
+        &self.state.manifest
     }
 
     fn nodes(&self) -> usize {
@@ -219,12 +245,11 @@ impl Coordinator {
 
     /// What a member has said of the present epoch.
     fn report_of(&self, node: usize) -> Option<&Report> {
-        let (view, follower) = (&self.job_state.view, self.followers.get(&node)?);
-        let is_current = follower.report.epoch == view.epoch && view.members.get(&node) == Some(&follower.incarnation);
-        is_current.then_some(&follower.report)
+        let report = &self.followers.get(&node)?.report;
+        (report.epoch == self.manifest().view.epoch && self.members.contains(&node)).then_some(report)
     }
 
     fn reports(&self) -> impl Iterator<Item = (usize, &Report)> {
-        self.job_state.view.members.keys().filter_map(|&node| Some((node, self.report_of(node)?)))
+        self.members.iter().filter_map(|&node| Some((node, self.report_of(node)?)))
     }
 }

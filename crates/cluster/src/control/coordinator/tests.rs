@@ -1,22 +1,22 @@
 //! Orders of events that real processes and the simulator seldom come upon.
 
-use thresh_council::Ledger as _;
 use thresh_exchange::Routing;
 use thresh_rules::Options;
 
 use super::*;
-use crate::config::JobSpec;
+use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{GATHERING, Heartbeat, Hello, State};
+use crate::protocol::messages::{GATHERING, Health, Heartbeat, State, View, epoch_counter, next_epoch};
 
 const NODES: usize = 4;
+const PAUSE_LIMIT: Duration = Duration::from_secs(100);
 
 fn config() -> Config {
     let spec = JobSpec {
-        job_name: None,
         options: Options { ks: vec![31], min_count: None, unitigs: true, min_contig_len: 1, gfa: false },
-        peers: (0..NODES).map(|node| format!("host:{node}")).collect(),
+        peers: (0..NODES).map(|node| format!("host{node}:1")).collect(),
         own_inputs: true,
+        job_name: None,
         serve: false,
         parts: false,
         routing: Routing::Direct,
@@ -38,159 +38,187 @@ fn config() -> Config {
         send_budget: 0,
         force: false,
         request: Default::default(),
-        pause_limit: Duration::from_secs(100),
+        pause_limit: PAUSE_LIMIT,
     }
 }
 
-fn heartbeat(coordinator: &mut Coordinator, now: Duration, node: usize) -> Vec<Effect> {
-    report(coordinator, now, node, Report::default())
-}
-
-fn report(coordinator: &mut Coordinator, now: Duration, node: usize, report: Report) -> Vec<Effect> {
-    recall(coordinator, now, node, report, Recollection::default())
-}
-
-fn recall(
-    coordinator: &mut Coordinator,
+/// A coordinator whose proposals are committed at once, and whose followers are played by the test.
+struct Leader {
+    coordinator: Coordinator,
     now: Duration,
-    node: usize,
-    report: Report,
-    recollection: Recollection,
-) -> Vec<Effect> {
-    let hello = Hello {
-        out: 0,
-        recollection,
-        job: coordinator.job_state().job,
-        spec: coordinator.spec.clone(),
-        location: Location::default(),
-        inputs: vec![],
-    };
-    let (hello, number) = (Some(hello), 1 + now.as_millis() as u64);
-    let heartbeat =
-        Heartbeat { node, incarnation: node as u64, number, hello, report, version: 0, sources_version: None };
-    coordinator.on_heartbeat(now, heartbeat).ok().expect("it is welcome")
+    warnings: Vec<String>,
 }
 
-/// Commits what is proposed, and what follows from that.
-fn commit(coordinator: &mut Coordinator, now: Duration, mut effects: Vec<Effect>) {
-    while let Some(effect) = effects.pop() {
-        let Effect::Propose(command) = effect else { continue };
-        let mut job_state = coordinator.job_state().clone();
-        job_state.apply(command);
-        effects.extend(coordinator.on(now, Event::Committed(Arc::new(job_state))));
-        effects.extend(coordinator.on(now, Event::Answered));
+impl Leader {
+    fn new() -> Self {
+        let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None);
+        Self { coordinator, now: Duration::ZERO, warnings: Vec::new() }
     }
-}
 
-fn tick(coordinator: &mut Coordinator, now: Duration) {
-    let proposals = coordinator.on(now, Event::Tick);
-    commit(coordinator, now, proposals);
-}
-
-fn founded() -> Coordinator {
-    let (mut coordinator, _) = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None);
-    tick(&mut coordinator, Duration::ZERO);
-    coordinator
-}
-
-fn in_first_epoch() -> Coordinator {
-    let mut coordinator = founded();
-    for node in (0..NODES).chain(0..NODES) {
-        let proposals = heartbeat(&mut coordinator, Duration::ZERO, node);
-        commit(&mut coordinator, Duration::ZERO, proposals);
+    fn in_first_epoch() -> Self {
+        let mut leader = Self::new();
+        (0..NODES).for_each(|node| leader.hear(node, Report::default()));
+        leader
     }
-    tick(&mut coordinator, Duration::ZERO);
-    coordinator
+
+    fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
+        let (spec, location) = (self.coordinator.spec.clone(), Location { host: format!("host{node}"), rack: None });
+        let hello = Some(Hello { spec, location, inputs: Vec::new(), out: 0, manifest, is_stopping: false });
+        let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
+        let heartbeat = Heartbeat {
+            node,
+            incarnation,
+            number,
+            hello,
+            is_forwarded: false,
+            report,
+            version: 0,
+            sources_version: None,
+        };
+        self.coordinator.on_heartbeat(self.now, heartbeat).ok().expect("it is welcome")
+    }
+
+    fn hear(&mut self, node: usize, report: Report) {
+        let effects = self.heartbeat(node, report, None);
+        self.carry_out(effects);
+    }
+
+    fn on(&mut self, event: Event) {
+        let effects = self.coordinator.on(self.now, event);
+        self.carry_out(effects);
+    }
+
+    fn carry_out(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
+            match effect {
+                Effect::Propose(command) => {
+                    let mut state = self.coordinator.state().clone();
+                    state.apply(command);
+                    self.on(Event::Committed(Arc::new(state)));
+                    self.on(Event::Answered);
+                }
+                Effect::Warn(warning) => self.warnings.push(warning),
+                Effect::Probe(_) | Effect::CheckLink { .. } => {}
+            }
+        }
+    }
+
+    /// Has every node send the report that `play` makes for it, four times a second.
+    fn run(&mut self, seconds: u64, mut play: impl FnMut(&Self, usize) -> Report) {
+        for _ in 0..4 * seconds {
+            self.now += Duration::from_millis(250);
+            for node in 0..NODES {
+                let report = Report { epoch: self.view().epoch, ..play(self, node) };
+                self.hear(node, report);
+            }
+            self.on(Event::Tick);
+        }
+    }
+
+    fn view(&self) -> &View {
+        &self.coordinator.manifest().view
+    }
+
+    /// The epoch's counter, and its members.
+    fn team(&self) -> (u64, Vec<usize>) {
+        (epoch_counter(self.view().epoch), self.view().members(NODES))
+    }
+
+    fn failure(&self) -> &str {
+        if let Some(Outcome::Failed(reason)) = &self.coordinator.state().outcome { reason } else { "" }
+    }
 }
 
 #[test]
 fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
-    let mut coordinator = founded();
-    let proposals = (0..NODES).flat_map(|node| heartbeat(&mut coordinator, Duration::ZERO, node)).collect();
-    let late = 2 * GATHERING;
-    commit(&mut coordinator, late, proposals);
-    for node in 0..NODES {
-        let proposals = heartbeat(&mut coordinator, late, node);
-        commit(&mut coordinator, late, proposals);
-        tick(&mut coordinator, late);
-    }
-    let view = &coordinator.job_state().view;
-    assert_eq!((view.epoch, view.members.len()), (1, NODES));
+    let mut leader = Leader::new();
+    let proposals = (0..NODES).flat_map(|node| leader.heartbeat(node, Report::default(), None)).collect();
+    leader.now = 2 * GATHERING;
+    leader.carry_out(proposals);
+    assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]));
 }
 
 #[test]
 fn the_first_team_waits_for_no_tick() {
-    let mut coordinator = founded();
-    for (millis, node) in (0..).zip((0..NODES).chain(0..NODES)) {
-        let now = Duration::from_millis(millis);
-        let proposals = heartbeat(&mut coordinator, now, node);
-        commit(&mut coordinator, now, proposals);
-    }
-    assert_eq!(coordinator.job_state().view.members.len(), NODES);
+    assert_eq!(Leader::in_first_epoch().team(), (1, vec![0, 1, 2, 3]));
 }
 
 #[test]
-fn a_beat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_link() {
-    let (mut coordinator, at) = (in_first_epoch(), Duration::from_millis);
+fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_the_link() {
+    let mut leader = Leader::in_first_epoch();
     let state = State::Broken { accused: vec![3], cause: "it closed the link".to_owned() };
-    report(&mut coordinator, at(10), 1, Report { epoch: 1, state, ..Report::default() });
-    heartbeat(&mut coordinator, at(400), 3);
-    tick(&mut coordinator, at(400));
-    let proposals = coordinator.on(at(410), Event::Gone(3));
-    commit(&mut coordinator, at(410), proposals);
-    assert_eq!(Vec::from_iter(coordinator.job_state().faults.iter().map(|fault| fault.node)), [Some(3)]);
+    leader.now = Duration::from_millis(10);
+    leader.hear(1, Report { epoch: leader.view().epoch, state, ..Report::default() });
+    leader.now = Duration::from_millis(400);
+    leader.hear(3, Report::default());
+    leader.on(Event::Tick);
+    leader.on(Event::LinkChecked { from: 1, to: 3, works: Some(false) });
+    leader.on(Event::Tick);
+    leader.on(Event::Probed { node: 3, is_gone: true });
+    let faults = &leader.coordinator.manifest().faults;
+    assert_eq!(Vec::from_iter(faults.iter().map(|fault| &*fault.what)), ["lost node 3: its process is gone"]);
 }
 
 #[test]
 fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
-    let mut coordinator = in_first_epoch();
-    coordinator.bench(Duration::ZERO, 3, "its disk hangs");
+    let mut leader = Leader::in_first_epoch();
+    leader.coordinator.evict(Duration::ZERO, 3, "its disk hangs");
     for second in 1..60 {
-        let (now, is_stuck) = (Duration::from_secs(second), second < 50);
-        for node in 0..NODES {
-            let (epoch, state) = (coordinator.job_state().view.epoch, State::AwaitingStreams);
-            let own = Report { epoch, state, is_stuck: is_stuck && node == 3, ..Report::default() };
-            let proposals = report(&mut coordinator, now, node, own);
-            commit(&mut coordinator, now, proposals);
-        }
-        tick(&mut coordinator, now);
-        assert_eq!(coordinator.job_state().view.members.contains_key(&3), !is_stuck, "after {second} s");
+        let is_stuck = second < 50;
+        leader.run(1, |_, node| Report {
+            state: State::AwaitingStreams,
+            is_stuck: is_stuck && node == 3,
+            ..Report::default()
+        });
+        assert_eq!(leader.team().1.contains(&3), !is_stuck, "after {second} s");
     }
 }
 
 #[test]
-fn a_ledger_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
-    for epoch in [6, 2] {
-        let mut coordinator = in_first_epoch();
-        coordinator.followers.remove(&3);
-        let recollection = Recollection { epoch, closed: [].into() };
-        let proposals = recall(&mut coordinator, Duration::ZERO, 3, Report::default(), recollection);
-        commit(&mut coordinator, Duration::ZERO, proposals);
-        assert_eq!(coordinator.job_state().view.epoch, epoch + 1);
+fn a_job_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
+    for counter in [6, 2] {
+        let mut leader = Leader::in_first_epoch();
+        let mut manifest = leader.coordinator.manifest().clone();
+        manifest.view.epoch = (1..counter).fold(manifest.view.epoch, |epoch, _| next_epoch(epoch, 7));
+        leader.coordinator.followers.remove(&3);
+        let effects = leader.heartbeat(3, Report::default(), Some(manifest));
+        leader.carry_out(effects);
+        assert_eq!(leader.team().0, counter + 1);
     }
+}
+
+#[test]
+fn a_new_raft_group_keeps_the_running_team() {
+    let manifest = Leader::in_first_epoch().coordinator.manifest().clone();
+    let mut leader = Leader::new();
+    for node in 0..NODES {
+        let report = Report { job: Some(manifest.job), epoch: manifest.view.epoch, ..Report::default() };
+        let effects = leader.heartbeat(node, report, Some(manifest.clone()));
+        leader.carry_out(effects);
+    }
+    leader.run(5, |_, _| Report::default());
+    assert_eq!(leader.view().epoch, manifest.view.epoch);
+    assert!((0..NODES).all(|node| leader.coordinator.is_admitted(node)));
 }
 
 /// One piece of work falls to the first member, while the others wait. It shows progress at each `step`, takes `length`
 /// in all, and begins again in each epoch. Gives the epoch in which it is done, if that is within ten minutes.
 fn epoch_that_finishes(phase: Phase, step: u64, length: u64) -> Option<u64> {
-    let mut coordinator = in_first_epoch();
-    let (mut epoch, mut began) = (1, Duration::ZERO);
-    for now in (1..2400).map(|quarter| Duration::from_millis(250 * quarter)) {
-        let view = coordinator.job_state().view.clone();
-        if view.epoch != epoch {
-            (epoch, began) = (view.epoch, now);
+    let mut leader = Leader::in_first_epoch();
+    let age = |leader: &Leader| (leader.now - leader.coordinator.epoch_began).as_secs();
+    for _ in 0..600 {
+        leader.run(1, |leader, node| {
+            let is_worker = node == leader.team().1[0];
+            Report {
+                phase,
+                done: if is_worker { age(leader) / step } else { 0 },
+                waiting: !is_worker,
+                ..Report::default()
+            }
+        });
+        if age(&leader) >= length {
+            return Some(leader.team().0).filter(|_| leader.failure().is_empty());
         }
-        let (worker, seconds) = (*view.members.keys().next().unwrap(), (now - began).as_secs());
-        if seconds >= length {
-            return Some(epoch).filter(|_| coordinator.outcome().is_none());
-        }
-        for node in 0..NODES {
-            let done = if node == worker { seconds / step } else { 0 };
-            let own = Report { epoch, phase, done, waiting: node != worker, ..Report::default() };
-            let proposals = report(&mut coordinator, now, node, own);
-            commit(&mut coordinator, now, proposals);
-        }
-        tick(&mut coordinator, now);
     }
     None
 }
@@ -208,51 +236,96 @@ fn work_that_is_slow_wherever_it_is_done_gets_its_time_in_the_end() {
     }
 }
 
-/// Lets so many members stay busy with nothing to show for it, while the rest wait. Gives the warnings of a minute.
-fn stand_still(coordinator: &mut Coordinator, stuck: usize) -> Vec<String> {
-    let mut warnings = Vec::new();
-    for now in (1..240).map(|quarter| Duration::from_millis(250 * quarter)) {
-        for node in 0..NODES {
-            let epoch = coordinator.job_state().view.epoch;
-            let own =
-                Report { epoch, waiting: node >= stuck, is_stuck: node < stuck && epoch > 1, ..Report::default() };
-            let proposals = report(coordinator, now, node, own);
-            commit(coordinator, now, proposals);
-        }
-        let effects = coordinator.on(now, Event::Tick);
-        warnings.extend(
-            effects.iter().filter_map(|it| if let Effect::Warn(text) = it { Some(text.clone()) } else { None }),
-        );
-        commit(coordinator, now, effects);
-    }
-    warnings
+#[test]
+fn a_long_step_on_all_nodes_is_left_alone_while_they_finish_tasks() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(600, |leader, _| Report { activity: leader.now.as_secs() / 30, ..Report::default() });
+    assert_eq!((leader.team().0, leader.failure()), (1, ""));
+}
+
+/// So many members stay busy with nothing to show for it, while the rest wait.
+fn stand_still(leader: &mut Leader, seconds: u64, stuck: usize) {
+    leader.run(seconds, |leader, node| Report {
+        waiting: node >= stuck,
+        is_stuck: node < stuck && leader.team().0 > 1,
+        ..Report::default()
+    });
 }
 
 #[test]
-fn members_that_are_stuck_together_are_left_out_or_if_they_are_most_are_named() {
-    let mut coordinator = in_first_epoch();
-    stand_still(&mut coordinator, 2);
-    assert!(coordinator.job_state().view.members.keys().eq(&[2, 3]));
+fn members_that_are_stuck_together_are_left_out() {
+    let mut leader = Leader::in_first_epoch();
+    stand_still(&mut leader, 60, 2);
+    assert_eq!(leader.team().1, [2, 3]);
+}
 
-    let mut coordinator = in_first_epoch();
-    let warnings = stand_still(&mut coordinator, 3);
-    assert_eq!(coordinator.job_state().view.epoch, 1);
-    assert!(warnings.len() == 1 && warnings[0].contains("nodes 0-2"), "{warnings:?}");
+#[test]
+fn if_most_members_hang_or_all_wait_a_new_epoch_is_tried_and_then_the_pause_limit_applies() {
+    for (stuck, complaint) in [(3, "nodes 0-2"), (0, "all nodes wait for each other")] {
+        let mut leader = Leader::in_first_epoch();
+        stand_still(&mut leader, 60, stuck);
+        assert_eq!((leader.team(), leader.failure()), ((2, vec![0, 1, 2, 3]), ""));
+        assert!(leader.warnings.len() == 1 && leader.warnings[0].contains(complaint), "{:?}", leader.warnings);
+        stand_still(&mut leader, PAUSE_LIMIT.as_secs(), stuck);
+        assert!(leader.failure().contains(complaint), "{}", leader.failure());
+    }
 }
 
 /// Each pause lets them back in, and each time the team stands still until they are left out again.
 #[test]
 fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
-    let mut coordinator = in_first_epoch();
-    for now in (1..1200).map(|quarter| Duration::from_millis(250 * quarter)) {
-        let view = coordinator.job_state().view.clone();
-        let state = if view.members.len() == NODES { State::Working } else { State::Paused("batches".to_owned()) };
-        for node in 0..NODES {
-            let own = Report { epoch: view.epoch, state: state.clone(), waiting: node >= 2, ..Report::default() };
-            let proposals = report(&mut coordinator, now, node, own);
-            commit(&mut coordinator, now, proposals);
-        }
-        tick(&mut coordinator, now);
+    let mut leader = Leader::in_first_epoch();
+    leader.run(300, |leader, node| {
+        let state = if leader.view().absent.is_empty() { State::Working } else { State::Paused("batches".to_owned()) };
+        Report { state, waiting: node >= 2, ..Report::default() }
+    });
+    assert!(leader.failure().contains("no headway"));
+}
+
+#[test]
+fn finding_hung_nodes_one_after_another_does_not_count_against_the_pause_limit() {
+    let mut leader = Leader::new();
+    leader.coordinator.config = Arc::new(Config { pause_limit: Duration::from_secs(5), ..config() });
+    (0..NODES).for_each(|node| leader.hear(node, Report::default()));
+    leader.run(35, |leader, node| {
+        let is_stuck = node < 2 && node <= leader.team().1[0];
+        Report { waiting: !is_stuck, is_stuck, ..Report::default() }
+    });
+    assert_eq!((leader.team().1, leader.failure()), (vec![2, 3], ""));
+}
+
+/// Gives the team after ten seconds in which each node's disk takes so many milliseconds to respond.
+fn team_with_disks(millis: [u64; NODES], waiting: bool) -> Vec<usize> {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(10, |leader, node| {
+        let health = Health { disk: Duration::from_millis(millis[node]), ..Health::default() };
+        Report { health, waiting, activity: leader.now.as_secs(), ..Report::default() }
+    });
+    leader.team().1
+}
+
+#[test]
+fn a_sick_host_is_left_out_only_if_it_stands_out_and_the_team_is_waiting() {
+    assert_eq!(team_with_disks([2, 400, 3, 2], true), [0, 2, 3]);
+    assert_eq!(team_with_disks([2, 400, 3, 2], false), [0, 1, 2, 3]);
+    assert_eq!(team_with_disks([1, 80, 1, 1], true), [0, 1, 2, 3]);
+    assert_eq!(team_with_disks([300, 1000, 200, 400], true), [0, 1, 2, 3]);
+}
+
+#[test]
+fn links_that_time_out_but_work_get_more_time_before_anybody_is_left_out() {
+    let mut leader = Leader::in_first_epoch();
+    for epoch in 2..=3 {
+        let before = leader.view().link_timeout;
+        leader.run(before.as_secs() + 1, |leader, _| Report { activity: leader.now.as_secs(), ..Report::default() });
+        let broken = State::Broken { accused: vec![3], cause: "silent".to_owned() };
+        leader.run(1, |_, node| Report {
+            state: if node == 1 { broken.clone() } else { State::Working },
+            ..Report::default()
+        });
+        leader.on(Event::Probed { node: 3, is_gone: false });
+        leader.on(Event::LinkChecked { from: 1, to: 3, works: Some(true) });
+        leader.on(Event::Tick);
+        assert_eq!((leader.team(), leader.view().link_timeout), ((epoch, vec![0, 1, 2, 3]), 2 * before));
     }
-    assert!(matches!(coordinator.outcome(), Some(Outcome::Failed(reason)) if reason.contains("no headway")));
 }

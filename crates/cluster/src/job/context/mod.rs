@@ -21,11 +21,11 @@ use crate::control::progress::Reporter;
 use crate::job::publish::Publication;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{JobUpdate, Phase, State, View};
+use crate::protocol::messages::{JobUpdate, Phase, State, View, epoch_counter};
 use crate::rpc::RpcClient;
 use crate::source::Source;
 use crate::store::Store;
-use crate::store::replicator::{Replicator, Turns, partners};
+use crate::store::replicator::{Replicator, Turns, fit_partners};
 use crate::store::submit::SubmitHandler;
 
 /// The parts of a node that outlast its epochs.
@@ -84,7 +84,7 @@ impl EpochContext {
             epoch: view.epoch,
             rank: team.rank(),
             members: members.clone(),
-            partners: partners(team.rank(), &locations),
+            partners: fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&members[rank])),
             turns: Turns::default(),
             disk_timeout: view.disk_timeout(),
         };
@@ -95,15 +95,21 @@ impl EpochContext {
         &self.node.config
     }
 
+    /// The ranks that are in the team only for reads that no other node has.
+    pub fn suppliers(&self) -> Vec<usize> {
+        self.view.suppliers.iter().filter_map(|node| self.members.binary_search(node).ok()).collect()
+    }
+
     /// Whether the job has two hosts, and this team has one.
     pub fn lacks_second_host(&self) -> bool {
         self.view.spans_hosts && !Location::span_hosts(&self.locations)
     }
 
     pub fn enter(&self, k: usize, phase: Phase) {
-        tracing::debug!("node {} enters {phase} at k={k} in epoch {}", self.config().node, self.view.epoch);
+        let epoch = epoch_counter(self.view.epoch);
+        tracing::debug!("node {} enters {phase} at k={k} in epoch {epoch}", self.config().node);
         self.reporter.enter(k, phase);
-        self.node.run_stats.lock().enter(k, phase, self.view.epoch, self.team.time_at_barriers());
+        self.node.run_stats.lock().enter(k, phase, epoch, self.team.time_at_barriers());
     }
 
     pub fn barrier(&self) -> Result<()> {

@@ -122,9 +122,15 @@ impl BatchInventory {
 }
 
 /// Shares the reading of missing batches among the ranks that can do it, by their loads in bytes.
-pub(super) fn assign_tasks(sources: &[Source], inventories: &[BatchInventory], ranks: usize) -> Vec<Vec<ReadTask>> {
+pub(super) fn assign_tasks(
+    sources: &[Source],
+    inventories: &[BatchInventory],
+    ranks: usize,
+    suppliers: &[usize],
+) -> Vec<Vec<ReadTask>> {
     let mut tasks = vec![Vec::new(); ranks];
-    let mut loads = vec![0; ranks];
+    // A supplier counts as overloaded from the start, so it reads only what no other rank can.
+    let mut loads: Vec<u64> = (0..ranks).map(|rank| if suppliers.contains(&rank) { u64::MAX / 2 } else { 0 }).collect();
     let readable = inventories
         .iter()
         .enumerate()

@@ -82,7 +82,7 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
                 return number_batches(context, &replicas, reconciled);
             }
         }
-        let tasks = inventory::assign_tasks(&sources, &inventories, context.team.size());
+        let tasks = inventory::assign_tasks(&sources, &inventories, context.team.size(), &context.suppliers());
         if tasks.iter().any(|tasks| !tasks.is_empty()) {
             context.reporter.set_state(State::Working);
             files::read(context, &sources, &files, &inventories, &tasks[context.team.rank()])?;

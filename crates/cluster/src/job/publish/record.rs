@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::config::Config;
 use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
+use crate::protocol::messages::epoch_counter;
 use crate::rpc::VERSION;
 
 /// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
@@ -70,7 +71,7 @@ pub(super) fn describe(
 fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
     let (team, node_context) = (&*context.team, &*context.node);
     let mut run_stats = node_context.run_stats.lock();
-    run_stats.end_phase(context.view.epoch, team.time_at_barriers());
+    run_stats.end_phase(epoch_counter(context.view.epoch), team.time_at_barriers());
     let (cpu, peak_rss_bytes) = resources_used();
     let Config { node, memory, .. } = *context.config();
     if peak_rss_bytes > memory {

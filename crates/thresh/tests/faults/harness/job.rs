@@ -328,7 +328,7 @@ impl Job {
     #[track_caller]
     pub fn await_whole_raft_group(&self) -> Status {
         let is_running = |voter: &usize| self.nodes.contains_key(voter);
-        self.await_status("the council is whole", |it| it.is_raft_group_whole && it.voters.iter().all(is_running))
+        self.await_status("the Raft group is whole", |it| it.is_raft_group_whole && it.voters.iter().all(is_running))
     }
 
     pub fn leader(&self) -> usize {

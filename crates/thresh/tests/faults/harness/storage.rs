@@ -13,9 +13,9 @@ use crate::rig::Event;
 pub struct Snapshot(BTreeMap<std::ffi::OsString, Vec<u8>>);
 
 impl Snapshot {
-    pub fn has_in_diary(&self, bytes: &[u8]) -> bool {
-        let mut pages = self.0.iter().filter(|(name, _)| name.to_string_lossy().starts_with("diary-"));
-        pages.any(|(_, page)| page.windows(bytes.len()).any(|window| window == bytes))
+    pub fn has_in_manifest(&self, bytes: &[u8]) -> bool {
+        let mut files = self.0.iter().filter(|(name, _)| name.to_string_lossy().starts_with("manifest-"));
+        files.any(|(_, page)| page.windows(bytes.len()).any(|window| window == bytes))
     }
 }
 

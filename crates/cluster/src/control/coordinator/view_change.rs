@@ -1,0 +1,199 @@
+//! Decides when an epoch starts, and who is in its team.
+//!
+//! The team changes when it has lost a member, when it has broken down, and when nodes on standby are worth the restart
+//! that admitting them costs. A live node that was left out stays in quarantine for a while, and after that for as
+//! long as it is unfit. But a job that is paused has nothing to lose, and takes such nodes back as *suppliers*: they may
+//! have reads that no other node has.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use thresh_report::Fault;
+
+use super::{Coordinator, Effect};
+use crate::config::host_part;
+use crate::protocol::job_state::{JobState, ViewChange};
+use crate::protocol::messages::{State, View, next_epoch};
+
+/// A node's first quarantine. Each further one is twice as long, so that any job has the time to finish in the end.
+const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
+
+/// How often each node has been left out while it was alive, and when it last was.
+#[derive(Default)]
+pub(super) struct Quarantine(BTreeMap<usize, (u32, Duration)>);
+
+impl Quarantine {
+    pub fn times(&self, node: usize) -> u32 {
+        self.0.get(&node).map_or(0, |&(times, _)| times)
+    }
+
+    fn holds(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
+        let length = |times: u32| {
+            if is_job_paused { FIRST_QUARANTINE / 5 } else { FIRST_QUARANTINE * 2u32.saturating_pow(times - 1) }
+        };
+        self.0.get(&node).is_some_and(|&(times, since)| now < since + length(times))
+    }
+}
+
+impl Coordinator {
+    /// Gives up a process that is dead, silent or refused.
+    pub(super) fn lose(&mut self, node: usize, why: &str) {
+        self.followers.remove(&node);
+        self.liveness.forget(node);
+        self.leave_out(node, why);
+    }
+
+    /// Leaves out a member that is alive, and puts it in quarantine.
+    pub(super) fn evict(&mut self, now: Duration, node: usize, why: &str) {
+        self.quarantine.0.insert(node, (self.quarantine.times(node) + 1, now));
+        self.leave_out(node, why);
+    }
+
+    fn leave_out(&mut self, node: usize, why: &str) {
+        if self.members.contains(&node) && self.lost.insert(node) {
+            self.departures.insert(node, why.to_owned());
+        }
+    }
+
+    /// Whether the process of this follower is the one that the present team counts on.
+    pub fn is_admitted(&self, node: usize) -> bool {
+        let is_listed =
+            self.followers.get(&node).is_some_and(|it| self.state.incarnations.get(&node) == Some(&it.incarnation));
+        is_listed || self.report_of(node).is_some()
+    }
+
+    pub(super) fn check_membership(&mut self, node: usize) {
+        if self.members.contains(&node) && !self.is_admitted(node) {
+            self.leave_out(node, "it was restarted");
+            self.quarantine.0.remove(&node);
+        }
+    }
+
+    pub(super) fn take_state(&mut self, now: Duration, state: Arc<JobState>) {
+        let before = std::mem::replace(&mut self.state, state);
+        let is_adopted = before.manifest.job != self.manifest().job;
+        if is_adopted {
+            Vec::from_iter(self.followers.keys().copied()).into_iter().for_each(|node| self.check_inputs(node));
+        }
+        let view = &self.manifest().view;
+        if view.epoch == before.manifest.view.epoch {
+            return;
+        }
+        self.members = view.members(self.nodes()).into_iter().collect();
+        (self.epoch_began, self.breakdown, self.reached) = (now, None, Default::default());
+        self.lost.clear();
+        self.links.begin_epoch();
+        self.deadline.begin_epoch();
+        let is_resumed = is_adopted && !self.followers.is_empty();
+        for node in self.members.clone() {
+            if self.followers.contains_key(&node) {
+                self.check_membership(node);
+            } else if is_resumed && self.is_cold_start() {
+                self.leave_out(node, "it has not been started again");
+            } else {
+                // It has not found this leader yet, or it was lost while its view was being committed.
+                self.liveness.expect(node, now);
+                self.effects.extend(is_resumed.then_some(Effect::Probe(node)));
+            }
+        }
+    }
+
+    /// Whether a node on standby may join a team that has these members so far.
+    pub(super) fn may_join(&self, now: Duration, node: usize, team: &BTreeMap<usize, u64>) -> bool {
+        let is_paused = self.pause.is_some();
+        self.followers.contains_key(&node)
+            && self.refusal(now, node).is_none()
+            && !self.quarantine.holds(now, node, is_paused)
+            && (is_paused || self.is_fit(node, team))
+    }
+
+    fn is_fit(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
+        let is_stuck = self.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
+        !is_stuck
+            && !self.sickness.is_sick(node)
+            && self.links.cut_off_from(node).all(|other| !team.contains_key(&other))
+    }
+
+    /// The next view, if it is time for one.
+    pub(super) fn view_change(&self, now: Duration) -> Option<ViewChange> {
+        if self.is_cold_start() && self.is_gathering(now) {
+            return None;
+        }
+        // A member that has not found this leader yet stays until its time is up.
+        let incarnation =
+            |node| self.followers.get(&node).map(|it| it.incarnation).or(self.state.incarnations.get(&node).copied());
+        let mut team: BTreeMap<usize, u64> =
+            self.members.difference(&self.lost).map(|&node| Some((node, incarnation(node)?))).collect::<Option<_>>()?;
+        let kept = team.len();
+        for (&node, follower) in &self.followers {
+            if !team.contains_key(&node) && self.may_join(now, node, &team) {
+                team.insert(node, follower.incarnation);
+            }
+        }
+        let old = &self.manifest().view;
+        let newcomers = team.len() - kept;
+        let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
+        let is_worth_admitting = newcomers > 0 && (is_idle || newcomers > kept / 3);
+        // A follower that has heard of a later epoch, from another group, ignores this one.
+        let latest = self.manifests.values().map(|it| it.view.epoch).fold(old.epoch, u64::max);
+        let is_due = !self.lost.is_empty() || self.breakdown.is_some() || is_worth_admitting || latest > old.epoch;
+        if !is_due || team.len() < self.config.spec.copies() {
+            return None;
+        }
+
+        let is_new = |node: &usize| !self.members.contains(node) || self.lost.contains(node);
+        let is_supplier = |node: &usize| (is_new(node) || old.suppliers.contains(node)) && !self.is_fit(*node, &team);
+        let view = View {
+            epoch: next_epoch(latest, self.config.incarnation),
+            absent: (0..self.nodes()).filter(|node| !team.contains_key(node)).collect(),
+            suppliers: team.keys().copied().filter(is_supplier).collect(),
+            link_timeout: self.links.timeout(old.link_timeout, team.len()),
+            spans_hosts: self.spans_hosts(),
+        };
+        let mut outs =
+            if kept == 0 && self.is_cold_start() { BTreeMap::new() } else { self.manifest().arguments.outs.clone() };
+        outs.extend(team.keys().filter_map(|&node| Some((node, self.followers.get(&node)?.hello.out))));
+        let (broken_links, faults) = (self.links.broken().clone(), self.faults(now, kept));
+        Some(ViewChange { view, incarnations: team, outs, broken_links, faults })
+    }
+
+    /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
+    /// nodes that have never been seen, only the addresses are known.
+    fn spans_hosts(&self) -> bool {
+        let (view, peers) = (&self.manifest().view, &self.config.spec.peers);
+        let mut hosts = self.followers.values().map(|follower| &follower.hello.location.host);
+        let first_host = hosts.next();
+        let is_unseen = |peer: &String| self.followers.keys().all(|&node| host_part(&peers[node]) != host_part(peer));
+        hosts.any(|host| Some(host) != first_host)
+            || self.followers.len() < self.nodes()
+                && (view.spans_hosts || view.epoch == 0 && peers.iter().any(is_unseen))
+    }
+
+    fn faults(&self, now: Duration, kept: usize) -> Vec<Fault> {
+        let phase = self.reached.1.to_string();
+        let fault = |node, what| Fault { at_seconds: now.as_secs_f64(), phase: phase.clone(), node, what };
+        if self.lost.is_empty() {
+            self.breakdown.iter().map(|what| fault(None, what.clone())).collect()
+        } else if kept == 0 && self.is_cold_start() {
+            vec![fault(None, "every node was restarted".to_owned())]
+        } else {
+            self.lost
+                .iter()
+                .map(|&node| fault(Some(node), format!("lost node {node}: {}", self.departures[&node])))
+                .collect()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
+        let quarantine = Quarantine([(1, (10, Duration::ZERO))].into());
+        assert!(quarantine.holds(Duration::from_secs(2000), 1, false));
+        assert!(!quarantine.holds(Duration::from_secs(6), 1, true));
+    }
+}

@@ -1,0 +1,205 @@
+//! Founds a Raft group when there is no leader: at the start of a run, and after most voters have been lost.
+//!
+//! A node that hears no leader polls all nodes. It founds a group among those that answer if
+//!
+//! 1. none of them hears a leader either;
+//! 2. they are a majority of the last known voters, or of all nodes, so they are likely to know the job's latest state;
+//! 3. the last known voters that are silent are too few to be a quorum by themselves. A voter whose address refuses
+//!    connections is not silent: its process has ended, and its part in the old group has ended with it.
+//!
+//! The third rule keeps the two sides of a partition from both having a leader. If two groups exist all the same,
+//! because old or empty disks have hidden who the voters were, the earlier one gives way when they meet. For that, a
+//! leader keeps polling the nodes that it does not hear from.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::follower::Contact;
+use super::leader::Leader;
+use super::manifest::ManifestFile;
+use super::raft::{RaftNode, failover_time, voters};
+use crate::config::Config;
+use crate::protocol::messages::heartbeat_interval;
+use crate::protocol::raft::{GroupId, Presence, VoterId};
+use crate::protocol::{Request, Response};
+use crate::rpc::RpcClient;
+
+/// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
+const POLL_LIMIT: Duration = Duration::from_secs(1);
+const MOST_SLOWDOWN: u32 = 8;
+/// Only this many nodes poll, so that a job of a thousand nodes does not open a million connections.
+const MOST_FOUNDERS: usize = 16;
+
+pub(crate) struct Discovery {
+    pub config: Arc<Config>,
+    pub rpc: Arc<RpcClient>,
+    pub raft: Arc<RaftNode>,
+    pub leader: Arc<Leader>,
+    pub manifest: Arc<ManifestFile>,
+    pub contact: watch::Receiver<Contact>,
+}
+
+/// What came of polling one node.
+enum Answer {
+    /// With the time that it took.
+    Present(Presence, Duration),
+    Gone,
+    Silent,
+}
+
+impl Discovery {
+    /// This node's answer to a poll.
+    pub fn presence(&self) -> Presence {
+        let contact = *self.contact.borrow();
+        Presence {
+            incarnation: self.config.incarnation,
+            host: self.config.location.host.clone(),
+            group: self.raft.latest_group(),
+            has_leader: contact.leader(&self.config).is_some() || self.leader.is_in_office(),
+            has_ended: contact.has_ended,
+            last_voters: self.manifest.last_voters(),
+        }
+    }
+
+    /// Never returns.
+    pub async fn run(self: Arc<Self>) {
+        let interval = heartbeat_interval(self.config.spec.peers.len());
+        let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
+        loop {
+            let own = self.presence();
+            if own.has_leader || own.group != group {
+                (group, quiet_since) = (own.group, Instant::now());
+            }
+            // A running group gets time to elect a leader. After that, nodes take turns, so that they seldom compete.
+            let due = self.turn(&own).map(|turn| failover_time(group) + interval * turn as u32);
+            let quiet = quiet_since.elapsed();
+            if self.leader.is_in_office() {
+                self.give_way_to_later_group(group).await;
+            } else if !own.has_leader && !own.has_ended && due.is_some_and(|due| quiet >= due) {
+                self.try_to_found((quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT)).await;
+            }
+            // The other nodes are usually started at the same moment, so the first polls follow each other quickly.
+            let is_starting = !own.has_leader && group == GroupId::default();
+            sleep(if is_starting { (quiet / 4).clamp(Duration::from_millis(2), interval) } else { interval }).await;
+        }
+    }
+
+    /// This node's place among those that may found a group: first the last known voters, then the others by number.
+    fn turn(&self, own: &Presence) -> Option<usize> {
+        let voters = self.voters_or_seeds(&own.last_voters.1);
+        let others = (0..self.config.spec.peers.len()).filter(|node| !voters.contains(node));
+        voters.iter().copied().chain(others).take(MOST_FOUNDERS).position(|node| node == self.config.node)
+    }
+
+    fn voters_or_seeds(&self, voters: &[usize]) -> Vec<usize> {
+        if voters.is_empty() { voters::seeds(&self.config.spec.peers) } else { voters.to_vec() }
+    }
+
+    async fn poll(&self, node: usize, limit: Duration) -> Answer {
+        let began = Instant::now();
+        match self.rpc.call_within(limit, node, &Request::Presence).await {
+            Ok(Response::Presence(presence)) => Answer::Present(*presence, began.elapsed()),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
+            _ => Answer::Silent,
+        }
+    }
+
+    async fn give_way_to_later_group(&self, own: GroupId) {
+        let answers = join_all(self.leader.unheard_nodes().into_iter().map(|node| self.poll(node, POLL_LIMIT))).await;
+        if answers.iter().any(|it| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own)) {
+            self.raft.leave(own);
+        }
+        sleep(POLL_LIMIT).await;
+    }
+
+    async fn try_to_found(&self, limit: Duration) {
+        let (nodes, before) = (self.config.spec.peers.len(), self.raft.latest_group());
+        let answers = join_all((0..nodes).map(|node| self.poll(node, limit))).await;
+        let own = self.presence();
+        if own.has_leader || own.group != before {
+            return;
+        }
+        let present = answers.iter().filter_map(|it| if let Answer::Present(it, _) = it { Some(it) } else { None });
+        let latest = present.clone().map(|it| &it.last_voters).max().unwrap_or(&own.last_voters);
+        let last_voters = self.voters_or_seeds(&latest.1);
+        let Some((voters, round_trip)) = founding_voters(self.config.node, &answers, &last_voters) else { return };
+        let group = GroupId {
+            generation: 1 + present.map(|it| it.group.generation).fold(before.generation, u64::max),
+            founder: self.config.incarnation,
+            // Raft gives up on a heartbeat that is not answered within the interval.
+            heartbeat_interval: heartbeat_interval(nodes).max(2 * round_trip),
+        };
+        self.raft.found(group, voters).await;
+    }
+}
+
+/// Applies the module's three rules. Gives the new group's voters, and the time within which most of them answered.
+fn founding_voters(founder: usize, answers: &[Answer], last: &[usize]) -> Option<(BTreeSet<VoterId>, Duration)> {
+    if answers.iter().any(|answer| matches!(answer, Answer::Present(it, _) if it.has_leader)) {
+        return None;
+    }
+    let available = |node: usize| match answers.get(node)? {
+        Answer::Present(it, time) if !it.has_ended => {
+            Some((VoterId { node, incarnation: it.incarnation }, &*it.host, *time))
+        }
+        _ => None,
+    };
+    available(founder)?;
+    let mut candidates: Vec<_> = (0..answers.len()).filter_map(available).collect();
+    let silent = last.iter().filter(|&&node| matches!(answers.get(node), Some(Answer::Silent))).count();
+    let answering = last.iter().filter(|&&node| available(node).is_some()).count();
+    if 2 * silent > last.len() || 2 * answering <= last.len() && 2 * candidates.len() <= answers.len() {
+        return None;
+    }
+    candidates.sort_by_key(|(id, ..)| (id.node != founder, !last.contains(&id.node)));
+    let with_hosts: Vec<_> = candidates.iter().map(|&(id, host, _)| (id, host)).collect();
+    let voters = voters::choose(&with_hosts).unwrap_or_else(|| with_hosts.iter().map(|&(id, _)| id).collect());
+    let mut times: Vec<_> = candidates.iter().filter(|(id, ..)| voters.contains(id)).map(|&(.., time)| time).collect();
+    times.sort_unstable();
+    Some((voters, times[times.len() / 2]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is a node that is present, led, gone or silent. The first node is the founder.
+    fn founds(nodes: &str, last_voters: &[usize]) -> bool {
+        let answer = |letter| {
+            let (group, last_voters) = Default::default();
+            let presence = Presence {
+                incarnation: 1,
+                host: String::new(),
+                group,
+                has_leader: letter == 'l',
+                has_ended: false,
+                last_voters,
+            };
+            match letter {
+                'g' => Answer::Gone,
+                's' => Answer::Silent,
+                _ => Answer::Present(presence, Duration::ZERO),
+            }
+        };
+        founding_voters(0, &Vec::from_iter(nodes.chars().map(answer)), last_voters).is_some()
+    }
+
+    #[test]
+    fn a_majority_of_the_voters_or_of_the_nodes_is_enough() {
+        assert!(founds("ppssss", &[0, 1, 2]));
+        assert!(founds("ppppggg", &[4, 5, 6]));
+        assert!(!founds("pppggg", &[0, 4, 5]));
+    }
+
+    #[test]
+    fn no_group_is_founded_while_the_last_one_may_have_a_leader() {
+        assert!(!founds("ppl", &[0, 1, 2]));
+        assert!(!founds("pppppss", &[0, 5, 6]));
+    }
+}

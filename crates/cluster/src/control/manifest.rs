@@ -1,0 +1,152 @@
+//! Keeps a node's copy of the [`JobManifest`], in memory and on its disk.
+//!
+//! A node writes down what each job update tells it, and gives that to every leader that it meets. So the manifest
+//! survives for as long as any node's disk does. Two things wait for it to be synced: a node's program does not start
+//! before the job's id is on its disk, and the closing of a stream is not acknowledged before it is on two hosts.
+//!
+//! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::platform::{Disk, Platform};
+use crate::protocol::job_state::JobManifest;
+use crate::protocol::messages::heartbeat_interval;
+
+const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
+
+/// The job and the sources' version that this process last synced, if any, or why its last attempt failed.
+type Synced = Result<Option<(u64, u64)>, String>;
+
+pub(crate) struct ManifestFile {
+    platform: Platform,
+    /// Seeds the checksum, so that the files of a job with another secret are as unreadable as damaged ones.
+    seed: u64,
+    latest: watch::Sender<Option<JobManifest>>,
+    synced: watch::Sender<Synced>,
+    /// The sequence number of the last write that succeeded. The lock is held while writing.
+    sequence: Mutex<u64>,
+}
+
+impl ManifestFile {
+    /// Reads what an earlier process left. It blocks.
+    ///
+    /// A file that cannot be read is an error, since going on would write over what may be the last copy.
+    pub fn open(platform: Platform, seed: u64) -> io::Result<Self> {
+        let mut found = Vec::new();
+        for name in platform.disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
+            found.extend(read(&*platform.disk, name, seed).map_err(|error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("cannot read `{name}`: {error}; repair the disk, or remove that file"),
+                )
+            })?);
+        }
+        let (sequence, manifest) = found.into_iter().max_by_key(|&(sequence, _)| sequence).unzip();
+        let (latest, synced) = (watch::Sender::new(manifest), watch::Sender::new(Ok(None)));
+        Ok(Self { platform, seed, latest, synced, sequence: Mutex::new(sequence.unwrap_or(0)) })
+    }
+
+    pub fn latest(&self) -> Option<JobManifest> {
+        self.latest.borrow().clone()
+    }
+
+    /// The latest epoch, and the nodes that were voters then.
+    pub fn last_voters(&self) -> (u64, Vec<usize>) {
+        self.latest.borrow().as_ref().map(|it| (it.view.epoch, it.voters.clone())).unwrap_or_default()
+    }
+
+    /// Takes in what the leader says. Closings that the leader has yet to learn of are kept.
+    pub fn merge(&self, mut heard: JobManifest) {
+        self.latest.send_modify(|latest| {
+            let known = latest.iter().filter(|known| known.job == heard.job).flat_map(JobManifest::closings);
+            Vec::from_iter(known).into_iter().for_each(|(source, checksum)| heard.close(source, checksum));
+            *latest = Some(heard);
+        });
+    }
+
+    /// The [`JobManifest::sources_version`] of the copy that this process last synced.
+    pub fn synced_version(&self) -> Option<u64> {
+        self.synced.borrow().as_ref().ok()?.map(|(_, version)| version)
+    }
+
+    /// Wakes after each attempt to sync.
+    pub fn watch_synced(&self) -> watch::Receiver<Synced> {
+        self.synced.subscribe()
+    }
+
+    /// Waits until the job's id and sources are on this node's disk. Without them, its saved batches would be of no use.
+    pub async fn await_job(&self, job: u64) -> Result<(), String> {
+        let mut synced = self.synced.subscribe();
+        let result = synced.wait_for(|it| it.as_ref().map_or(true, |it| it.is_some_and(|(of, _)| of == job))).await;
+        result.expect("the sender is a field of this").clone().map(drop)
+    }
+
+    /// Writes and syncs the manifest after each change. It never returns.
+    pub async fn keep_saving(self: Arc<Self>) {
+        let mut changes = self.latest.subscribe();
+        while changes.changed().await.is_ok() {
+            let manifest = changes.borrow_and_update().clone().expect("a manifest is only ever replaced");
+            let result = self.write(manifest.clone(), true).await;
+            if result.is_err() {
+                changes.mark_changed();
+            }
+            let _earlier = self.synced.send_replace(
+                result
+                    .map(|()| Some((manifest.job, manifest.sources_version())))
+                    .map_err(|it| format!("cannot save the job's manifest: {it}")),
+            );
+            if self.synced.borrow().is_err() {
+                sleep(heartbeat_interval(0)).await;
+            }
+        }
+    }
+
+    /// Notes that the run has succeeded, so that a later run on kept state does not report this one's faults as its own.
+    /// Nothing depends on that, so it is not synced.
+    pub async fn note_success(self: &Arc<Self>, nodes: usize) {
+        if let Some(mut manifest) = self.latest() {
+            (manifest.view.absent, manifest.faults) = ((0..nodes).collect(), Vec::new());
+            let _ = self.write(manifest, false).await;
+        }
+    }
+
+    async fn write(self: &Arc<Self>, manifest: JobManifest, sync: bool) -> io::Result<()> {
+        let this = self.clone();
+        let write = move || {
+            // A write that is under way may hang in its sync. Only the last write of all can meet it, and is skipped.
+            let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
+            let (disk, next) = (&this.platform.disk, *sequence + 1);
+            let body = postcard::to_stdvec(&(next, manifest)).expect("a manifest can be encoded");
+            let header = [body.len() as u64, xxh3_64_with_seed(&body, this.seed)].map(u64::to_le_bytes);
+            let file = disk.open(FILES[next as usize % 2])?;
+            file.write_at(0, &[header.as_flattened(), &body].concat())?;
+            if sync {
+                file.sync()?;
+                disk.sync()?;
+            }
+            *sequence = next;
+            Ok(())
+        };
+        self.platform.scheduler.offload(write).await
+    }
+}
+
+/// Gives the file's sequence number and manifest, or `None` if it is torn, damaged or another job's.
+fn read(disk: &dyn Disk, name: &str, seed: u64) -> io::Result<Option<(u64, JobManifest)>> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let decode = || {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+        (xxh3_64_with_seed(body, seed) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
+    };
+    Ok(decode())
+}

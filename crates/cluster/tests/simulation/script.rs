@@ -1,0 +1,259 @@
+//! What a scripted scenario can do to a job, and see of it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use thresh_cluster::{Phase, Role, Status};
+
+use crate::campaign;
+use crate::clients;
+use crate::cluster::Cluster;
+use crate::disk::{Ailment, Disk};
+use crate::judge::Judge;
+use crate::network::{Network, Port, Trouble};
+use crate::workload::Workload;
+
+/// Whatever a script waits for must come about within this time.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A job with one stream, whose processes start and stop only when the script says so.
+pub struct Script {
+    cluster: Cluster,
+    /// How many of the stream's batches have been acknowledged.
+    saved: usize,
+    is_closed: bool,
+    /// Each leader in turn, of the latest epoch at the time.
+    leaders: Vec<Port>,
+    exits: BTreeMap<Port, Result<(), String>>,
+}
+
+impl Script {
+    /// A job whose nodes are on these hosts. None is started.
+    pub fn new(hosts: &[usize]) -> Self {
+        let judge = Arc::new(Judge::new(Arc::new(Workload::streamed(hosts))));
+        campaign::log_if_asked(&judge);
+        Self { cluster: Cluster::new(judge), saved: 0, is_closed: false, leaders: Vec::new(), exits: BTreeMap::new() }
+    }
+
+    pub fn running(hosts: &[usize]) -> Self {
+        let mut job = Self::new(hosts);
+        job.start_all();
+        job.await_whole_team();
+        job
+    }
+
+    pub fn half_saved(hosts: &[usize]) -> Self {
+        let mut job = Self::running(hosts);
+        job.save_half();
+        job
+    }
+
+    pub fn judge(&self) -> &Arc<Judge> {
+        &self.cluster.judge
+    }
+
+    fn nodes(&self) -> Range<Port> {
+        0..self.judge().workload.nodes()
+    }
+
+    pub fn others(&self, these: &[Port]) -> Vec<Port> {
+        self.nodes().filter(|node| !these.contains(node)).collect()
+    }
+
+    // Faults
+
+    /// Starts those that are not running.
+    pub fn start(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        for node in nodes {
+            if !self.cluster.is_running(node) {
+                self.exits.remove(&node);
+                self.cluster.start(node);
+            }
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        self.start(self.nodes());
+    }
+
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        for node in nodes {
+            tracing::info!("node {node} is killed");
+            self.cluster.kill(node);
+        }
+    }
+
+    /// Kills nodes so that they fall silent, instead of refusing connections.
+    pub fn cut_power(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        for node in nodes {
+            self.kill([node]);
+            self.network().unpowered.insert(node);
+            self.judge().disk(node).lose_power();
+        }
+    }
+
+    /// Kills nodes, and gives them empty disks.
+    pub fn destroy(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        for node in nodes {
+            self.kill([node]);
+            self.replace_disk(node, Disk::default());
+        }
+    }
+
+    pub fn copy_of_disk(&self, node: Port) -> Disk {
+        Disk::holding(self.judge().disk(node).durable())
+    }
+
+    pub fn replace_disk(&self, node: Port, disk: Disk) {
+        self.judge().harm(node, false, |_| disk);
+    }
+
+    pub fn afflict(&self, nodes: impl IntoIterator<Item = Port>, ailment: Option<Ailment>) {
+        nodes.into_iter().for_each(|node| self.judge().disk(node).set_ailment(ailment));
+    }
+
+    pub fn network(&self) -> MutexGuard<'_, Network> {
+        self.cluster.network.lock()
+    }
+
+    /// Replaces the network's troubles.
+    pub fn trouble(&self, troubles: Vec<Trouble>) {
+        tracing::info!("the network has {troubles:?}");
+        self.network().troubles = troubles.into_iter().enumerate().collect();
+    }
+
+    pub fn cut_links(&self, these: &[Port], those: &[Port]) {
+        self.trouble(vec![Trouble::Cut(these.to_vec(), those.to_vec()), Trouble::Cut(those.to_vec(), these.to_vec())]);
+    }
+
+    /// Cuts these nodes off from all others. The client still reaches all.
+    pub fn partition(&self, side: &[Port]) {
+        self.cut_links(side, &self.others(side));
+    }
+
+    pub fn heal(&self) {
+        self.trouble(Vec::new());
+    }
+
+    // The client
+
+    fn batches(&self) -> usize {
+        self.judge().workload.inputs[0].batches.len()
+    }
+
+    pub fn save_half(&mut self) {
+        self.save_until(self.batches() / 2);
+    }
+
+    pub fn save_rest(&mut self) {
+        self.save_until(self.batches());
+    }
+
+    fn save_until(&mut self, end: usize) {
+        let (port, ordinals) = (self.nodes().end, std::mem::replace(&mut self.saved, end)..end);
+        self.cluster.start_client(port, |client, judge| clients::submit_range(client, judge, 0, ordinals));
+        self.await_exit(port).unwrap();
+    }
+
+    pub fn try_to_close(&mut self) -> Result<(), String> {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| clients::close(client, judge, 0));
+        self.await_exit(port).inspect(|()| self.is_closed = true)
+    }
+
+    pub fn close(&mut self) {
+        self.try_to_close().unwrap();
+    }
+
+    // Waiting and looking
+
+    fn turn(&mut self) {
+        self.exits.extend(self.cluster.turn());
+        let leader = self.cluster.status().map(|status| status.leader);
+        self.leaders.extend(leader.filter(|leader| self.leaders.last() != Some(leader)));
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        let end = self.judge().now() + time;
+        while self.judge().now() < end {
+            self.turn();
+        }
+    }
+
+    /// Gives the time that it took.
+    #[track_caller]
+    fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.judge().now();
+        while !holds(self) {
+            assert!(self.judge().now() < began + PATIENCE, "waited in vain until {what}: {:?}", self.cluster.status());
+            self.turn();
+        }
+        tracing::info!("after {:?}, {what}", self.judge().now() - began);
+        self.judge().now() - began
+    }
+
+    #[track_caller]
+    pub fn await_status(&mut self, what: &str, holds: impl Fn(&Status) -> bool) -> Duration {
+        self.wait_until(what, |job| job.cluster.status().is_some_and(|status| holds(&status)))
+    }
+
+    /// Waits until the running nodes are the team, all have synced what they hold, and all voters are among them.
+    #[track_caller]
+    pub fn await_whole_team(&mut self) -> Duration {
+        let took = self.wait_until("the team is whole", |job| {
+            let Some(status) = job.cluster.status() else { return false };
+            let is_at_work =
+                |node: Port| job.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
+            let is_as_it_should = |node| {
+                if job.cluster.is_running(node) { is_at_work(node) } else { status.nodes[node].role == Role::Absent }
+            };
+            status.epoch > 0 && status.is_raft_group_whole && status.pause.is_none() && job.nodes().all(is_as_it_should)
+        });
+        // Second replicas are restored at the start of an epoch.
+        self.wait(seconds(1));
+        took
+    }
+
+    #[track_caller]
+    pub fn await_exit(&mut self, port: Port) -> Result<(), String> {
+        self.wait_until(&format!("process {port} exits"), |job| job.exits.contains_key(&port));
+        self.exits.remove(&port).unwrap()
+    }
+
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.cluster.status().expect("there is a leader")
+    }
+
+    pub fn members(&self) -> Vec<Port> {
+        self.status().nodes.iter().filter(|node| node.role == Role::Member).map(|node| node.node).collect()
+    }
+
+    /// The nodes that take themselves to lead at this moment.
+    pub fn leaders(&self) -> Vec<Port> {
+        self.cluster.statuses().map(|status| status.leader).collect()
+    }
+
+    /// How often the leader has changed, counting the first.
+    pub fn leaders_seen(&self) -> usize {
+        self.leaders.len()
+    }
+
+    /// Submits what is left of the stream, and demands the right contigs. No node may have failed.
+    pub fn finish(mut self) {
+        if !self.is_closed {
+            self.save_rest();
+            self.close();
+        }
+        self.wait_until("a node exits", |job| !job.exits.is_empty());
+        assert!(self.exits.values().all(Result::is_ok), "{:?}", self.exits);
+        assert!(self.judge().check_output(), "promise 5: success without an output");
+    }
+}
