@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use fixedbitset::FixedBitSet;
-use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_files::out::{CONTIGS, MANIFEST};
 
 use super::manifest::Manifest;
 use crate::job::context::EpochContext;
+use crate::out;
 
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]
@@ -26,8 +26,8 @@ pub(crate) struct Publication {
     files: Vec<(usize, PathBuf, FileVersion)>,
 }
 
-/// Tells a published file from an older one of the same name on another host, and from one that was changed later.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Tells a published file from one that has been changed or replaced since.
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct FileVersion {
     bytes: u64,
     modified: SystemTime,
@@ -48,8 +48,8 @@ pub(in crate::job) struct Confirmed {
     pub is_here: bool,
 }
 
-/// Remembers the files that have just been given their final names. The whole team must call this.
-pub(super) fn remember(context: &EpochContext, manifest: &Manifest) -> Result<()> {
+/// Remembers the files that have just been given their final names.
+pub(super) fn remember(context: &EpochContext, manifest: &Manifest) {
     let (team, config) = (&*context.team, context.config());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
@@ -63,16 +63,13 @@ pub(super) fn remember(context: &EpochContext, manifest: &Manifest) -> Result<()
         });
         (1 + parts.len(), look_at(0, MANIFEST).into_iter().chain(own_parts).collect())
     } else {
-        // Rank 0 has written the files. Other members see the same ones only if they share its output folder.
+        // Rank 0 has written the files. A member that does not share its output folder may have older ones in its own.
+        let is_here = out::is_published_here(config, context.node.job_update.borrow().job);
         let names = [CONTIGS].into_iter().chain(manifest.keys().copied().filter(|&name| name != CONTIGS));
-        let written = names.zip(0..).filter(|_| team.rank() == 0);
-        let versions = written.filter_map(|(name, number)| Some((number, name.to_owned(), look_at(number, name)?.2)));
-        let versions = team.all_reduce(Vec::from_iter(versions), |a, b| [a, b].concat())?;
-        let files = versions.into_iter().map(|(number, name, version)| (number, config.out.join(name), version));
+        let files = names.zip(0..).filter(|_| is_here).filter_map(|(name, number)| look_at(number, name));
         (manifest.len(), files.collect())
     };
     *context.node.publication.lock() = Some(Publication { epoch: context.view.epoch, file_count, files });
-    Ok(())
 }
 
 /// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this.

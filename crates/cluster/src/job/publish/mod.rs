@@ -46,7 +46,8 @@ pub(super) fn publish(
         return Err(fail_without_contigs(context, &run));
     }
     folder::put_in_place(context, &drafts, &manifest, &run, &statistics.tally.spectrum)?;
-    confirm::remember(context, &manifest)
+    confirm::remember(context, &manifest);
+    Ok(())
 }
 
 fn write_drafts(context: &EpochContext, drafts: &Drafts, contigs: &Contigs, graph: &UnitigGraph) -> Result<Manifest> {
