@@ -23,7 +23,8 @@ pub(crate) struct Carried {
 pub(crate) fn save(assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carried> {
     let Assembly { graph, statistics, .. } = assembly;
     let chunks = graph.chunks();
-    let saved = slot.save(&statistics, chunks.len(), |index| Ok(pack(&chunks[index], next_k).bytes().to_vec()))?;
+    let saved =
+        slot.save(&statistics, chunks.len(), |index| Ok(pack(&*chunks[index].read()?, next_k).bytes().to_vec()))?;
     Ok(Carried { statistics, contigs: Some(saved) })
 }
 

@@ -34,13 +34,18 @@ pub struct Statistics {
 /// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
     let (summary, chunks) = ((assembly.rules, assembly.kmers, &assembly.statistics), assembly.graph.chunks());
-    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].to_bytes()))?;
+    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].read()?.to_bytes()))?;
     Ok(assembly)
 }
 
 /// Reads back what [`save`] saved, and spreads the graph over the present team. The whole team must call this.
 pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Assembly> {
     let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
-    let chunks = context.team.map(checkpoint.share.clone(), |part| Ok((checkpoint.read)(part)?))?;
-    Ok(Assembly { graph: UnitigGraph::restore(context.team, rules.k, &chunks)?, rules, kmers, statistics })
+    let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
+    Ok(Assembly {
+        graph: UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?,
+        rules,
+        kmers,
+        statistics,
+    })
 }

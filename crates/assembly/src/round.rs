@@ -84,7 +84,7 @@ fn build_graph<const W: usize>(
 struct CountedTable<'a> {
     table: &'a Table,
     plan: &'a Plan,
-    counted: &'a Counted<'a>,
+    counted: &'a Counted,
 }
 
 impl<const W: usize> KmerTable<W> for CountedTable<'_> {
@@ -100,9 +100,5 @@ impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
         let place = Place { shard: (partition >> 32) as u32, partition: partition as u32 };
         self.table.resident(place.shard).open(place, visit)
-    }
-
-    fn reserve_memory(&self, fragment_bytes: u64) -> Result<()> {
-        self.counted.memory_plan.admit_rescued(fragment_bytes)
     }
 }

@@ -68,13 +68,12 @@ fn giant(pool: &Arc<Pool>) -> (Plan, Bins) {
     (plan, bins)
 }
 
-/// Gives the number of solid k-mers in each partition that was handed over. The fragments are not kept.
-fn count_and_compact(plan: &Plan, bins: &Bins) -> io::Result<Vec<usize>> {
-    let (mut compactor, mut sizes) = (Compactor::<1>::new(31), Vec::new());
+/// Gives the number of solid k-mers in each partition that was handed over.
+fn count_and_compact(plan: &Plan, bins: &Bins, pool: &Arc<Pool>) -> io::Result<Vec<usize>> {
+    let (mut compactor, mut fragments, mut sizes) = (Compactor::<1>::new(31), Fragments::new(pool), Vec::new());
     Counter::<1>::new(plan).count(bins, 0, 1, Keep::Nothing, |solids| {
         sizes.push(solids.iter().filter(|solid| solid.owned).count());
-        compactor.compact(solids, &mut Fragments::default());
-        Ok(())
+        compactor.compact(solids, &mut fragments)
     })?;
     Ok(sizes)
 }
@@ -88,7 +87,7 @@ fn a_giant_partition_is_compacted_within_a_pool_that_was_full() {
         let content = |number: u8| vec![number; 100_000];
         let buffers: Vec<_> = (0..100).map(|number| SpillCell::new(content(number), &pool).unwrap()).collect();
         assert!(pool.spilled_bytes() > 0, "the pool is full");
-        assert!(count_and_compact(&plan, &bins).unwrap().iter().sum::<usize>() > 100_000);
+        assert!(count_and_compact(&plan, &bins, &pool).unwrap().iter().sum::<usize>() > 100_000);
         assert!((0..).zip(&buffers).all(|(number, cell)| *cell.read().unwrap() == content(number)));
     });
     assert!(peak <= pool_bytes + 2 * TABLE_BYTES + OWN_BYTES, "{peak} bytes were taken");
@@ -97,10 +96,11 @@ fn a_giant_partition_is_compacted_within_a_pool_that_was_full() {
 #[test]
 fn one_that_cannot_fit_is_compacted_in_parts() {
     let (dir, pool_bytes) = (tempfile::tempdir().unwrap(), MIB / 2);
-    let (plan, bins) = giant(&Pool::new(pool_bytes as u64, dir.path()));
+    let pool = Pool::new(pool_bytes as u64, dir.path());
+    let (plan, bins) = giant(&pool);
     let mut parts = Vec::new();
-    let peak = peak_of(|| parts = count_and_compact(&plan, &bins).unwrap());
+    let peak = peak_of(|| parts = count_and_compact(&plan, &bins, &pool).unwrap());
     assert!(peak <= 2 * MIB + OWN_BYTES, "{peak} bytes were taken");
     let (plan, bins) = giant(&Pool::unlimited());
-    assert!(parts.len() > 1 && count_and_compact(&plan, &bins).unwrap() == [parts.iter().sum::<usize>()]);
+    assert!(parts.len() > 1 && count_and_compact(&plan, &bins, &pool).unwrap() == [parts.iter().sum::<usize>()]);
 }

@@ -30,7 +30,7 @@ impl<const W: usize> Compactor<W> {
     }
 
     /// Appends the pieces of one partition, given every solid k-mer that touches one of its junctions.
-    pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
+    pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) -> std::io::Result<()> {
         assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
         let Self { k, ref mut partners, ref mut walked, ref mut bases } = *self;
         if partners::is_large(solids) {
@@ -50,6 +50,7 @@ impl<const W: usize> Compactor<W> {
             partners.starts.iter().for_each(|&start| walker.write_path(solids, start as usize, out));
             walker.write_cycles(solids, out);
         }
+        out.store_if_large()
     }
 }
 
@@ -74,9 +75,9 @@ impl Walker<'_> {
         let open = [start, stop].map(|end| solids[end / 2].foreign[end % 2]);
         let sequence = self.bases.sequence();
         if open == [false; 2] {
-            piece::write_linear::<W>(&mut out.whole, sequence, total_count, self.k);
+            piece::write_linear::<W>(&mut out.whole.recent, sequence, total_count, self.k);
         } else {
-            piece::write(&mut out.open, open, total_count, sequence.len(), sequence.words());
+            piece::write(&mut out.open.recent, open, total_count, sequence.len(), sequence.words());
         }
     }
 
@@ -95,7 +96,7 @@ impl Walker<'_> {
         self.partners[before as usize] = NONE;
         let (_, total_count) = self.walk(solids, 2 * kmer);
         let sequence = self.bases.sequence();
-        piece::write_cycle::<W>(&mut out.whole, sequence, sequence.len() + 1 - self.k, total_count, self.k);
+        piece::write_cycle::<W>(&mut out.whole.recent, sequence, sequence.len() + 1 - self.k, total_count, self.k);
     }
 
     /// Collects the bases from the end `start` to the next end without a partner. Returns that end, and the sum of the

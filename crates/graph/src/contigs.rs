@@ -3,6 +3,7 @@
 //! Unlike the unitigs of a graph, contigs may share k-mers, because each copy of a repeat can be part of another contig.
 //! No two contigs are equal, on either strand.
 
+use std::io;
 use std::sync::Arc;
 
 use thresh_dna::with_width;
@@ -13,8 +14,9 @@ use crate::graph::UnitigGraph;
 use crate::ids::IdRanges;
 use crate::piece;
 use crate::sequence::Sequence;
-use crate::shuffle::Word;
-use crate::sorted::{Chunk, SortedSequences};
+use crate::shuffle::{RecordList, Word};
+use crate::sorted::{SortedSequences, StoredChunk};
+use crate::storage::Source;
 
 /// One node's contiguous range of the sorted contigs. The name of a contig is its position in the order.
 pub struct Contigs {
@@ -58,6 +60,17 @@ impl ContigList {
         let reverse = by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt();
         piece::write(&mut self.records, [false; 2], total_count, sequence.len(), sequence.reversed_if(reverse).words());
     }
+
+    /// Hands the list to the node's pool of memory. Each task should do this with its own list before it ends.
+    pub fn store(self, team: &Team) -> Result<StoredContigs> {
+        Ok(StoredContigs { k: self.k, records: RecordList::new(self.records, team.pool())? })
+    }
+}
+
+/// A [`ContigList`] that is complete, and that may have been spilled to disk.
+pub struct StoredContigs {
+    k: usize,
+    records: RecordList,
 }
 
 impl Contigs {
@@ -68,15 +81,21 @@ impl Contigs {
 
     /// Sorts and names the contigs in the lists of all nodes. Of contigs that are equal, only the one with the greatest
     /// total count is kept.
-    pub fn sort(team: &Team, k: usize, lists: &[ContigList]) -> Result<Self> {
+    pub fn sort(team: &Team, k: usize, lists: &[StoredContigs]) -> Result<Self> {
         assert!(lists.iter().all(|list| list.k == k), "all contigs are paths of k-mers of the same length");
-        let lists = lists.iter().map(|list| &list.records[..]).collect();
+        let lists = lists.iter().map(|list| Source::List(&list.records)).collect();
         Ok(Self { sorted: Arc::new(with_width!(k, W => SortedSequences::sort::<W>(team, k, lists))?) })
     }
 
-    /// Rebuilds contigs from the [`Chunk::to_bytes`] of all their chunks. Each node passes any share of those.
-    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
-        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, chunks)?) })
+    /// Rebuilds contigs from the [`Chunk::to_bytes`](crate::Chunk::to_bytes) of all their chunks. Each node reads any
+    /// share of those, which it numbers from 0 to `count`.
+    pub fn restore(
+        team: &Team,
+        k: usize,
+        count: usize,
+        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
+    ) -> Result<Self> {
+        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, count, read)?) })
     }
 
     /// The length of the k-mers that the contigs are paths of.
@@ -90,7 +109,7 @@ impl Contigs {
     }
 
     /// This node's contigs, divided into tasks for its threads.
-    pub fn chunks(&self) -> &[Chunk] {
+    pub fn chunks(&self) -> &[StoredChunk] {
         &self.sorted.chunks
     }
 

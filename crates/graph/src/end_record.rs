@@ -114,12 +114,16 @@ pub(crate) fn for_each_junction<const W: usize>(
     let (_, ends) =
         shuffle::all_to_all(team, BucketLayout::for_words(team, words), graph.buckets(), |bucket, outbox| {
             let reply_to = graph.ids().local_bucket_id(bucket);
-            let mut unitigs = graph.unitigs.numbered(bucket);
-            unitigs
+            graph
+                .bucket(bucket)?
+                .pieces()
                 .try_for_each(|(id, unitig)| EndRecord::<W>::send_both(&unitig, graph.k(), reply_to, id, false, outbox))
         })?;
-    let (_, replies) = shuffle::all_to_all(team, graph.ids().layout(team, words), ends.buckets(), |bucket, outbox| {
-        EndRecord::sorted(&bucket).chunk_by(EndRecord::is_at_same_junction).try_for_each(|ends| reply(ends, outbox))
-    })?;
+    let (_, replies) =
+        shuffle::all_to_all(team, graph.ids().layout(team, words), ends.non_empty(), |index, outbox| {
+            EndRecord::sorted(&ends.take(index)?)
+                .chunk_by(EndRecord::is_at_same_junction)
+                .try_for_each(|ends| reply(ends, outbox))
+        })?;
     Ok(replies)
 }

@@ -43,7 +43,7 @@ impl UnitigGraph {
                 is_short: !rules.is_long_enough(unitig.coverage(rules.k)),
                 is_likely_error: false,
             };
-            let mut flags: Vec<_> = self.unitigs_in(bucket.index).map(by_length).collect();
+            let mut flags: Vec<_> = self.bucket(bucket.index)?.iter().map(by_length).collect();
             let first = self.ids().of_local_bucket(bucket.index).start;
             bucket.records().for_each(|end: UnitigEnd| flags[(end.unitig() - first) as usize].is_likely_error = true);
             Ok(flags)
@@ -58,11 +58,14 @@ impl UnitigGraph {
     pub fn subgraph(self, team: &Team, keep: impl Fn(Unitig) -> bool + Sync) -> Result<(Self, KmerChecksum)> {
         let SortedSequences { k, ids, chunks } = Arc::unwrap_or_clone(self.unitigs);
         let filtered = team.map(chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
-            let (records, mut kept, mut left_out) = (chunk.into_records(), Vec::new(), Vec::new());
+            let (records, mut kept, mut left_out) = (chunk.into_records()?, Vec::new(), Vec::new());
             for (id, piece) in ids.of_local_bucket(bucket).zip(Piece::read_all(&records)) {
                 if keep(Unitig::new(id, piece)) { kept.push(piece) } else { left_out.push(piece) }
             }
-            Ok((Chunk::of(kept.into_iter(), records.len()), with_width!(k, W => KmerChecksum::of::<W>(left_out, k))))
+            Ok((
+                Chunk::of(kept.into_iter(), records.len()).store(team)?,
+                with_width!(k, W => KmerChecksum::of::<W>(left_out, k)),
+            ))
         })?;
         let (chunks, left_out): (_, Vec<_>) = filtered.into_iter().unzip();
         let unitigs = Arc::new(SortedSequences::number(team, k, ids.bucket_layout(), chunks)?);

@@ -1,37 +1,83 @@
 //! The pieces of unitigs that result from compacting the partitions of one shard of the k-mer table.
 
+use std::io;
+use std::sync::Arc;
+
+use thresh_pool::{Pool, Priority};
+
 use crate::record::Word;
+use crate::storage::{RecordList, Source};
+
+/// The pieces that are being collected are handed to the pool once they take this many words.
+const LIST_WORDS: usize = 16 << 10;
 
 /// The pieces of unitigs from some partitions. A piece takes about 24 bytes at k = 31.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+///
+/// They are read once, and then kept only in case a fault makes the team build the graph again. So they are among the
+/// first things that go to disk when memory is short.
 pub struct Fragments {
-    /// The records of the pieces whose unitig continues in another partition.
-    pub(crate) open: Vec<Word>,
-    /// The records of the unitigs that lie wholly in one partition, in canonical form.
-    pub(crate) whole: Vec<Word>,
+    pool: Arc<Pool>,
+    /// The pieces whose unitig continues in another partition.
+    pub(crate) open: Pieces,
+    /// The unitigs that lie wholly in one partition, in canonical form.
+    pub(crate) whole: Pieces,
+}
+
+/// The records of pieces of one kind.
+#[derive(Default)]
+pub(crate) struct Pieces {
+    stored: Vec<RecordList>,
+    /// The latest records, which the pool does not count yet.
+    pub recent: Vec<Word>,
 }
 
 impl Fragments {
-    /// Encodes the fragments so that they can be copied to another node.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        [&(self.open.len() as u64).to_le_bytes(), self.open.as_flattened(), self.whole.as_flattened()].concat()
+    /// Makes an empty set of fragments.
+    pub fn new(pool: &Arc<Pool>) -> Self {
+        Self { pool: pool.clone(), open: Pieces::default(), whole: Pieces::default() }
+    }
+
+    /// Hands all pieces to the pool. This must be called after the last partition has been added.
+    pub fn finish(mut self) -> io::Result<Self> {
+        self.store(1)?;
+        Ok(self)
+    }
+
+    /// Encodes finished fragments so that they can be copied to another node.
+    pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        let open_words: usize = self.open.sources().map(Source::words).sum();
+        let mut bytes = (open_words as u64).to_le_bytes().to_vec();
+        for list in self.open.stored.iter().chain(&self.whole.stored) {
+            bytes.extend_from_slice(list.read()?.as_flattened());
+        }
+        Ok(bytes)
     }
 
     /// Decodes the result of [`Fragments::to_bytes`]. Panics if it is given anything else.
-    pub fn from_bytes(bytes: &[u8]) -> Self {
+    pub fn from_bytes(bytes: &[u8], pool: &Arc<Pool>) -> io::Result<Self> {
         let ([open_words, words @ ..], []) = bytes.as_chunks() else { panic!("fragments are whole words") };
         let (open, whole) = words.split_at(u64::from_le_bytes(*open_words) as usize);
-        Self { open: open.to_vec(), whole: whole.to_vec() }
+        let [open, whole] = [open, whole].map(|records| Pieces { stored: Vec::new(), recent: records.to_vec() });
+        Self { pool: pool.clone(), open, whole }.finish()
     }
 
-    /// Frees unused capacity. Call it after the last partition has been added.
-    pub fn shrink_to_fit(&mut self) {
-        self.open.shrink_to_fit();
-        self.whole.shrink_to_fit();
+    /// Hands the latest pieces to the pool if they have grown large.
+    pub(crate) fn store_if_large(&mut self) -> io::Result<()> {
+        self.store(LIST_WORDS)
     }
 
-    /// The bytes of memory that the fragments occupy.
-    pub fn heap_bytes(&self) -> usize {
-        (self.open.capacity() + self.whole.capacity()) * size_of::<Word>()
+    fn store(&mut self, least_words: usize) -> io::Result<()> {
+        for pieces in [&mut self.open, &mut self.whole].into_iter().filter(|it| it.recent.len() >= least_words) {
+            let records = std::mem::take(&mut pieces.recent);
+            pieces.stored.push(RecordList::with_priority(records, Priority::Low, &self.pool)?);
+        }
+        Ok(())
+    }
+}
+
+impl Pieces {
+    pub fn sources(&self) -> impl Iterator<Item = Source<'_>> {
+        assert!(self.recent.is_empty(), "the fragments are finished");
+        self.stored.iter().map(Source::List)
     }
 }

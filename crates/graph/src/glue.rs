@@ -21,7 +21,8 @@ use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 
 use crate::piece::{self, Piece};
-use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, Word};
+use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
+use crate::storage::Source;
 
 /// The number of bases that two pieces share at their open ends.
 #[derive(Clone, Copy)]
@@ -62,95 +63,90 @@ impl OverlapLength {
 /// One node's state between two rounds of gluing.
 pub(crate) struct Gluing {
     length: OverlapLength,
-    /// Lists of the unitigs that have been finished on this node.
-    finished: Vec<Vec<Word>>,
+    /// The unitigs that have been finished on this node. Which bucket one is in means nothing.
+    finished: RecordBuckets,
+    /// The pieces whose neighbour has not arrived yet.
+    waiting: RecordBuckets,
     arrived: Inbox,
 }
 
 impl Gluing {
-    /// Sends the pieces in some lists of records to the buckets where they are glued first.
-    pub fn begin<const W: usize>(team: &Team, length: OverlapLength, lists: Vec<&[Word]>) -> Result<Self> {
-        let layout = BucketLayout::for_lists(team, &lists)?;
-        let (finished, arrived) = shuffle::all_to_all(team, layout, lists, |list, outbox| {
-            let mut finished = Vec::new();
-            Piece::read_all(list).try_for_each(|piece| length.dispatch::<W>(&piece, &mut finished, outbox))?;
-            Ok(finished)
+    /// Sends pieces to the buckets where they are glued first.
+    pub fn begin<const W: usize>(team: &Team, length: OverlapLength, sources: Vec<Source>) -> Result<Self> {
+        let layout = BucketLayout::for_sources(team, &sources)?;
+        let [finished, waiting] = [(); 2].map(|()| RecordBuckets::new(layout.buckets_per_node, team.pool()));
+        let tasks = sources.into_iter().enumerate().collect();
+        let (_, arrived) = shuffle::all_to_all(team, layout, tasks, |(task, source), outbox| {
+            source.for_each_slice(|records| {
+                let mut whole = Vec::new();
+                Piece::read_all(records).try_for_each(|piece| length.dispatch::<W>(&piece, &mut whole, outbox))?;
+                Ok(finished.append(task % finished.count(), &whole)?)
+            })
         })?;
-        Ok(Self { length, finished, arrived })
+        Ok(Self { length, finished, waiting, arrived })
     }
 
     /// Runs rounds until no piece has an open end. Returns the unitigs that were finished on this node, and the number
     /// of rounds that needed an exchange.
-    pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(Vec<Vec<Word>>, u32)> {
-        let (length, layout) = (self.length, self.arrived.layout);
-        let mut waiting = vec![Vec::new(); layout.buckets_per_node];
+    pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(RecordBuckets, u32)> {
+        let layout = self.arrived.layout;
         let mut rounds = 0;
         loop {
-            let own = (self.arrived.words(), waiting.iter().map(Vec::len).sum::<usize>());
+            let own = (self.arrived.words(), self.waiting.words());
             let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
             if moving == 0 {
                 assert_eq!(at_rest, 0, "every overlap is shared by two pieces");
-                break;
+                return Ok((self.finished, rounds));
             }
             rounds += 1;
             if layout.with_volume(team, (moving + at_rest) as u64).is_light {
-                self.finish_on_one_node::<W>(team, &waiting)?;
-                break;
+                self.finish_on_one_node::<W>(team)?;
+                return Ok((self.finished, rounds));
             }
-            let work =
-                waiting.iter_mut().zip(self.arrived.buckets()).filter(|(_, bucket)| !bucket.is_empty()).collect();
-            let (finished, arrived) = shuffle::all_to_all(team, layout, work, |(waiting, bucket), outbox| {
-                glue_bucket::<W>(length, waiting, &bucket, outbox)
+            (_, self.arrived) = shuffle::all_to_all(team, layout, self.arrived.non_empty(), |index, outbox| {
+                self.glue_bucket::<W>(&self.arrived.take(index)?, outbox)
             })?;
-            self.finished.extend(finished.into_iter().filter(|list| !list.is_empty()));
-            self.arrived = arrived;
         }
-        Ok((self.finished, rounds))
     }
 
     /// Sends all the pieces that are left to the first node, which glues them without further exchanges.
-    fn finish_on_one_node<const W: usize>(&mut self, team: &Team, waiting: &[Vec<Word>]) -> Result<()> {
-        let mut left = waiting.concat();
-        self.arrived.buckets().iter().for_each(|bucket| bucket.copy_to(&mut left));
-        let (_, mut arrived) = shuffle::all_to_all(team, BucketLayout::ONE_BUCKET, vec![left], |list, outbox| {
-            Piece::read_all(&list).try_for_each(|piece| outbox.send(0, &piece))
+    fn finish_on_one_node<const W: usize>(&self, team: &Team) -> Result<()> {
+        let (_, mut arrived) = shuffle::all_to_all(team, BucketLayout::ONE_BUCKET, vec![()], |(), outbox| {
+            self.waiting.sources().chain(self.arrived.buckets().sources()).try_for_each(|source| {
+                source.for_each_slice(|records| Piece::read_all(records).try_for_each(|piece| outbox.send(0, &piece)))
+            })
         })?;
-        let mut waiting = Vec::new();
         while !arrived.is_empty() {
-            let bucket = arrived.buckets().remove(0);
-            let (finished, next) =
-                shuffle::within_node(|outbox| glue_bucket::<W>(self.length, &mut waiting, &bucket, outbox))?;
-            self.finished.push(finished);
-            arrived = next;
+            arrived = shuffle::within_node(team, |outbox| self.glue_bucket::<W>(&arrived.take(0)?, outbox))?;
         }
-        assert!(waiting.is_empty(), "every overlap is shared by two pieces");
+        assert_eq!(self.waiting.words(), 0, "every overlap is shared by two pieces");
         Ok(())
     }
-}
 
-/// Glues those pieces of a bucket that share an overlap, whether they have just arrived or were `waiting`. The others
-/// are left waiting. Returns the unitigs that this finishes.
-fn glue_bucket<const W: usize>(
-    length: OverlapLength,
-    waiting: &mut Vec<Word>,
-    bucket: &Bucket,
-    outbox: &mut Outbox,
-) -> Result<Vec<Word>> {
-    let mut present = std::mem::take(waiting);
-    bucket.copy_to(&mut present);
-    let Pairing { pairs, single } = Pairing::of::<W>(&present, length.overlap);
-    let piece_at = |place: u32| (Piece::read(&present[place as usize / 2..]), place as usize % 2);
+    /// Glues those pieces of a bucket that share an overlap, whether they have just arrived or were waiting. The others
+    /// are left waiting.
+    fn glue_bucket<const W: usize>(&self, arrived: &Bucket, outbox: &mut Outbox) -> Result<()> {
+        let waited = self.waiting.take(arrived.index)?;
+        let mut present = Vec::with_capacity(waited.words() + arrived.words());
+        waited.copy_to(&mut present);
+        arrived.copy_to(&mut present);
+        drop(waited);
+        let Pairing { pairs, single } = Pairing::of::<W>(&present, self.length.overlap);
+        let piece_at = |place: u32| (Piece::read(&present[place as usize / 2..]), place as usize % 2);
 
-    single.into_iter().for_each(|place| waiting.extend_from_slice(piece_at(place).0.record));
+        let mut records = Vec::with_capacity(present.len());
+        single.into_iter().for_each(|place| records.extend_from_slice(piece_at(place).0.record));
+        self.waiting.append(arrived.index, &records)?;
 
-    let (mut finished, mut record) = (Vec::new(), Vec::new());
-    for [left, right] in pairs {
-        record.clear();
-        write_glued(&mut record, piece_at(left), piece_at(right), length.overlap);
-        length.dispatch::<W>(&Piece::read(&record), &mut finished, outbox)?;
+        records.clear();
+        let mut glued = Vec::new();
+        for [left, right] in pairs {
+            glued.clear();
+            write_glued(&mut glued, piece_at(left), piece_at(right), self.length.overlap);
+            self.length.dispatch::<W>(&Piece::read(&glued), &mut records, outbox)?;
+        }
+        Ok(self.finished.append(arrived.index, &records)?)
     }
-    finished.shrink_to_fit();
-    Ok(finished)
 }
 
 /// An open end of a piece.

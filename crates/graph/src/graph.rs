@@ -7,18 +7,21 @@
 //! Two ends are linked if they overlap by k-1 bases, so the links follow from the sequences. Finding them takes two
 //! exchanges that most graphs never need, so they are found on request, by [`UnitigGraph::links`].
 
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_pool::Loaded;
 use thresh_rules::Coverage;
 
 use crate::checksum::KmerChecksum;
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
 use crate::piece::Piece;
 use crate::sequence::Sequence;
-use crate::shuffle::Word;
-use crate::sorted::{Chunk, SortedSequences};
+use crate::sorted::{Chunk, SortedSequences, StoredChunk};
+use crate::storage::Source;
 
 /// One node's share of a graph of unitigs. No k-mer is in the graph twice.
 pub struct UnitigGraph {
@@ -57,20 +60,53 @@ impl<'a> Unitig<'a> {
     }
 }
 
-impl UnitigGraph {
-    /// Makes a graph of the whole unitigs in the lists of all nodes, which must be records in canonical form.
-    pub(crate) fn new<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>) -> Result<Self> {
-        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, lists)?) })
+/// The unitigs of one bucket, which stay in memory for as long as this is held.
+pub struct UnitigBucket<'a> {
+    ids: Range<UnitigId>,
+    chunk: Loaded<'a, Chunk>,
+}
+
+impl<'a> UnitigBucket<'a> {
+    pub(crate) fn load(sorted: &'a SortedSequences, bucket: usize) -> Result<Self> {
+        Ok(Self { ids: sorted.ids.of_local_bucket(bucket), chunk: sorted.chunks[bucket].read()? })
     }
 
-    /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node passes any share of those. The unitigs
-    /// get the same ids as before, even if the team is of another size.
-    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
-        Ok(Self { unitigs: Arc::new(SortedSequences::restore(team, k, chunks)?) })
+    /// The unitigs, in the order of their ids.
+    pub fn iter(&self) -> impl Iterator<Item = Unitig<'_>> {
+        self.pieces().map(|(id, piece)| Unitig::new(id, piece))
+    }
+
+    /// Looks up a unitig. Panics if it is in another bucket.
+    #[inline]
+    pub fn get(&self, id: UnitigId) -> Unitig<'_> {
+        assert!(self.ids.contains(&id), "unitig {id} is not in this bucket");
+        Unitig::new(id, self.chunk.piece((id - self.ids.start) as usize))
+    }
+
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = (UnitigId, Piece<'_>)> {
+        self.ids.clone().zip(self.chunk.pieces())
+    }
+}
+
+impl UnitigGraph {
+    /// Makes a graph of the whole unitigs in the sources of all nodes, which must be records in canonical form.
+    pub(crate) fn new<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
+        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?) })
+    }
+
+    /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node reads any share of those, which
+    /// it numbers from 0 to `count`. The unitigs get the same ids as before, even if the team is of another size.
+    pub fn restore(
+        team: &Team,
+        k: usize,
+        count: usize,
+        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
+    ) -> Result<Self> {
+        Ok(Self { unitigs: Arc::new(SortedSequences::restore(team, k, count, read)?) })
     }
 
     /// The contents of each of this node's buckets, for saving.
-    pub fn chunks(&self) -> &[Chunk] {
+    pub fn chunks(&self) -> &[StoredChunk] {
         &self.unitigs.chunks
     }
 
@@ -84,27 +120,22 @@ impl UnitigGraph {
         &self.unitigs.ids
     }
 
-    /// Looks up one of this node's unitigs. Panics if another node holds it.
-    #[inline]
-    pub fn unitig(&self, id: UnitigId) -> Unitig<'_> {
-        let (bucket, index) = self.ids().locate_locally(id);
-        Unitig::new(id, self.unitigs.chunks[bucket].piece(index))
-    }
-
     /// The positions of this node's buckets, as a list of tasks for [`Team::map`] or for a shuffle.
     pub fn buckets(&self) -> Vec<usize> {
         (0..self.ids().local_buckets()).collect()
     }
 
-    /// The unitigs in one of this node's buckets, in the order of their ids.
-    pub fn unitigs_in(&self, bucket: usize) -> impl Iterator<Item = Unitig<'_>> {
-        self.unitigs.numbered(bucket).map(|(id, piece)| Unitig::new(id, piece))
+    /// Loads one of this node's buckets, from disk if it has been spilled. Call this in the task that works on it.
+    pub fn bucket(&self, bucket: usize) -> Result<UnitigBucket<'_>> {
+        UnitigBucket::load(&self.unitigs, bucket)
     }
 
     /// Computes the checksum of the k-mers in this node's unitigs from their sequences. No other node is involved.
     pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
         let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
-        let sums = team.map(chunks, |chunk| Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.pieces(), k))))?;
+        let sums = team.map(chunks, |chunk: &StoredChunk| {
+            Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.read()?.pieces(), k)))
+        })?;
         Ok(sums.into_iter().sum())
     }
 }

@@ -151,15 +151,6 @@ impl IdRanges {
         self.layout.bucket_id(self.rank, bucket)
     }
 
-    /// Which of this node's buckets holds an id, and the position of the id in it. Panics if another node holds it.
-    #[inline]
-    pub(crate) fn locate_locally(&self, id: u64) -> (usize, usize) {
-        assert!(self.local().contains(&id), "id {id} is not on this node");
-        let starts = &self.starts[self.local_bucket_id(0) as usize..][..self.local_buckets()];
-        let bucket = starts.partition_point(|&start| start <= id) - 1;
-        (bucket, (id - starts[bucket]) as usize)
-    }
-
     pub(crate) fn bucket_layout(&self) -> BucketLayout {
         self.layout
     }

@@ -15,6 +15,9 @@
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
 //! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
 //! node ever holds more than its share of the graph, and no result depends on the number of nodes or threads.
+//!
+//! Whatever grows with the input is divided into buckets that are kept in the node's pool of memory, and go to disk when
+//! that is full. A task loads one bucket, works on it and lets it go, so the graph may be far larger than the memory.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -37,18 +40,19 @@ mod record;
 mod sequence;
 pub mod shuffle;
 mod sorted;
+mod storage;
 mod text;
 
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;
-pub use contigs::{Contig, ContigList, Contigs};
+pub use contigs::{Contig, ContigList, Contigs, StoredContigs};
 pub use filter::Flags;
 pub use fragments::Fragments;
-pub use graph::{Unitig, UnitigGraph};
+pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};
 pub use join::{Linked, join, link};
-pub use links::Links;
+pub use links::{BucketLinks, Links};
 pub use sequence::{Sequence, SequenceBuf};
-pub use sorted::Chunk;
+pub use sorted::{Chunk, StoredChunk};
 pub use text::{FastaWriter, GfaWriter};

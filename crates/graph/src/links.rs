@@ -1,12 +1,16 @@
 //! The links of a unitig graph, which say where a path can pass from one unitig to the next.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_pool::{Loaded, Spill, SpillCell};
 
 use crate::end_record::for_each_junction;
 use crate::graph::UnitigGraph;
 use crate::ids::{IdRanges, UnitigEnd};
-use crate::shuffle::{Bucket, Inbox};
+use crate::shuffle::{Bucket, Inbox, Record, Word};
 
 /// The links at the ends of this node's unitigs.
 ///
@@ -15,7 +19,7 @@ use crate::shuffle::{Bucket, Inbox};
 /// at a palindromic junction is linked to itself.
 pub struct Links {
     ids: IdRanges,
-    buckets: Vec<Adjacency>,
+    buckets: Vec<SpillCell<Adjacency>>,
 }
 
 /// The links of one bucket's unitigs, in compressed sparse row form.
@@ -29,17 +33,31 @@ impl UnitigGraph {
     /// Finds the links of this node's unitigs. This takes two exchanges.
     pub fn links(&self, team: &Team) -> Result<Links> {
         let found = with_width!(self.k(), W => send_links::<W>(team, self))?;
-        let buckets = found.map(team, |bucket| Ok(Adjacency::new(self.ids(), &bucket)))?;
+        let buckets =
+            found.map(team, |bucket| Ok(SpillCell::new(Adjacency::new(self.ids(), &bucket), team.pool())?))?;
         Ok(Links { ids: self.ids().clone(), buckets })
     }
 }
 
 impl Links {
-    /// The ends that are linked to an end of one of this node's unitigs, in ascending order. A dead end has none.
+    /// Loads the links of one of this node's buckets, from disk if they have been spilled.
+    pub fn bucket(&self, bucket: usize) -> Result<BucketLinks<'_>> {
+        Ok(BucketLinks { ids: self.ids.of_local_bucket(bucket), adjacency: self.buckets[bucket].read()? })
+    }
+}
+
+/// The links of the unitigs in one bucket, which stay in memory for as long as this is held.
+pub struct BucketLinks<'a> {
+    ids: Range<u64>,
+    adjacency: Loaded<'a, Adjacency>,
+}
+
+impl BucketLinks<'_> {
+    /// The ends that are linked to an end of one of the bucket's unitigs, in ascending order. A dead end has none.
     #[inline]
     pub fn of(&self, end: UnitigEnd) -> &[UnitigEnd] {
-        let (bucket, index) = self.ids.locate_locally(end.unitig());
-        let (Adjacency { starts, targets }, row) = (&self.buckets[bucket], 2 * index + usize::from(end.is_last()));
+        assert!(self.ids.contains(&end.unitig()), "unitig {} is not in this bucket", end.unitig());
+        let (Adjacency { starts, targets }, row) = (&*self.adjacency, (end.number() - 2 * self.ids.start) as usize);
         &targets[starts[row] as usize..starts[row + 1] as usize]
     }
 }
@@ -64,5 +82,25 @@ impl Adjacency {
             before as u32
         });
         Self { starts: starts.collect(), targets: links.iter().map(|&(_, to)| to).collect() }
+    }
+}
+
+/// On disk, the number of targets comes first, then the targets, and then the offsets.
+impl Spill for Adjacency {
+    fn heap_bytes(&self) -> usize {
+        self.starts.heap_bytes() + self.targets.capacity() * size_of::<UnitigEnd>()
+    }
+
+    fn to_bytes(&self) -> Cow<'_, [u8]> {
+        let mut words = Vec::with_capacity(1 + self.targets.len());
+        (self.targets.len() as u64).write(&mut words);
+        self.targets.iter().for_each(|target| target.write(&mut words));
+        [words.as_flattened(), &self.starts.to_bytes()].concat().into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let targets = <&[Word]>::take(&mut bytes.as_chunks().0);
+        let starts = Vec::from_bytes(&bytes[(1 + targets.len()) * size_of::<Word>()..]);
+        Self { starts, targets: UnitigEnd::read_all(targets).collect() }
     }
 }

@@ -25,15 +25,21 @@
 //!
 //! Each sending thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into
 //! messages. A message is a series of *runs*. A run is a header word, which holds a bucket's id and the run's length,
-//! followed by records for that bucket. The receiver does not copy them: a bucket is the list of its runs.
+//! followed by records for that bucket. The receiver appends each run to its bucket, which spills to disk if the
+//! node's pool of memory is full.
 //!
 //! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
 //! than a reduction.
 
+use std::io;
+use std::sync::Arc;
+
 use parking_lot::Mutex;
-use thresh_exchange::{Message, Result, Team};
+use thresh_exchange::{Result, Sink, Team};
 
 pub use crate::record::{Record, Word};
+use crate::storage::Source;
+pub use crate::storage::{Bucket, RecordBuckets, RecordList};
 
 /// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.
 const BUCKET_WORDS: u64 = 24 << 10;
@@ -73,9 +79,14 @@ impl BucketLayout {
         Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }
     }
 
-    /// Chooses a layout for these lists of records and those of the other nodes. This takes one reduction.
-    pub(crate) fn for_lists(team: &Team, lists: &[&[Word]]) -> Result<Self> {
-        Ok(Self::for_words(team, total(team, lists.iter().map(|list| list.len()).sum())?))
+    /// Keeps the buckets, and takes the kind of exchange from another layout.
+    pub(crate) fn with_exchange_of(self, other: Self) -> Self {
+        Self { is_light: other.is_light, ..self }
+    }
+
+    /// Chooses a layout for these records and those of the other nodes. This takes one reduction.
+    pub(crate) fn for_sources(team: &Team, sources: &[Source]) -> Result<Self> {
+        Ok(Self::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?))
     }
 
     /// Maps a uniformly distributed hash to a bucket. The mapping keeps order: a greater hash never gets a lesser id.
@@ -192,91 +203,80 @@ impl<'a> Outbox<'a> {
 /// The records that one node received in a shuffle.
 pub struct Inbox {
     pub(crate) layout: BucketLayout,
-    messages: Vec<Message>,
+    buckets: Arc<RecordBuckets>,
     /// The bytes that all nodes received. Only the light exchange reports this.
     team_bytes: Option<u64>,
 }
 
 impl Inbox {
-    /// Whether this node received nothing.
+    fn new(team: &Team, layout: BucketLayout) -> Self {
+        Self { layout, buckets: Arc::new(RecordBuckets::new(layout.buckets_per_node, team.pool())), team_bytes: None }
+    }
+
+    /// Whether no record is left on this node.
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty()
+        self.words() == 0
     }
 
-    /// The number of words that this node received, including the headers of runs.
+    /// The number of words that are left on this node.
     pub fn words(&self) -> usize {
-        self.messages.iter().map(|message| message.bytes.len() / size_of::<Word>()).sum()
+        self.buckets.words()
     }
 
-    /// The number of words that all nodes received. All nodes must call this, because it may take a reduction.
+    /// About the number of words that all nodes received. All nodes must call this before they take any bucket,
+    /// because it may take a reduction.
     pub fn team_words(&self, team: &Team) -> Result<u64> {
         self.team_bytes.map_or_else(|| total(team, self.words()), |bytes| Ok(bytes / size_of::<Word>() as u64))
     }
 
     /// Handles each of this node's buckets on the node's threads, and returns the results in the order of the buckets.
     /// No other node is involved.
-    pub fn map<T: Send>(&self, team: &Team, handle: impl Fn(Bucket) -> Result<T> + Sync) -> Result<Vec<T>> {
-        team.map(self.buckets(), handle)
+    pub fn map<T: Send>(self, team: &Team, handle: impl Fn(Bucket) -> Result<T> + Sync) -> Result<Vec<T>> {
+        team.map(self.indices(), |index| handle(self.take(index)?))
     }
 
-    /// This node's buckets in order, including the empty ones. They can be the items of a further [`all_to_all`].
-    pub fn buckets(&self) -> Vec<Bucket<'_>> {
-        let mut buckets: Vec<_> =
-            (0..self.layout.buckets_per_node).map(|index| Bucket { index, runs: Vec::new() }).collect();
-        for message in &self.messages {
-            let (mut words, _) = message.bytes.as_chunks();
-            while let Some(&header) = words.split_off_first() {
-                let header = u64::from_le_bytes(header);
-                let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
-                buckets[(header >> 32) as usize % self.layout.buckets_per_node].runs.push(run);
-            }
+    /// The positions of all of this node's buckets. They can be the items of a further [`all_to_all`].
+    pub fn indices(&self) -> Vec<usize> {
+        (0..self.buckets.count()).collect()
+    }
+
+    /// The positions of the buckets that hold any records.
+    pub fn non_empty(&self) -> Vec<usize> {
+        self.buckets.non_empty()
+    }
+
+    /// Empties a bucket, and gives its records in memory. Call this in the task that works on the bucket.
+    pub fn take(&self, index: usize) -> Result<Bucket> {
+        Ok(self.buckets.take(index)?)
+    }
+
+    /// The buckets themselves, from which one that may be too large for memory can be read a part at a time.
+    pub fn buckets(&self) -> &RecordBuckets {
+        &self.buckets
+    }
+}
+
+/// Appends each run of a message to its bucket.
+impl Sink for RecordBuckets {
+    fn accept(&self, _: usize, _: u64, message: &[u8]) -> io::Result<()> {
+        let (mut words, _) = message.as_chunks();
+        while let Some(&header) = words.split_off_first() {
+            let header = u64::from_le_bytes(header);
+            let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
+            self.append((header >> 32) as usize % self.count(), run)?;
         }
-        buckets
-    }
-}
-
-/// The records that were sent to one bucket.
-pub struct Bucket<'a> {
-    /// The position of this bucket among those of its node.
-    pub index: usize,
-    runs: Vec<&'a [Word]>,
-}
-
-impl Bucket<'_> {
-    /// Whether nothing was sent to this bucket.
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
-    }
-
-    /// Reads the records, in no particular order. They must all have been sent as an `R`.
-    #[inline]
-    pub fn records<'b, R: Record<'b>>(&'b self) -> impl Iterator<Item = R> {
-        self.runs.iter().flat_map(|run| R::read_all(run))
-    }
-
-    /// The number of words in the records.
-    pub fn words(&self) -> usize {
-        self.runs.iter().map(|run| run.len()).sum()
-    }
-
-    /// Appends a copy of all the records to `out`.
-    pub fn copy_to(&self, out: &mut Vec<Word>) {
-        out.reserve_exact(self.words());
-        self.runs.iter().for_each(|run| out.extend_from_slice(run));
+        Ok(())
     }
 }
 
 /// Runs a shuffle that involves only this node, and delivers all records to a single bucket.
-pub(crate) fn within_node<T>(produce: impl FnOnce(&mut Outbox) -> Result<T>) -> Result<(T, Inbox)> {
-    let messages = Mutex::new(Vec::new());
-    let send = |from, bytes: &[u8]| {
-        messages.lock().push(Message { from, tag: 0, bytes: bytes.to_vec() });
-        Ok(())
-    };
+pub(crate) fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>) -> Result<Inbox> {
+    let inbox = Inbox::new(team, BucketLayout::ONE_BUCKET);
+    let send = |_, message: &[u8]| Ok(inbox.buckets.accept(team.rank(), 0, message)?);
     let mut outbox = Outbox::new(BucketLayout::ONE_BUCKET, &send);
-    let result = produce(&mut outbox)?;
+    produce(&mut outbox)?;
     outbox.flush()?;
-    Ok((result, Inbox { layout: BucketLayout::ONE_BUCKET, messages: messages.into_inner(), team_bytes: None }))
+    Ok(inbox)
 }
 
 /// Calls `produce` for every item on this node's threads, and delivers the records that it sends.
@@ -305,9 +305,10 @@ pub fn all_to_all<I: Send, T: Send>(
 }
 
 fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
+    let inbox = Inbox::new(team, layout);
     if !layout.is_light {
-        let messages = team.exchange(|post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
-        return Ok(Inbox { layout, messages, team_bytes: None });
+        team.exchange_into(inbox.buckets.clone(), |post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
+        return Ok(inbox);
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
@@ -315,5 +316,6 @@ fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Resul
         Ok(())
     })?;
     let (messages, bytes) = team.exchange_light(posted.into_inner())?;
-    Ok(Inbox { layout, messages, team_bytes: Some(bytes) })
+    messages.iter().try_for_each(|message| inbox.buckets.accept(message.from, message.tag, &message.bytes))?;
+    Ok(Inbox { team_bytes: Some(bytes), ..inbox })
 }

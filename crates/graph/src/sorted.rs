@@ -4,17 +4,21 @@
 //! needed to divide it evenly. One shuffle sends each sequence to a bucket that covers a fixed range of hashes, and
 //! each bucket is then sorted on its own. The buckets are in order from the first node's first to the last node's last.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::sync::OnceLock;
+use std::io;
+use std::sync::{Arc, OnceLock};
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_pool::{Loaded, Spill, SpillCell};
 use thresh_rules::sort_key;
 
 use crate::contigs::Contig;
 use crate::ids::IdRanges;
 use crate::piece::Piece;
-use crate::shuffle::{self, Bucket, BucketLayout, Record, Word};
+use crate::shuffle::{self, Bucket, BucketLayout, Record, RecordList, Word};
+use crate::storage::Source;
 
 /// One node's contiguous range of the sorted sequences.
 #[derive(Clone)]
@@ -22,45 +26,70 @@ pub(crate) struct SortedSequences {
     pub k: usize,
     pub ids: IdRanges,
     /// The contents of each of this node's buckets.
-    pub chunks: Vec<Chunk>,
+    pub chunks: Vec<StoredChunk>,
 }
 
 impl SortedSequences {
-    /// Sorts the records in the lists of all nodes, each of which must be on its canonical strand already. Of equal
+    /// Sorts the records in the sources of all nodes, each of which must be on its canonical strand already. Of equal
     /// sequences, only the one with the greatest total count is kept.
-    pub fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<&[Word]>) -> Result<Self> {
-        let layout = BucketLayout::for_lists(team, &lists)?;
-        let (_, inbox) = shuffle::all_to_all(team, layout, lists, |list, outbox| {
-            Piece::read_all(list).try_for_each(|piece| {
-                let (digest, _) = sort_key::<W>(piece.sequence.kmer(0, k));
-                outbox.send_by_hash(spread_evenly(digest), &piece)
+    pub fn sort<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
+        let layout = BucketLayout::for_sources(team, &sources)?;
+        let (_, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
+            source.for_each_slice(|records| {
+                Piece::read_all(records).try_for_each(|piece| {
+                    let (digest, _) = sort_key::<W>(piece.sequence.kmer(0, k));
+                    outbox.send_by_hash(spread_evenly(digest), &piece)
+                })
             })
         })?;
-        let chunks = inbox.map(team, |bucket| Ok(Chunk::sorted::<W>(&bucket, k)))?;
-        drop(inbox);
+        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
         Self::number(team, k, layout, chunks)
     }
 
-    /// Sorts the sequences of saved chunks over the team, which need not be the team that saved them.
-    pub fn restore(team: &Team, k: usize, chunks: &[Vec<u8>]) -> Result<Self> {
-        let lists = chunks.iter().map(|bytes| bytes.as_chunks().0).collect();
-        with_width!(k, W => Self::sort::<W>(team, k, lists))
+    /// Sorts the sequences of saved chunks over the team, which need not be the team that saved them. This node reads
+    /// `count` chunks by calling `read`.
+    pub fn restore(
+        team: &Team,
+        k: usize,
+        count: usize,
+        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
+    ) -> Result<Self> {
+        let keep = |index| Ok(RecordList::new(read(index)?.as_chunks().0.to_vec(), team.pool())?);
+        let lists = team.map((0..count).collect(), keep)?;
+        with_width!(k, W => Self::sort::<W>(team, k, lists.iter().map(Source::List).collect()))
     }
 
     /// Numbers sequences that are already in order.
-    pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<Chunk>) -> Result<Self> {
+    pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<StoredChunk>) -> Result<Self> {
         let ids = IdRanges::new(team, layout, chunks.iter().map(|chunk| chunk.count as u64).collect())?;
         Ok(Self { k, ids, chunks })
     }
+}
 
-    /// The sequences in one of this node's buckets, in order and with their ids.
-    pub fn numbered(&self, bucket: usize) -> impl Iterator<Item = (u64, Piece<'_>)> {
-        self.ids.of_local_bucket(bucket).zip(self.chunks[bucket].pieces())
+/// A chunk that is kept in the node's pool of memory. Clones share it.
+#[derive(Clone)]
+pub struct StoredChunk {
+    cell: Arc<SpillCell<Chunk>>,
+    count: usize,
+}
+
+impl StoredChunk {
+    /// Gives the chunk, from disk if it has been spilled.
+    pub fn read(&self) -> io::Result<Loaded<'_, Chunk>> {
+        self.cell.read()
+    }
+
+    /// Gives the records, without copying them unless the chunk is shared.
+    pub(crate) fn into_records(self) -> io::Result<Vec<Word>> {
+        match Arc::try_unwrap(self.cell) {
+            Ok(cell) => Ok(cell.into_inner()?.records),
+            Err(shared) => Ok(shared.read()?.records.clone()),
+        }
     }
 }
 
 /// The consecutive sequences that one bucket holds. They take a few hundred kilobytes, and are one thread's task.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Chunk {
     records: Vec<Word>,
     count: usize,
@@ -80,7 +109,12 @@ impl Chunk {
         chunk
     }
 
-    fn sorted<const W: usize>(bucket: &Bucket, k: usize) -> Self {
+    /// Hands the chunk to the node's pool.
+    pub(crate) fn store(self, team: &Team) -> Result<StoredChunk> {
+        Ok(StoredChunk { count: self.count, cell: Arc::new(SpillCell::new(self, team.pool())?) })
+    }
+
+    fn sorted<const W: usize>(bucket: Bucket, k: usize) -> Self {
         let mut unsorted = Vec::new();
         bucket.copy_to(&mut unsorted);
         let piece_at = |offset: usize| Piece::read(&unsorted[offset..]);
@@ -130,9 +164,20 @@ impl Chunk {
         });
         Piece::read(&self.records[offsets[index] as usize..])
     }
+}
 
-    pub(crate) fn into_records(self) -> Vec<Word> {
-        self.records
+impl Spill for Chunk {
+    fn heap_bytes(&self) -> usize {
+        self.records.heap_bytes() + self.count * size_of::<u32>()
+    }
+
+    fn to_bytes(&self) -> Cow<'_, [u8]> {
+        self.records.to_bytes()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let records = Vec::from_bytes(bytes);
+        Self { count: Piece::read_all(&records).count(), records, offsets: OnceLock::new() }
     }
 }
 

@@ -7,7 +7,7 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader};
 
 use crate::contigs::Contigs;
-use crate::graph::UnitigGraph;
+use crate::graph::{UnitigBucket, UnitigGraph};
 use crate::ids::UnitigEnd;
 use crate::links::Links;
 use crate::sequence::Sequence;
@@ -30,17 +30,19 @@ impl<'a> FastaWriter<'a> {
     }
 
     /// The length of a piece in bytes. This is several times faster than writing the piece.
-    pub fn bytes(&self, piece: usize) -> u64 {
-        with_headers(self.contigs, piece).map(|(header, _)| header.fasta_bytes()).sum()
+    pub fn bytes(&self, piece: usize) -> Result<u64> {
+        let bucket = UnitigBucket::load(self.contigs, piece)?;
+        Ok(with_headers(&bucket, self.contigs.k).map(|(header, _)| header.fasta_bytes()).sum())
     }
 
     /// Appends a piece to `out`.
-    pub fn write(&self, piece: usize, out: &mut Vec<u8>) {
-        for (header, sequence) in with_headers(self.contigs, piece) {
+    pub fn write(&self, piece: usize, out: &mut Vec<u8>) -> Result<()> {
+        for (header, sequence) in with_headers(&UnitigBucket::load(self.contigs, piece)?, self.contigs.k) {
             header.write_fasta_header(out);
             sequence.write_letters(out);
             out.push(b'\n');
         }
+        Ok(())
     }
 }
 
@@ -63,12 +65,12 @@ impl<'a> GfaWriter<'a> {
     }
 
     /// Appends a piece to `out`.
-    pub fn write(&self, piece: usize, out: &mut Vec<u8>) {
+    pub fn write(&self, piece: usize, out: &mut Vec<u8>) -> Result<()> {
         if self.is_first_node && piece == 0 {
             out.extend_from_slice(GFA_HEADER);
         }
-        let mut letters = Vec::new();
-        for (header, sequence) in with_headers(self.unitigs, piece) {
+        let (links, mut letters) = (self.links.bucket(piece)?, Vec::new());
+        for (header, sequence) in with_headers(&UnitigBucket::load(self.unitigs, piece)?, self.unitigs.k) {
             letters.clear();
             sequence.write_letters(&mut letters);
             header.write_segment(out, &letters);
@@ -76,20 +78,16 @@ impl<'a> GfaWriter<'a> {
             for from in UnitigEnd::both(header.name).into_iter().rev() {
                 let link =
                     |to: &UnitigEnd| Link { from: (from.unitig(), !from.is_last()), to: (to.unitig(), to.is_last()) };
-                self.links
-                    .of(from)
-                    .iter()
-                    .map(link)
-                    .filter(Link::is_written)
-                    .for_each(|link| link.write(out, header.k));
+                links.of(from).iter().map(link).filter(Link::is_written).for_each(|link| link.write(out, header.k));
             }
         }
+        Ok(())
     }
 }
 
-fn with_headers(sorted: &SortedSequences, bucket: usize) -> impl Iterator<Item = (SequenceHeader, Sequence<'_>)> {
-    sorted.numbered(bucket).map(|(name, piece)| {
+fn with_headers<'a>(bucket: &'a UnitigBucket, k: usize) -> impl Iterator<Item = (SequenceHeader, Sequence<'a>)> {
+    bucket.pieces().map(move |(name, piece)| {
         let len = piece.sequence.len() as u64;
-        (SequenceHeader { name, len, total_count: piece.total_count, k: sorted.k }, piece.sequence)
+        (SequenceHeader { name, len, total_count: piece.total_count, k }, piece.sequence)
     })
 }

@@ -115,7 +115,7 @@ impl Buckets {
         Ok(())
     }
 
-    /// Gives a bucket an empty last chunk. It may be too small for `bytes` if the pool is full.
+    /// Makes room for so many bytes in a bucket, unless the pool is full and they are best written to disk at once.
     fn make_room(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
         let (least, greatest) = GROWING_CHUNK_BYTES;
         let usual = self.chunk_bytes.unwrap_or_else(|| (content.bytes / 2).next_power_of_two().clamp(least, greatest));
@@ -129,6 +129,9 @@ impl Buckets {
                 content.spilled.push(self.pool.spill(last.padded())?);
                 last.len = 0;
             }
+            return Ok(());
+        }
+        if 2 * bytes > self.write_buffer_bytes {
             return Ok(());
         }
         let reservation = self.pool.reserve(self.write_buffer_bytes)?;
@@ -178,7 +181,11 @@ impl Buckets {
     }
 
     /// Empties a bucket of any size. It visits one chunk of records at a time, with its padding, and then frees it.
-    pub fn drain(&self, bucket: usize, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    pub fn drain<E: From<io::Error>>(
+        &self,
+        bucket: usize,
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.recycled.lock().clear();
         // Chunks are taken one by one, so that the rest can still be evicted.
         let pop = || self.buckets[bucket].content.lock().chunks.pop();

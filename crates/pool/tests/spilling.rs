@@ -49,7 +49,7 @@ fn buckets_keep_every_record_while_threads_append_and_evict() {
             } else {
                 let visit = |padded: &[u8]| {
                     lengths(&padded[..padded.len() - padding], &mut found);
-                    Ok(())
+                    std::io::Result::Ok(())
                 };
                 buckets.drain(bucket, visit).unwrap();
             }

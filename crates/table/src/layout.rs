@@ -203,11 +203,6 @@ impl Layout {
     }
 }
 
-/// An estimate of the size of one shard's records.
-pub fn shard_bytes(k: usize, total_kmers: u64, nodes: usize) -> u64 {
-    wire_bytes(k, total_kmers) / Layout::new(k, total_kmers, nodes).shards() as u64
-}
-
 /// An estimate of the size of all records, if reads have 150 bases.
 pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
     let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);

@@ -52,7 +52,6 @@ mod tally;
 pub use bins::Bins;
 pub use count::{Counted, Counter};
 pub use cut::{Cutter, Origin, Routes};
-pub use layout::{shard_bytes, wire_bytes};
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};

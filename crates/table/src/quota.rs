@@ -17,7 +17,7 @@ const KEPT_BYTES_MAX: u64 = 64 << 20;
 
 /// The memory that a table or a list may use without asking. Nodes count it as part of their fixed overhead.
 fn own_bytes(pool: &Pool) -> usize {
-    pool.limit().clamp(16 << 10, OWN_BYTES_MAX) as usize
+    (pool.limit() / 3 * 2).clamp(16 << 10, OWN_BYTES_MAX) as usize
 }
 
 /// Whether these reservations are a part of the pool that other threads may miss.

@@ -66,7 +66,7 @@ pub fn prepare_children(config: &Config) {
 }
 
 fn is_short(config: &Config) -> bool {
-    config.memory < READING_SLACK * config.workload(0).floor()
+    config.memory < READING_SLACK * config.workload(0).minimum()
 }
 
 fn return_free_memory() {
@@ -79,11 +79,11 @@ fn disable_huge_pages() {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// Fails if `--memory` is below what a node needs whatever its input, and says what these reads would need.
+/// Fails if `--memory` is below the minimum for these reads. With that or more, the job never stops for lack of memory.
 pub fn check(config: &Config) -> Result<()> {
     let workload = config.workload(config.inputs.iter().map(|input| input.likely_bases()).sum());
     ensure!(
-        config.memory >= workload.floor(),
+        config.memory >= workload.minimum(),
         "each node needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, or lower \
          --threads",
         mebibytes(workload.minimum()),

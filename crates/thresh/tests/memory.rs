@@ -1,4 +1,4 @@
-//! `--memory` is a promise: kept, by the operating system's count, or refused with the figure that would do.
+//! `--memory` is a promise: it is kept, by the operating system's count, or refused at the start with a figure that will do.
 
 mod common;
 
@@ -42,15 +42,14 @@ fn too_little_is_refused_before_reading_and_what_is_asked_for_is_enough() {
 }
 
 #[test]
-fn a_graph_that_is_larger_than_guessed_stops_the_count_and_the_job_resumes_with_more() {
+fn a_graph_that_is_far_larger_than_the_memory_is_built_within_the_limit() {
     let bench = Bench::new();
     // With every error in the graph, it is many times the usual size.
     let reads = bench.simulate("--profile noisy --genome-size 2M").join(" ");
-    let job = format!("--unitigs -k 31 --min-count 1 {reads}");
-    let guess = needed(&bench.fail(&format!("assemble -o out {TEAM} --memory 8M {job}")));
-    let complaint = bench.fail(&format!("assemble -o out {TEAM} --memory {guess}M {job}"));
-    assert!(complaint.contains("graph") && !bench.path("out/contigs.fa").exists(), "{complaint}");
-    assert_fits(&bench, &job, needed(&complaint));
+    for options in ["--unitigs --gfa", "--min-contig-len 0"] {
+        let job = format!("{options} -k 31 --min-count 1 --force {reads}");
+        assert_fits(&bench, &job, needed(&bench.fail(&format!("assemble -o out {TEAM} --memory 8M {job}"))));
+    }
 }
 
 #[test]
@@ -59,9 +58,7 @@ fn rescue_that_finds_more_than_the_graph_had_is_held_to_the_limit_too() {
     // Few k-mers this long are seen three times, so most of the genome has to be rescued.
     let reads = bench.simulate("--profile noisy --genome-size 4M").join(" ");
     let job = format!("-k 127 --min-count 3 {reads}");
-    let refusal = |mebibytes| needed(&bench.fail(&format!("assemble -o out {TEAM} --memory {mebibytes}M {job}")));
-    let to_count = refusal(refusal(8));
-    assert_fits(&bench, &job, refusal(to_count));
+    assert_fits(&bench, &job, needed(&bench.fail(&format!("assemble -o out {TEAM} --memory 8M {job}"))));
 }
 
 /// A job that serves lookups stays up, so the fault needs no timing: the survivors count the lost shards beside their own.

@@ -11,7 +11,6 @@
 //! and repeats these steps only for the shards that nobody has.
 
 mod input;
-mod memory_plan;
 mod pace;
 mod placement;
 mod sample;
@@ -32,7 +31,6 @@ use thresh_rules::Rules;
 use thresh_table::{Counter, Plan, Shard, Tally};
 
 pub(crate) use self::input::Input;
-use self::memory_plan::MemoryPlan;
 use self::placement::{InboxInventory, Inventory, ShardSource};
 use self::scatter::Inbox;
 use self::seal::{Sealed, Sealer};
@@ -54,19 +52,18 @@ pub(crate) struct Table {
     replicas: BTreeMap<u32, SpillCell<Vec<u8>>>,
 }
 
-/// The result of counting, which is the same on every node apart from the memory plan.
-pub(crate) struct Counted<'a> {
+/// The result of counting, which is the same on every node.
+pub(crate) struct Counted {
     pub rules: Rules,
     pub tally: Tally,
     /// The rank that owns each shard.
     pub owners: Vec<usize>,
-    pub memory_plan: MemoryPlan<'a>,
 }
 
 impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
-    pub fn count<'a>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
+    pub fn count(&mut self, input: &Input, k: usize) -> Result<Counted> {
         // The table of the round before goes first, so that its memory is free when the scatter begins.
         let subject = (input.digest(), k);
         if self.subject != subject {
@@ -75,31 +72,30 @@ impl Table {
         with_width!(k, W => self.count_with::<W>(input, k))
     }
 
-    fn count_with<'a, const W: usize>(&mut self, input: &Input<'a>, k: usize) -> Result<Counted<'a>> {
+    fn count_with<const W: usize>(&mut self, input: &Input, k: usize) -> Result<Counted> {
         let (context, options) = (input.context, input.context.options);
         context.enter(k, Phase::SCATTER);
-        let (plan, owners, memory_plan) = self.fill::<W>(input, k)?;
+        let (plan, owners) = self.fill::<W>(input, k)?;
 
         context.enter(k, Phase::COUNT);
-        let sealer = Sealer::new(options, k, &memory_plan, input.is_served(), input.carried.is_some());
-        self.seal::<W>(context, &memory_plan, &plan, &sealer)?;
+        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served(), input.carried.is_some());
+        self.seal::<W>(context, &plan, &sealer)?;
         if context.tuning.replicate_shards && sealer.keeps_nothing() {
             self.send_replicas(context)?;
         }
-        let mut tally = self.add_up(context, &memory_plan)?;
+        let mut tally = self.add_up(context)?;
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
-            self.settle::<W>(context, &memory_plan, &sealer, &rules)?;
-            tally = self.add_up(context, &memory_plan)?;
+            self.settle::<W>(context, &sealer, &rules)?;
+            tally = self.add_up(context)?;
         }
-        memory_plan.reserve_graph()?;
-        Ok(Counted { rules, tally, owners, memory_plan })
+        Ok(Counted { rules, tally, owners })
     }
 
     /// The pieces of unitigs in this node's shards.
     pub fn fragments(&self) -> Vec<&Fragments> {
-        self.sealed.values().map(|sealed| &sealed.fragments.as_ref().expect("counting is over").0).collect()
+        self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
     }
 
     pub fn plan(&self) -> &Plan {
@@ -112,19 +108,16 @@ impl Table {
     }
 
     /// Places the shards and scatters the input. Afterwards the owner of each shard has either sealed it, or holds all
-    /// of its super-k-mers. Gives the plan, the rank of each owner, and the plan for this node's memory.
-    fn fill<'a, const W: usize>(
-        &mut self,
-        input: &Input<'a>,
-        k: usize,
-    ) -> Result<(Arc<Plan>, Vec<usize>, MemoryPlan<'a>)> {
+    /// of its super-k-mers. Gives the plan and the rank of each owner.
+    fn fill<const W: usize>(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<usize>)> {
         let context = input.context;
         let (plan, inventories) = self.take_inventory(input, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         let placement = placement::place(&inventories, &weights, &pace::shares(context, &plan, &inventories)?);
-        let own_shards = placement.iter().filter(|&&(owner, _)| owner == context.team.rank()).count();
-        let memory_plan = MemoryPlan::new(context, own_shards);
-        self.take_on(input, &memory_plan, &plan, &placement)?;
+        if context.node.memory < 2 * context.node.workload.liked() {
+            context.progress.note_memory_is_short();
+        }
+        self.take_on(input, &plan, &placement)?;
 
         let binned = || self.inboxes.iter().map(|(_, inbox)| inbox.bins.bytes()).sum::<u64>();
         let (binned_before, sent_before) = (binned(), context.team.gauges().sent());
@@ -133,7 +126,7 @@ impl Table {
         let sent = context.team.gauges().sent();
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
-        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect(), memory_plan))
+        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect()))
     }
 
     /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
@@ -175,26 +168,16 @@ impl Table {
     }
 
     /// Keeps the shards that are placed here, and opens an inbox for those among them that are new.
-    fn take_on(
-        &mut self,
-        input: &Input,
-        memory_plan: &MemoryPlan,
-        plan: &Plan,
-        placement: &[(usize, ShardSource)],
-    ) -> Result<()> {
+    fn take_on(&mut self, input: &Input, plan: &Plan, placement: &[(usize, ShardSource)]) -> Result<()> {
         let context = input.context;
         let own = |shard: u32| {
             Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, source)| source)
         };
         self.sealed.retain(|&shard, _| own(shard).is_some());
-        self.sealed
-            .values()
-            .flat_map(|sealed| &sealed.fragments)
-            .for_each(|(fragments, _)| memory_plan.note(fragments));
         for (shard, replica) in self.replicas.extract_if(.., |&shard, _| own(shard) == Some(ShardSource::Replica)) {
             let replica = replica.into_inner()?;
             let (tally, fragments) = postcard::take_from_bytes(&replica).expect("a member encoded it");
-            let fragments = Some(memory_plan.hold(Fragments::from_bytes(fragments))?);
+            let fragments = Some(Fragments::from_bytes(fragments, context.team.pool())?);
             self.sealed.insert(shard, Sealed { tally, fragments, is_settled: true, resident: None, replica_on: None });
         }
         for (index, (shards, _)) in self.inboxes.iter_mut().enumerate() {
@@ -211,14 +194,8 @@ impl Table {
         Ok(())
     }
 
-    /// Counts the shards of all inboxes, the heaviest first, or as many as there is memory for.
-    fn seal<const W: usize>(
-        &mut self,
-        context: &Context,
-        memory_plan: &MemoryPlan,
-        plan: &Plan,
-        sealer: &Sealer,
-    ) -> Result<()> {
+    /// Counts the shards of all inboxes, the heaviest first.
+    fn seal<const W: usize>(&mut self, context: &Context, plan: &Plan, sealer: &Sealer) -> Result<()> {
         let mut work: Vec<(u32, Arc<Inbox>)> = Vec::new();
         for (shards, inbox) in &self.inboxes {
             assert!(shards.is_empty() || inbox.is_complete(), "every batch has reached every inbox");
@@ -230,9 +207,6 @@ impl Table {
         let table = Mutex::new(&mut *self);
         let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
         context.team.for_each(work.len(), tools, |tools, index| {
-            if memory_plan.shortfall().is_some() {
-                return Ok(());
-            }
             let (shard, inbox) = &work[index];
             // Counting takes the shard out of its bins, even if it fails.
             table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
@@ -247,35 +221,20 @@ impl Table {
     }
 
     /// Finishes the shards that were sealed before the threshold was known.
-    fn settle<const W: usize>(
-        &mut self,
-        context: &Context,
-        memory_plan: &MemoryPlan,
-        sealer: &Sealer,
-        rules: &Rules,
-    ) -> Result<()> {
-        let mut work: Vec<_> = self.sealed.values_mut().filter(|sealed| !sealed.is_settled).collect();
-        work.iter_mut().for_each(|sealed| sealer.retract(sealed, rules));
-        let work: Vec<_> = work.into_iter().map(Mutex::new).collect();
-        let settle = |compactor: &mut _, index: usize| {
-            if memory_plan.shortfall().is_none() {
-                sealer.settle(compactor, &mut work[index].lock(), rules)?;
-            }
-            Ok(())
-        };
+    fn settle<const W: usize>(&mut self, context: &Context, sealer: &Sealer, rules: &Rules) -> Result<()> {
+        let work: Vec<_> = self.sealed.values_mut().filter(|sealed| !sealed.is_settled).map(Mutex::new).collect();
+        let settle = |compactor: &mut _, index: usize| Ok(sealer.settle(compactor, &mut work[index].lock(), rules)?);
         context.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
     }
 
-    /// Adds up the tallies of all shards in the team. Ends the job if some node has stopped for lack of memory.
-    fn add_up(&self, context: &Context, memory_plan: &MemoryPlan) -> Result<Tally> {
+    /// Adds up the tallies of all shards in the team.
+    fn add_up(&self, context: &Context) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
-        let (tally, shortfall) =
-            context.team.all_reduce((own, memory_plan.shortfall()), |(mut all, shortfall), (more, other)| {
-                all.merge(&more);
-                (all, shortfall.max(other))
-            })?;
-        shortfall.map_or(Ok(tally), |shortfall| Err(context.fail(shortfall.message())))
+        context.team.all_reduce(own, |mut all, more| {
+            all.merge(&more);
+            all
+        })
     }
 
     /// Gives a partner a copy of each sealed shard that has none, so that losing this node costs no rescan.
@@ -289,7 +248,7 @@ impl Table {
                 let node = context.node.ids[partner];
                 sealed.replica_on = Some(node);
                 let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
-                let fragments = sealed.fragments.as_ref().expect("the threshold was given").0.to_bytes();
+                let fragments = sealed.fragments.as_ref().expect("the threshold was given").to_bytes()?;
                 post.send(partner, shard.into(), &[tally, fragments].concat())
             };
             context.team.map(work, send).map(drop)

@@ -12,17 +12,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::{Solid, Spectrum};
 use thresh_graph::{Compactor, Fragments};
-use thresh_pool::Reservation;
+use thresh_pool::Pool;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
 use thresh_table::{Bins, Counter, Keep, Shard, Tally};
-
-use super::memory_plan::MemoryPlan;
 
 /// A counted shard.
 pub(super) struct Sealed {
     pub tally: Tally,
     /// Made as soon as the threshold is known or guessed.
-    pub fragments: Option<(Fragments, Reservation)>,
+    pub fragments: Option<Fragments>,
     /// Whether the fragments and the tally of solid k-mers are final. If not, they are for the least threshold.
     pub is_settled: bool,
     /// Kept only if there will be lookups, by clients or by later steps.
@@ -35,7 +33,7 @@ pub(super) struct Sealed {
 pub(super) struct Sealer<'a> {
     options: &'a Options,
     k: usize,
-    memory_plan: &'a MemoryPlan<'a>,
+    pool: &'a Arc<Pool>,
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
     is_later_round: bool,
@@ -44,19 +42,13 @@ pub(super) struct Sealer<'a> {
 }
 
 impl<'a> Sealer<'a> {
-    pub fn new(
-        options: &'a Options,
-        k: usize,
-        memory_plan: &'a MemoryPlan,
-        is_served: bool,
-        is_later_round: bool,
-    ) -> Self {
+    pub fn new(options: &'a Options, k: usize, pool: &'a Arc<Pool>, is_served: bool, is_later_round: bool) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
             (false, false) => Keep::Records,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, memory_plan, keep, is_later_round, seen: Mutex::default() }
+        Self { options, k, pool, keep, is_later_round, seen: Mutex::default() }
     }
 
     /// Whether a sealed shard is no more than its tally and its fragments.
@@ -77,20 +69,14 @@ impl<'a> Sealer<'a> {
             Some(false) => (Keep::RecordsAndSolids, false),
             None => (Keep::RecordsAndSolids, self.is_later_round),
         };
-        let mut fragments = compacts.then(Fragments::default);
-        let compact = |solids: &[Solid<W>]| {
-            fragments.iter_mut().for_each(|out| compactor.compact(solids, out));
-            Ok(())
-        };
+        let mut fragments = compacts.then(|| Fragments::new(self.pool));
+        let compact = |solids: &[Solid<W>]| fragments.iter_mut().try_for_each(|out| compactor.compact(solids, out));
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
         let counted = counter.count(bins, shard, min_count, keep, compact)?;
-        let fragments = if is_settled {
-            fragments.map(|fragments| self.memory_plan.hold(fragments)).transpose()?
-        } else {
+        let fragments = fragments.map(Fragments::finish).transpose()?;
+        if !is_settled {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
-            // A wrong guess can make far more fragments than there will be, which must not end the job.
-            fragments.and_then(|fragments| self.memory_plan.hold_if_fits(fragments)).transpose()?
-        };
+        }
         Ok(Sealed {
             tally: counted.tally,
             fragments,
@@ -100,14 +86,7 @@ impl<'a> Sealer<'a> {
         })
     }
 
-    /// Drops the fragments of a wrong guess. Their room is needed before any shard is settled.
-    pub fn retract(&self, sealed: &mut Sealed, rules: &Rules) {
-        if let Some((fragments, _)) = sealed.fragments.take_if(|_| rules.min_count != LEAST_MIN_COUNT) {
-            self.memory_plan.forget(&fragments);
-        }
-    }
-
-    /// Compacts a shard that has no fragments, and drops what was kept only for that.
+    /// Compacts a shard unless that was done on the right guess, and drops what was kept only for that.
     pub fn settle<const W: usize>(
         &self,
         compactor: &mut Compactor<W>,
@@ -115,14 +94,11 @@ impl<'a> Sealer<'a> {
         rules: &Rules,
     ) -> io::Result<()> {
         let shard = sealed.resident.as_mut().expect("it was kept for this");
-        if sealed.fragments.is_none() {
-            let mut fragments = Fragments::default();
-            let solid = shard.solids::<W>(rules.min_count, |solids| {
-                compactor.compact(solids, &mut fragments);
-                Ok(())
-            })?;
+        if sealed.fragments.is_none() || rules.min_count != LEAST_MIN_COUNT {
+            let mut fragments = Fragments::new(self.pool);
+            let solid = shard.solids::<W>(rules.min_count, |solids| compactor.compact(solids, &mut fragments))?;
             (sealed.tally.solid, sealed.tally.solid_checksum) = solid;
-            sealed.fragments = Some(self.memory_plan.hold(fragments)?);
+            sealed.fragments = Some(fragments.finish()?);
         }
         sealed.is_settled = true;
         match self.keep {

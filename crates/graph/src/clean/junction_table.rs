@@ -1,7 +1,10 @@
 //! Keeps track of which unitig ends meet at each junction while a graph is cleaned, and tells the unitigs what it finds.
 
+use std::borrow::Cow;
+
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
+use thresh_pool::Spill;
 use thresh_rules::{EndKind, Rules};
 
 use crate::end_record::EndRecord;
@@ -36,22 +39,35 @@ pub(super) struct ReplyRecord {
 const REPLIES: [Reply; 4] =
     [Reply::Kind(EndKind::DeadEnd), Reply::Kind(EndKind::WeakBranch), Reply::Kind(EndKind::Supported), Reply::Glue];
 
+impl Reply {
+    /// Encodes the reply in two bits.
+    #[inline]
+    pub fn code(self) -> u64 {
+        REPLIES.iter().position(|&reply| reply == self).expect("every reply is listed") as u64
+    }
+
+    /// Decodes the lowest two bits of a word.
+    #[inline]
+    pub fn from_code(word: u64) -> Self {
+        REPLIES[word as usize & 3]
+    }
+}
+
 impl Record<'_> for ReplyRecord {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let code = REPLIES.iter().position(|&reply| reply == self.reply).expect("every reply is listed");
-        (self.end << 2 | code as u64).write(out);
+        (self.end << 2 | self.reply.code()).write(out);
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
         let word = u64::take(words);
-        Self { end: word >> 2, reply: REPLIES[word as usize & 3] }
+        Self { end: word >> 2, reply: Reply::from_code(word) }
     }
 }
 
 /// The unitig ends at the junctions that one bucket owns.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct JunctionTable<const W: usize> {
     /// The ends, sorted by junction.
     ends: Vec<EndRecord<W>>,
@@ -69,7 +85,7 @@ impl<const W: usize> JunctionTable<W> {
         rules: &Rules,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let mut updated = Vec::with_capacity(self.ends.len().max(changes.len()));
+        let mut updated = Vec::with_capacity(self.ends.len() + changes.iter().filter(|end| !end.is_removed).count());
         let mut old = &self.ends[..];
         for changes in changes.chunk_by(EndRecord::is_at_same_junction) {
             let junction = changes[0].side.junction;
@@ -89,6 +105,7 @@ impl<const W: usize> JunctionTable<W> {
             }
         }
         updated.extend_from_slice(old);
+        updated.shrink_to_fit();
         self.ends = updated;
         Ok(())
     }
@@ -100,6 +117,23 @@ impl<const W: usize> JunctionTable<W> {
             .map(|ends| ends[0].side)
             .map(|side| if side.enters { side.junction } else { side.junction.reverse_complement(k - 1) })
             .collect()
+    }
+}
+
+impl<const W: usize> Spill for JunctionTable<W> {
+    fn heap_bytes(&self) -> usize {
+        self.ends.capacity() * size_of::<EndRecord<W>>()
+    }
+
+    fn to_bytes(&self) -> Cow<'_, [u8]> {
+        let mut words = Vec::with_capacity(self.ends.len() * EndRecord::<W>::WORDS);
+        self.ends.iter().for_each(|end| end.write(&mut words));
+        words.into_flattened().into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let records = bytes.as_chunks().0.chunks_exact(EndRecord::<W>::WORDS);
+        Self { ends: records.map(|mut words| EndRecord::take(&mut words)).collect() }
     }
 }
 

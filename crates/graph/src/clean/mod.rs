@@ -20,16 +20,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
+use thresh_pool::SpillCell;
 use thresh_rules::{CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
 pub use self::rescue::KmerTable;
-use self::unitig_store::UnitigStore;
+use self::unitig_store::{StoreCell, UnitigStore};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::glue::{Gluing, OverlapLength};
 use crate::graph::UnitigGraph;
-use crate::shuffle::{self, BucketLayout, Word};
+use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets};
 use crate::sorted::SortedSequences;
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
@@ -73,10 +74,10 @@ struct EditableGraph<'a, const W: usize> {
     team: &'a Team,
     rules: &'a Rules,
     /// One store for each of this node's buckets in `store_layout`.
-    stores: Vec<UnitigStore>,
+    stores: Vec<StoreCell>,
     store_layout: BucketLayout,
     /// One table for each of this node's buckets in `junction_layout`.
-    junctions: Vec<JunctionTable<W>>,
+    junctions: Vec<SpillCell<JunctionTable<W>>>,
     junction_layout: BucketLayout,
 }
 
@@ -85,10 +86,12 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let SortedSequences { k, ids, chunks } = Arc::unwrap_or_clone(graph.unitigs);
         assert_eq!(k, rules.k, "the rules are those of this graph's round");
         let stores = team.map(chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
-            Ok(UnitigStore::new(ids.local_bucket_id(bucket), chunk.into_records()))
+            StoreCell::new(UnitigStore::new(ids.local_bucket_id(bucket), chunk.into_records()?), team.pool())
         })?;
         let junction_layout = BucketLayout::for_words(team, 2 * ids.total() * EndRecord::<W>::WORDS as u64);
-        let junctions = vec![JunctionTable::default(); junction_layout.buckets_per_node];
+        let junctions = (0..junction_layout.buckets_per_node)
+            .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
+            .collect::<Result<_, _>>()?;
         Ok(Self { team, rules, stores, store_layout: ids.bucket_layout(), junctions, junction_layout })
     }
 
@@ -96,10 +99,12 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     fn bridge_gaps(&mut self, table: &impl KmerTable<W>) -> Result<KmerChecksum> {
         let (team, k) = (self.team, self.rules.k);
         self.update_junctions(Purpose::ClassifyEnds)?;
-        let starts = team.map(self.junctions.iter().collect(), |junctions| Ok(junctions.dead_ends(k)))?;
+        let dead_ends = |bucket: usize| Ok(self.junctions[bucket].read()?.dead_ends(k));
+        let starts = rescue::Starts { layout: self.junction_layout, dead_ends };
         let found = rescue::bridges(team, self.rules, table, starts, self.store_layout)?;
-        let added = team.map(self.stores.iter_mut().zip(found.buckets()).collect(), |(store, bucket)| {
-            Ok(store.add_distinct::<W>(&bucket, k))
+        let added = team.map(with_records(&mut self.stores, &found), |(bucket, store)| {
+            let bucket = found.take(bucket)?;
+            store.update(|store| store.add_distinct::<W>(&bucket, k))
         })?;
         Ok(added.into_iter().sum())
     }
@@ -108,51 +113,68 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     fn remove_artifacts(&mut self) -> Result<KmerChecksum> {
         self.update_junctions(Purpose::ClassifyEnds)?;
         let stores = self.stores.iter_mut().collect();
-        Ok(self.team.map(stores, |store| Ok(store.remove_artifacts::<W>(self.rules)))?.into_iter().sum())
+        let removed = self.team.map(stores, |store| store.update(|store| store.remove_artifacts::<W>(self.rules)))?;
+        Ok(removed.into_iter().sum())
     }
 
     /// Glues unitigs together at each junction where the latest changes have left just one on either side.
     fn compact(&mut self) -> Result<()> {
         let to_glue = self.update_junctions(Purpose::Compact)?;
-        let lists = to_glue.iter().map(Vec::as_slice).collect();
-        let gluing = Gluing::begin::<W>(self.team, OverlapLength::junctions(self.rules.k), lists)?;
-        drop(to_glue);
+        let gluing =
+            Gluing::begin::<W>(self.team, OverlapLength::junctions(self.rules.k), to_glue.sources().collect())?;
         let (glued, _) = gluing.finish::<W>(self.team)?;
         let stores = self.stores.len();
-        self.team.map(self.stores.iter_mut().enumerate().collect(), |(index, store)| {
-            glued.iter().skip(index).step_by(stores).for_each(|records| store.add(records));
-            Ok(())
+        self.team.map(self.stores.iter_mut().enumerate().take(glued.count()).collect(), |(index, store)| {
+            let mut records = Vec::new();
+            for bucket in (index..glued.count()).step_by(stores) {
+                glued.take(bucket)?.copy_to(&mut records);
+            }
+            store.update(|store| store.add(&records))
         })?;
         Ok(())
     }
 
     /// Tells the junction tables which unitigs have been added or removed, and passes their replies to the stores.
     /// Returns the records of the unitigs that have been taken out of the stores to be glued.
-    fn update_junctions(&mut self, purpose: Purpose) -> Result<Vec<Vec<Word>>> {
+    fn update_junctions(&mut self, purpose: Purpose) -> Result<RecordBuckets> {
         let (team, rules) = (self.team, self.rules);
-        let changed: usize = self.stores.iter().map(UnitigStore::unannounced).sum();
+        let changed: usize = self.stores.iter().map(|store| store.unannounced).sum();
         let words = shuffle::total(team, 2 * EndRecord::<W>::WORDS * changed)?;
 
-        let (layout, stores) = (self.junction_layout.with_volume(team, words), self.stores.iter_mut().collect());
-        let (_, ends) =
-            shuffle::all_to_all(team, layout, stores, |store, outbox| store.announce::<W>(rules.k, outbox))?;
+        let layout = self.junction_layout.with_volume(team, words);
+        let stores = self.stores.iter_mut().filter(|store| store.unannounced > 0).collect();
+        let (_, ends) = shuffle::all_to_all(team, layout, stores, |store, outbox| {
+            store.update(|store| store.announce::<W>(rules.k, outbox))?
+        })?;
 
         // A reply is much shorter than the record of an end, so the replies seldom take more words than the records.
-        let layout = self.store_layout.with_volume(team, words);
-        let tables = self.junctions.iter_mut().zip(ends.buckets()).filter(|(_, bucket)| !bucket.is_empty()).collect();
-        let (_, replies) = shuffle::all_to_all(team, layout, tables, |(table, bucket), outbox| {
-            table.update(&EndRecord::sorted(&bucket), purpose, rules, outbox)
+        let (layout, tables) = (self.store_layout.with_volume(team, words), with_records(&mut self.junctions, &ends));
+        let (_, replies) = shuffle::all_to_all(team, layout, tables, |(bucket, table), outbox| {
+            let changes = EndRecord::sorted(&ends.take(bucket)?);
+            table.update(|table| table.update(&changes, purpose, rules, outbox))?
         })?;
-        drop(ends);
 
-        let stores = self.stores.iter_mut().zip(replies.buckets()).collect();
-        team.map(stores, |(store, bucket)| Ok(store.receive_replies(&bucket)))
+        let to_glue = RecordBuckets::new(self.stores.len(), team.pool());
+        team.map(with_records(&mut self.stores, &replies), |(index, store)| {
+            let bucket = replies.take(index)?;
+            Ok(to_glue.append(index, &store.update(|store| store.receive_replies(&bucket))?)?)
+        })?;
+        Ok(to_glue)
     }
 
     /// Sorts and numbers the unitigs that are left.
     fn finish(self) -> Result<UnitigGraph> {
         drop(self.junctions);
-        let lists = self.team.map(self.stores, |store| Ok(store.into_records()))?;
-        UnitigGraph::new::<W>(self.team, self.rules.k, lists.iter().map(Vec::as_slice).collect())
+        let left = RecordBuckets::new(self.stores.len(), self.team.pool());
+        self.team.map(self.stores.into_iter().enumerate().collect(), |(index, store)| {
+            Ok(left.append(index, &store.into_inner()?.into_records())?)
+        })?;
+        UnitigGraph::new::<W>(self.team, self.rules.k, left.sources().collect())
     }
+}
+
+/// Those of a node's stores or tables for which the inbox has records, each with its position. The others are not
+/// touched, so they stay on disk if they have been spilled.
+fn with_records<'a, T>(by_bucket: &'a mut [T], inbox: &Inbox) -> Vec<(usize, &'a mut T)> {
+    by_bucket.iter_mut().enumerate().filter(|&(bucket, _)| inbox.buckets().words_in(bucket) > 0).collect()
 }

@@ -16,7 +16,7 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::{JunctionCounts, RescueStep, Rules, sort_key};
 
 use crate::piece::{self, Piece};
-use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, Word};
+use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// What the search for bridges needs from the distributed k-mer table of a round.
 pub trait KmerTable<const W: usize>: Sync {
@@ -29,47 +29,51 @@ pub trait KmerTable<const W: usize>: Sync {
     /// Opens one of this node's partitions, and calls `visit` with a function that returns the counts of the k-mers at
     /// any junction of that partition.
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
-
-    /// Reserves memory for the k-mers of the bridges, or fails if there is not enough. It is called on every node once
-    /// the walks are over, with the bytes of fragments that each node is about to receive. Where coverage is patchy,
-    /// these can be larger than the graph that they are added to.
-    fn reserve_memory(&self, fragment_bytes: u64) -> Result<()>;
 }
 
-/// Walks from each junction in `starts`. Returns the k-mers of the bridges that the walks find, each as a piece of its
+/// The dead ends that one node holds.
+pub(super) struct Starts<F> {
+    /// Gives the dead ends in one bucket.
+    pub dead_ends: F,
+    /// The layout of a shuffle of all ends of the graph. The walks from the dead ones are about as many words at most.
+    pub layout: BucketLayout,
+}
+
+/// Walks from each dead end. Returns the k-mers of the bridges that the walks find, each as a piece of its
 /// own in canonical form, in the buckets of `layout`. A k-mer that several walks found is in its bucket several times.
 pub(super) fn bridges<const W: usize>(
     team: &Team,
     rules: &Rules,
     table: &impl KmerTable<W>,
-    starts: Vec<Vec<Kmer<W>>>,
+    starts: Starts<impl Fn(usize) -> Result<Vec<Kmer<W>>> + Sync>,
     layout: BucketLayout,
 ) -> Result<Inbox> {
     let walker = Walker { rules, table, layout };
-    let words = shuffle::total(team, starts.iter().map(Vec::len).sum::<usize>() * Walk::<W>::LEAST_WORDS)?;
-    let (_, mut arrived) = shuffle::all_to_all(team, layout.with_volume(team, words), starts, |starts, outbox| {
-        starts.into_iter().try_for_each(|start| {
-            walker.send(&Walk { partition: table.partition_of(start), start, junction: start, steps: &[] }, outbox)
-        })
-    })?;
-
-    let mut found = Vec::new();
-    while let words @ 1.. = arrived.team_words(team)? {
-        let buckets = arrived.buckets().into_iter().filter(|bucket| !bucket.is_empty()).collect();
-        let (lists, next) = shuffle::all_to_all(team, layout.with_volume(team, words), buckets, |bucket, outbox| {
-            walker.hop(&bucket, outbox)
+    let first_layout = layout.with_exchange_of(starts.layout);
+    let (_, mut arrived) =
+        shuffle::all_to_all(team, first_layout, (0..starts.layout.buckets_per_node).collect(), |bucket, outbox| {
+            (starts.dead_ends)(bucket)?.into_iter().try_for_each(|start| {
+                walker.send(&Walk { partition: table.partition_of(start), start, junction: start, steps: &[] }, outbox)
+            })
         })?;
-        found.extend(lists);
+
+    let (found, mut steps) = (RecordBuckets::new(layout.buckets_per_node, team.pool()), 0);
+    while let words @ 1.. = arrived.team_words(team)? {
+        let hop = |index, outbox: &mut Outbox| {
+            let bridges = walker.hop(&arrived.take(index)?, outbox)?;
+            found.append(index, &bridges)?;
+            Ok(Walk::<W>::read_all(&bridges).map(|walk| walk.steps.len()).sum::<usize>())
+        };
+        let (new_steps, next) = shuffle::all_to_all(team, layout.with_volume(team, words), arrived.non_empty(), hop)?;
+        steps += new_steps.into_iter().sum::<usize>();
         arrived = next;
     }
 
-    let steps: usize = found.iter().flat_map(|list| Walk::<W>::read_all(list)).map(|walk| walk.steps.len()).sum();
     let words = shuffle::total(team, steps * (1 + W))?;
-    table.reserve_memory(words * size_of::<Word>() as u64 / team.size() as u64)?;
-    let (_, kmers) = shuffle::all_to_all(team, layout.with_volume(team, words), found, |list, outbox| {
+    let (_, kmers) = shuffle::all_to_all(team, layout.with_volume(team, words), found.non_empty(), |index, outbox| {
         let hash = |piece: &Piece| mix(piece.inward::<W>(0, rules.k).digest());
         let mut kmers = Vec::new();
-        Walk::<W>::read_all(&list).try_for_each(|bridge| {
+        found.take(index)?.records::<Walk<W>>().try_for_each(|bridge| {
             kmers.clear();
             write_kmers(bridge.start, bridge.steps, rules.k, &mut kmers);
             Piece::read_all(&kmers).try_for_each(|piece| outbox.send_by_hash(hash(&piece), &piece))
@@ -89,11 +93,6 @@ struct Walk<'a, const W: usize> {
     junction: Kmer<W>,
     /// One word for each k-mer that the walk has taken: four times the k-mer's count, plus its last base.
     steps: &'a [Word],
-}
-
-impl<const W: usize> Walk<'_, W> {
-    /// The length of the record of a walk that has taken no step.
-    const LEAST_WORDS: usize = 2 + 2 * W;
 }
 
 impl<'a, const W: usize> Record<'a> for Walk<'a, W> {

@@ -1,6 +1,10 @@
 //! Holds the unitigs of one bucket while a graph is cleaned, with what the junction tables last said about their ends.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
 use thresh_exchange::Result;
+use thresh_pool::{Pool, Spill, SpillCell};
 use thresh_rules::{EndKind, Rules};
 
 use super::junction_table::{Reply, ReplyRecord};
@@ -8,6 +12,35 @@ use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::piece::{self, Piece};
 use crate::shuffle::{Bucket, BucketId, Outbox, Record, Word};
+
+/// A [`UnitigStore`] that is kept in the node's pool of memory.
+pub(super) struct StoreCell {
+    cell: SpillCell<UnitigStore>,
+    /// The number of unitigs that have been added or removed since the last announcement. It is kept here so that
+    /// asking for it never reads the disk.
+    pub unannounced: usize,
+}
+
+impl StoreCell {
+    pub fn new(store: UnitigStore, pool: &Arc<Pool>) -> Result<Self> {
+        Ok(Self { unannounced: store.unannounced(), cell: SpillCell::new(store, pool)? })
+    }
+
+    pub fn update<T>(&mut self, change: impl FnOnce(&mut UnitigStore) -> T) -> Result<T> {
+        Ok(self.cell.update(|store| {
+            let result = change(store);
+            // The pool would count unused capacity, which can be as large as the records.
+            store.records.shrink_to_fit();
+            store.entries.shrink_to_fit();
+            self.unannounced = store.unannounced();
+            result
+        })?)
+    }
+
+    pub fn into_inner(self) -> Result<UnitigStore> {
+        Ok(self.cell.into_inner()?)
+    }
+}
 
 /// The unitigs of one bucket. Junction tables refer to a unitig by its position here, so positions never change, and a
 /// unitig that is removed is only marked as absent.
@@ -53,7 +86,7 @@ impl UnitigStore {
     }
 
     /// The number of unitigs that have been added or removed since the last announcement.
-    pub fn unannounced(&self) -> usize {
+    fn unannounced(&self) -> usize {
         self.removed.len() + self.entries.len() - self.announced
     }
 
@@ -120,6 +153,42 @@ impl UnitigStore {
             let start = u32::try_from(offset).expect("a bucket is far smaller than 32 GiB");
             self.entries.push(Entry { offset: start, replies: [Reply::Kind(EndKind::Supported); 2], is_present: true });
             offset += piece.record.len();
+        }
+    }
+}
+
+/// On disk, an entry takes one word: its offset, and then five bits for its presence and its two replies.
+impl Spill for UnitigStore {
+    fn heap_bytes(&self) -> usize {
+        self.records.heap_bytes() + self.removed.heap_bytes() + self.entries.capacity() * size_of::<Entry>()
+    }
+
+    fn to_bytes(&self) -> Cow<'_, [u8]> {
+        let pack = |&Entry { offset, replies, is_present }: &Entry| {
+            u64::from(offset) << 5 | u64::from(is_present) << 4 | replies[1].code() << 2 | replies[0].code()
+        };
+        let entries: Vec<Word> = self.entries.iter().map(|entry| pack(entry).to_le_bytes()).collect();
+        let removed: Vec<Word> = self.removed.iter().map(|&index| (index as u64).to_le_bytes()).collect();
+        let mut words = Vec::with_capacity(5 + entries.len() + removed.len() + self.records.len());
+        ([self.bucket_id.into(), self.announced as u64], &entries[..], &removed[..], &self.records[..])
+            .write(&mut words);
+        words.into_flattened().into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let ([bucket_id, announced], entries, removed, records): ([u64; 2], &[Word], &[Word], &[Word]) =
+            Record::take(&mut bytes.as_chunks().0);
+        let unpack = |word: u64| Entry {
+            offset: (word >> 5) as u32,
+            replies: [word, word >> 2].map(Reply::from_code),
+            is_present: word & 16 != 0,
+        };
+        Self {
+            bucket_id: bucket_id as BucketId,
+            records: records.to_vec(),
+            entries: u64::read_all(entries).map(unpack).collect(),
+            announced: announced as usize,
+            removed: u64::read_all(removed).map(|index| index as usize).collect(),
         }
     }
 }

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use thresh_dna::{Kmer, Spectrum, base_of, with_width};
 use thresh_exchange::Team;
 use thresh_graph::shuffle::all_to_all;
-use thresh_graph::{Chunk, ContigList, Contigs, Sequence, SequenceBuf, UnitigEnd, UnitigGraph};
+use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, UnitigEnd, UnitigGraph};
 use thresh_reference::{Contig, End, Reads};
 use thresh_rules::Rules;
 
@@ -29,33 +29,44 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
     let saved = toy::with_cleaned_graph(&table, &rules, layout, |team, graph| {
         let (links, flags) = (graph.links(team).unwrap(), graph.flags(team, &rules).unwrap());
         assert_same_unitigs(team, &graph, &expected);
+        let links: Vec<_> = graph.buckets().into_iter().map(|bucket| links.bucket(bucket).unwrap()).collect();
         for (id, flags) in graph.ids().local().zip(&flags) {
             let wanted = expected_flags[id as usize];
             assert_eq!((flags.is_short, flags.is_likely_error), (wanted.is_short, wanted.is_likely_error));
+            let links = &links[local_bucket(&graph, id)];
             for (end, expected_end) in UnitigEnd::both(id).into_iter().zip(End::both(id as usize)) {
                 let wanted: Vec<_> = expected_links.of(expected_end).iter().map(|to| to.index() as u64).collect();
                 assert_eq!(links.of(end).iter().map(|to| to.number()).collect::<Vec<_>>(), wanted);
             }
         }
         assert_linked_ends_overlap(team, &graph);
-        graph.chunks().iter().map(Chunk::to_bytes).collect::<Vec<_>>()
+        graph.chunks().iter().map(|chunk| chunk.read().unwrap().to_bytes()).collect::<Vec<_>>()
     });
 
     // A team of another size gives the same ids to a graph that it restores.
     let saved = saved.concat();
     Team::run_in_memory(layout.nodes + 1, 1, |team| {
         let own: Vec<_> = saved.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
-        assert_same_unitigs(team, &UnitigGraph::restore(team, k, &own).unwrap(), &expected);
+        assert_same_unitigs(
+            team,
+            &UnitigGraph::restore(team, k, own.len(), |index| Ok(own[index].clone())).unwrap(),
+            &expected,
+        );
     });
     expected_flags.iter().filter(|flags| flags.is_likely_error).count()
 }
 
+fn local_bucket(graph: &UnitigGraph, id: u64) -> usize {
+    graph.ids().bucket_of(id) as usize % graph.ids().local_buckets()
+}
+
 fn assert_same_unitigs(team: &Team, graph: &UnitigGraph, expected: &thresh_reference::UnitigGraph) {
     assert_eq!(graph.ids().total(), expected.unitigs.len() as u64);
-    let in_buckets = graph.buckets().into_iter().flat_map(|bucket| graph.unitigs_in(bucket));
+    let buckets: Vec<_> = graph.buckets().into_iter().map(|bucket| graph.bucket(bucket).unwrap()).collect();
+    let in_buckets = buckets.iter().flat_map(|bucket| bucket.iter());
     assert!(in_buckets.map(|unitig| unitig.id).eq(graph.ids().local()));
     for (index, id) in graph.ids().local().enumerate() {
-        let (unitig, wanted) = (graph.unitig(id), &expected.unitigs[id as usize]);
+        let (unitig, wanted) = (buckets[local_bucket(graph, id)].get(id), &expected.unitigs[id as usize]);
         assert_eq!((&unitig.sequence.bases().collect(), unitig.total_count), (&wanted.bases, wanted.total_count));
         assert_eq!((graph.ids().locate(id), graph.ids().local_index(id)), ((team.rank(), index), index));
     }
@@ -65,8 +76,8 @@ fn assert_same_unitigs(team: &Team, graph: &UnitigGraph, expected: &thresh_refer
 fn assert_linked_ends_overlap(team: &Team, graph: &UnitigGraph) {
     let (ids, links, overlap) = (graph.ids(), graph.links(team).unwrap(), graph.k() - 1);
     let (sent, inbox) = all_to_all(team, ids.layout(team, 10 * ids.total()), graph.buckets(), |bucket, outbox| {
-        let mut sent = 0;
-        for unitig in graph.unitigs_in(bucket) {
+        let (links, mut sent) = (links.bucket(bucket)?, 0);
+        for unitig in graph.bucket(bucket)?.iter() {
             for (from, &to) in
                 UnitigEnd::both(unitig.id).into_iter().flat_map(|from| links.of(from).iter().map(move |to| (from, to)))
             {
@@ -78,10 +89,10 @@ fn assert_linked_ends_overlap(team: &Team, graph: &UnitigGraph) {
     })
     .unwrap();
     let received = inbox.map(team, |bucket| {
-        let mut received = 0;
+        let (unitigs, links, mut received) = (graph.bucket(bucket.index)?, links.bucket(bucket.index)?, 0);
         for (from, to, before) in bucket.records::<(UnitigEnd, UnitigEnd, Sequence)>() {
             assert!(ids.of_local_bucket(bucket.index).contains(&to.unitig()) && links.of(to).contains(&from));
-            let after = graph.unitig(to.unitig()).towards(to.opposite());
+            let after = unitigs.get(to.unitig()).towards(to.opposite());
             assert!(before.bases().skip(before.len() - overlap).eq(after.bases().take(overlap)));
             received += 1;
         }
@@ -148,7 +159,7 @@ fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
                 for contig in contigs.iter().skip(team.rank()).step_by(nodes) {
                     list.push(SequenceBuf::from_iter(contig.bases.iter().copied()).sequence(), contig.total_count);
                 }
-                toy::fasta(&Contigs::sort(team, k, &[list]).unwrap())
+                toy::fasta(&Contigs::sort(team, k, &[list.store(team).unwrap()]).unwrap())
             });
             assert_eq!(str::from_utf8(&texts.concat()), str::from_utf8(&thresh_reference::fasta(&expected, k)));
         }

@@ -10,6 +10,7 @@ use thresh_graph::{
     Changes, Compactor, Contigs, FastaWriter, Fragments, GfaWriter, KmerChecksum, KmerTable, UnitigGraph, clean, join,
     link,
 };
+use thresh_pool::Pool;
 use thresh_rules::{JunctionCounts, Rules};
 
 /// How the work is spread.
@@ -71,10 +72,6 @@ impl<const W: usize> KmerTable<W> for NodeTable<'_, W> {
             });
             JunctionCounts { counts: known.map(|known| known.0), carried: known.map(|known| known.1) }
         });
-        Ok(())
-    }
-
-    fn reserve_memory(&self, _: u64) -> thresh_exchange::Result<()> {
         Ok(())
     }
 }
@@ -139,15 +136,20 @@ fn with_graph<const W: usize, T: Send>(
     layout: Layout,
     next: impl Fn(&Team, UnitigGraph, u32) -> T + Sync,
 ) -> Vec<T> {
-    let mut shards = vec![Fragments::default(); 3 * layout.nodes];
+    let pool = Pool::unlimited();
+    let mut shards: Vec<_> = (0..3 * layout.nodes).map(|_| Fragments::new(&pool)).collect();
     let mut compactor = Compactor::<W>::new(k);
     for (index, solids) in layout.partition(kmers, k).iter().enumerate() {
-        compactor.compact(solids, &mut shards[index % (3 * layout.nodes)]);
+        compactor.compact(solids, &mut shards[index % (3 * layout.nodes)]).unwrap();
     }
-    let shards: Vec<_> = shards.iter().map(|shard| Fragments::from_bytes(&shard.to_bytes())).collect();
+    let shards: Vec<_> = shards.into_iter().map(|shard| shard.finish().unwrap().to_bytes().unwrap()).collect();
 
-    Team::run_in_memory(layout.nodes, layout.threads, |team| {
-        let own: Vec<_> = shards.iter().skip(team.rank()).step_by(team.size()).collect();
+    // One seed in three gives the nodes no memory at all, so that everything spills, and another gives them little.
+    let pool_bytes = [u64::MAX, 0, 20_000][layout.seed as usize % 3];
+    Team::run_with_pools(layout.nodes, layout.threads, pool_bytes, |team| {
+        let own = shards.iter().skip(team.rank()).step_by(team.size());
+        let own: Vec<_> = own.map(|bytes| Fragments::from_bytes(bytes, team.pool()).unwrap()).collect();
+        let own: Vec<_> = own.iter().collect();
         let (graph, join_rounds) = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
         next(team, graph, join_rounds)
     })
@@ -184,8 +186,8 @@ pub fn fasta(contigs: &Contigs) -> Vec<u8> {
     let (writer, mut text) = (FastaWriter::new(contigs), Vec::new());
     for piece in 0..writer.pieces() {
         let before = text.len();
-        writer.write(piece, &mut text);
-        assert_eq!((text.len() - before) as u64, writer.bytes(piece));
+        writer.write(piece, &mut text).unwrap();
+        assert_eq!((text.len() - before) as u64, writer.bytes(piece).unwrap());
     }
     text
 }
@@ -193,6 +195,6 @@ pub fn fasta(contigs: &Contigs) -> Vec<u8> {
 /// This node's part of `graph.gfa`.
 fn gfa(team: &Team, graph: &UnitigGraph) -> Vec<u8> {
     let (writer, mut text) = (GfaWriter::new(team, graph).unwrap(), Vec::new());
-    (0..writer.pieces()).for_each(|piece| writer.write(piece, &mut text));
+    (0..writer.pieces()).for_each(|piece| writer.write(piece, &mut text).unwrap());
     text
 }

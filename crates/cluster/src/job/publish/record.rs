@@ -120,7 +120,7 @@ type Lengths = BTreeMap<u64, u64>;
 fn own_lengths(context: &EpochContext, contigs: &Contigs) -> Result<Lengths> {
     let empty = || (vec![0; COMMON_LENGTHS], Lengths::new());
     let tallies = context.team.for_each(contigs.chunks().len(), empty, |(common, rare), chunk| {
-        for length in contigs.chunks()[chunk].contigs().map(|contig| contig.sequence.len()) {
+        for length in contigs.chunks()[chunk].read()?.contigs().map(|contig| contig.sequence.len()) {
             *common.get_mut(length).unwrap_or_else(|| rare.entry(length as u64).or_default()) += 1;
         }
         Ok(())

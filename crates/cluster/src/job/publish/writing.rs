@@ -29,7 +29,7 @@ pub(super) struct Text<'a> {
     /// The size of each piece.
     pub sizes: Vec<u64>,
     /// Appends the text of one piece to a buffer.
-    pub write_piece: &'a (dyn Fn(usize, &mut Vec<u8>) + Sync),
+    pub write_piece: &'a (dyn Fn(usize, &mut Vec<u8>) -> Result<()> + Sync),
 }
 
 /// Receives text from other members, and writes each sender's text into the file that is meant for it.
@@ -175,7 +175,7 @@ fn deliver(
     context.reporter.expect(offsets.len());
     let delivered = context.team.exchange_into(Arc::new(files), |post| {
         context.team.for_each(offsets.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), piece| {
-            let bytes = rendered(text.write_piece, piece, buffer);
+            let bytes = rendered(text.write_piece, piece, buffer)?;
             assert_eq!(bytes.len() as u64, text.sizes[piece], "a piece has the size that it was said to");
             checksums.push((piece, crc32fast::hash(bytes)));
             context.reporter.advance();
@@ -192,11 +192,11 @@ fn deliver(
 
 /// The text of one piece, made in `buffer`.
 pub(super) fn rendered<'a>(
-    write_piece: &dyn Fn(usize, &mut Vec<u8>),
+    write_piece: &dyn Fn(usize, &mut Vec<u8>) -> Result<()>,
     piece: usize,
     buffer: &'a mut Vec<u8>,
-) -> &'a [u8] {
+) -> Result<&'a [u8]> {
     buffer.clear();
-    write_piece(piece, buffer);
-    buffer
+    write_piece(piece, buffer)?;
+    Ok(buffer)
 }
