@@ -117,6 +117,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_unfit_rank_holds_no_replicas_unless_it_is_the_only_other_host() {
+        let on = |hosts: &str| Vec::from_iter(hosts.chars().map(|host| Location { host: host.into(), rack: None }));
+        assert_eq!([0, 1, 2].map(|rank| fit_partners(rank, &on("abc"), |it| it == 1)), [vec![2], vec![2, 0], vec![0]]);
+        assert_eq!(fit_partners(0, &on("aab"), |it| it == 2), [2]);
+    }
+
+    #[test]
     fn sources_that_alternate_each_go_to_every_partner() {
         let turns = Turns::default();
         let partners = [7, 9, 7, 9, 7, 9, 7, 9].map(|source| turns.take(source) % 4);

@@ -36,5 +36,6 @@ mod recorded;
 mod rejoining;
 mod resuming;
 mod saving;
+mod sick_hosts;
 mod slurm;
 mod stalls;

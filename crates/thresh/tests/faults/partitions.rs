@@ -88,6 +88,38 @@ fn one_way_between_two_nodes_that_the_leader_hears_is_cut(spot: Spot) {
     cut_and_heal(job, spot, c, leader, one_way(&[c], &[b]));
 }
 
+/// Between them, the two hold both copies of some streamed batches, so it is the leader that must be left out.
+#[test]
+fn a_leader_that_cannot_reach_two_healthy_nodes_is_left_out_and_another_leads() {
+    for nodes in [4, 5, 8] {
+        let mut job = Setup::nodes(nodes).start();
+        let (leader, followers) = (job.leader(), job.followers());
+        let (unreachable, witness) = (&followers[followers.len() - 2..], followers[0]);
+        let epoch = job.run_until([witness], Spot::COUNT);
+        job.change(|script| {
+            script.cuts.extend(both_ways(&[leader], unreachable));
+            script.holds = [(witness, Spot::PUBLISH.after_epoch(epoch))].into();
+        });
+        job.await_hold(witness);
+        job.await_status("another node leads", |status| status.leader != leader);
+        job.release_all();
+        let run = job.survives_losing(&[leader]);
+        assert!(run.faults.iter().all(|fault| fault.node == Some(leader)), "{:?}", run.faults);
+    }
+}
+
+/// The link is never repaired. No epoch is spent on trying it again.
+#[test]
+fn one_broken_link_between_followers_costs_one_epoch() {
+    let (mut job, _, [a, b, _]) = four_nodes();
+    job.run_until([a], Spot::SCATTER);
+    job.change(|script| script.cuts.extend(both_ways(&[a], &[b])));
+    job.release_all();
+    let run = job.succeeds();
+    assert!(matches!(&run.faults[..], [fault] if fault.what.contains("cannot reach")), "{:?}", run.faults);
+    assert_eq!(run.per_node.len(), 3);
+}
+
 #[test]
 fn a_job_in_which_nobody_hears_anybody_waits_and_goes_on_when_that_heals() {
     let mut job = Setup::nodes(3).start();

@@ -105,3 +105,32 @@ fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job() {
     job.run_until([1, 3], Spot::COUNT);
     job.fails_saying(&["no headway"]);
 }
+
+/// None can be left out, so the same team tries again. If the nodes wake by then, the job goes on.
+fn hang(nodes: usize, hung: &[usize], do_they_wake: bool) {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(nodes) }.start();
+    let epoch = job.run_until(hung.iter().copied(), Spot::COUNT);
+    let status = job.await_status("a new epoch is tried", |status| status.epoch > epoch);
+    assert!(status.faults[0].what.contains("no progress"), "{:?}", status.faults);
+    if do_they_wake {
+        job.release_all();
+        assert_eq!(job.succeeds().per_node.len(), nodes);
+    } else {
+        job.fails_saying(&["no headway", "waiting for nodes 1", "--pause-limit"]);
+    }
+}
+
+#[test]
+fn if_most_nodes_hang_a_new_epoch_is_tried_and_then_the_job_fails() {
+    hang(4, &[1, 2, 3], false);
+}
+
+#[test]
+fn if_one_of_two_nodes_hangs_a_new_epoch_is_tried_and_then_the_job_fails() {
+    hang(2, &[1], false);
+}
+
+#[test]
+fn nodes_that_hang_together_and_wake_in_the_new_epoch_finish_the_job() {
+    hang(3, &[1, 2], true);
+}

@@ -64,6 +64,9 @@ impl File for UnreliableFile {
 
     fn sync(&self) -> io::Result<()> {
         let bytes = self.sound.size()?;
+        if unless(DiskFault::SyncsCrawl).is_err() {
+            std::thread::sleep(std::time::Duration::from_millis(400));
+        }
         while unless(DiskFault::SyncsHang).is_err() {
             std::thread::sleep(100 * POLL);
         }

@@ -16,7 +16,7 @@ use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-pub use script::{Board, DiskFault, Event, OutEvent, Script, Spot};
+pub use script::{Board, DiskFault, Event, LinkFault, OutEvent, Script, Spot};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::Platform;
 

@@ -16,13 +16,19 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, duplex, split};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::{Event, POLL, RIG, stepper};
+use super::{Event, LinkFault, POLL, RIG, stepper};
 
 const BUFFER_BYTES: usize = 64 << 10;
 const FRAMES_IN_FLIGHT: usize = 16;
 /// One frame in this many is doubled, and one in this many is delayed.
 const ODDS: u32 = 4;
 const LONGEST_DELAY_MILLIS: u64 = 8;
+
+/// The tests' send buffers, and so their probes of the network, are a 64th of the usual size. So are these two, which
+/// stand for packets of 60,000 bytes and a link of 20 Mbit/s.
+const PACKET_BYTES: usize = 60_000 / 64;
+const THIN_BYTES_PER_SECOND: f64 = 20e6 / 8.0 / 64.0;
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct Unreliable {
     sound: Arc<dyn Network>,
@@ -68,6 +74,18 @@ struct Route {
 }
 
 impl Route {
+    /// Holds a frame back, and all behind it, for as long as a faulty link at either end would.
+    async fn suffer(self, bytes: usize, chance: &mut fastrand::Rng) {
+        let links = RIG.script().links.clone();
+        match links.get(&self.from).or(links.get(&self.to)).filter(|_| self.from != self.to) {
+            Some(LinkFault::Thin) => sleep(Duration::from_secs_f64(bytes as f64 / THIN_BYTES_PER_SECOND)).await,
+            Some(LinkFault::Lossy) if (0..bytes.div_ceil(PACKET_BYTES)).any(|_| chance.u32(..5) == 0) => {
+                sleep(RETRANSMISSION_TIMEOUT).await;
+            }
+            _ => {}
+        }
+    }
+
     async fn await_open(self) {
         let is_cut = || RIG.script().cuts.contains(&(self.from, self.to));
         if is_cut() {
@@ -113,6 +131,7 @@ impl Route {
                         }
                         latest = latest.max(number);
                         self.await_open().await;
+                        self.suffer(frame.len(), &mut chance).await;
                         // If the receiver has closed the connection, the relay of the other direction reports that.
                         drop(write_frame(&mut writer, &[&frame]).await);
                     }

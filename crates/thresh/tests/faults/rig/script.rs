@@ -66,6 +66,17 @@ pub enum DiskFault {
     SyncsFail,
     SyncsHang,
     ReadsFail,
+    /// Each sync takes 0.4 s, as on a disk that does 20 operations a second.
+    SyncsCrawl,
+}
+
+/// What is wrong with all of a node's connections to other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkFault {
+    /// A fifth of all packets are lost, and are sent again after TCP's time-out.
+    Lossy,
+    /// They carry few bytes a second.
+    Thin,
 }
 
 /// All faults that are in force at one time.
@@ -84,6 +95,7 @@ pub struct Script {
     /// Wherever a frame contains the first bytes of a pair, they are replaced by the second.
     pub swaps: Vec<(Vec<u8>, Vec<u8>)>,
     pub disks: BTreeMap<usize, DiskFault>,
+    pub links: BTreeMap<usize, LinkFault>,
 }
 
 /// Something that the rig saw or did.
