@@ -18,8 +18,8 @@ const JOB_MARK: &str = ".thresh-job-";
 const FILE_MARK: &str = ".thresh-made-";
 const REMEDY: &str = "choose another --state-dir";
 /// What the names of the files in a node's folder begin with. Any other file there is the user's, and is never deleted.
-const NODE_FILES: [&str; 8] =
-    ["batches-", "checkpoint-", "disk-probe", "inputs.json", "lineage.json", "manifest", "pid", "pipe-"];
+const NODE_FILES: &[&str] =
+    &["batches-", "checkpoint-", "disk-probe", "inputs.json", "lineage.json", "manifest", "pid", "pipe-"];
 /// A file that is larger than this is not read to see whether it is one of ours.
 const LARGEST_SHARED_FILE: u64 = 64 << 20;
 

@@ -4,7 +4,7 @@
 //! secret        the job's secret, unless it was given in another file
 //! peers         every node's address, for clients
 //! launch.json   what `assemble` gave the nodes that it started
-//! meeting-*/    where the tasks of `srun` find each other
+//! rendezvous-*/ where the tasks of `srun` find each other
 //! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
 //! node-N.of-*/  the same of another job, set aside until that job is resumed
 //! .thresh-*     marks, which say which of these thresh has made, and for which job

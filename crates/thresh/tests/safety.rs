@@ -297,3 +297,14 @@ fn another_jobs_saved_reads_wait_until_it_is_resumed() {
     bench.assert_same("again", "expected", "from the batches that were set aside");
     assert!(!bench.path("scratch").exists());
 }
+
+#[test]
+fn peers_do_not_resume_the_old_job_without_a_node_whose_reads_have_changed() {
+    let bench = bench();
+    bench.write("none.fq", "");
+    assert!(run_peers(&bench, "--keep-state -o first", &["0.fq", "", "1.fq"]).0);
+    let (succeeded, log) = run_peers(&bench, "--state-dir first/state -o out", &["0.fq", "", "none.fq"]);
+    assert!(!succeeded && log.contains("start afresh with --force"), "{log}");
+    assert!(run_peers(&bench, "--state-dir first/state -o out --force", &["0.fq", "", "none.fq"]).0);
+    bench.assert_same("out", "expected", "with the new reads");
+}

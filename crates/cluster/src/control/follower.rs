@@ -239,6 +239,7 @@ impl Follower {
         let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
+            force: self.config.force,
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),

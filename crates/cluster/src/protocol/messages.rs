@@ -45,6 +45,8 @@ pub(crate) struct Hello {
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
+    /// Whether it was started with `--force`.
+    pub force: bool,
     /// What it knows of the job, from earlier leaders or from its disk.
     pub manifest: Option<JobManifest>,
     /// Whether an earlier leader has told it that a client has asked the job to end.

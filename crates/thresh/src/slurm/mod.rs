@@ -3,7 +3,7 @@
 //! They meet in `OUT/state`, which also holds the secret. Their saved batches go to node-local scratch.
 
 mod flags;
-mod meeting;
+mod rendezvous;
 mod step;
 
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +13,7 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::{Config, Declared, Outcome, SourceKind};
 
-use self::meeting::{Card, Meeting, Roster};
+use self::rendezvous::{PeerList, Registration, Rendezvous};
 pub use self::step::Step;
 use crate::args::Job;
 use crate::node::{self, StandaloneNode};
@@ -25,7 +25,7 @@ use crate::{PlatformHook, machine, output, setup};
 /// The file in a node's folder that says which series of attempts its state belongs to.
 const LINEAGE: &str = "lineage.json";
 
-/// One of the tasks of `srun`.
+/// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     output::check_for_job(job)?;
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
@@ -46,28 +46,29 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
-    let card = Card { address: format!("{host}:{}", listener.local_addr()?.port()), lineage };
+    let registration = Registration { address: format!("{host}:{}", listener.local_addr()?.port()), lineage };
     let secret_file = shared.secret_file(job)?;
     let secret = setup::read_secret(&secret_file)?;
-    let meeting = Meeting::new(&shared, mark, step, job.cluster.pause_limit)?;
-    let Some(roster) = meeting.attend(&card, inputs.iter().any(|input| input.kind == SourceKind::Stream))? else {
+    let rendezvous = Rendezvous::new(&shared, mark, step, job.cluster.pause_limit)?;
+    let Some(list) = rendezvous.join(&registration, inputs.iter().any(|input| input.kind == SourceKind::Stream))?
+    else {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
     let (_, no_pipes) = attempt.begin(&state)?;
-    own.write_json(LINEAGE, &roster.lineage)?;
-    let shows_progress = roster.first_present() == step.task;
+    own.write_json(LINEAGE, &list.lineage)?;
+    let shows_progress = list.first_present() == step.task;
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     if shows_progress {
-        shared.write(PEERS, &roster.peers.join("\n"))?;
+        shared.write(PEERS, &list.peers.join("\n"))?;
         tracing::info!("tasks keep their state in {}", state.path().display());
     }
 
-    let mut config = configure(job, step, roster, inputs, &secret)?;
+    let mut config = configure(job, step, list, inputs, &secret)?;
     config.location.host = host_name;
     let node = StandaloneNode { config, node_id: step.task, state, mark, listener, secret_file, shows_progress };
     let outcome = node.run(job, no_pipes, hook)?;
-    meeting.clear();
+    rendezvous.clear();
     if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
         shared.remove_if_unused();
     }
@@ -77,10 +78,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 }
 
 /// The lineage is part of the job's identity, so that a job that starts afresh ignores the manifests of an earlier one.
-fn configure(job: &Job, step: &Step, roster: Roster, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
-    let identity = xxhash_rust::xxh3::xxh3_64_with_seed(secret, roster.lineage ^ step.tasks as u64);
+fn configure(job: &Job, step: &Step, list: PeerList, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
+    let identity = xxhash_rust::xxh3::xxh3_64_with_seed(secret, list.lineage ^ step.tasks as u64);
     let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };
-    let config = setup::configure(job, roster.peers, inputs, identity, share)?;
+    let config = setup::configure(job, list.peers, inputs, identity, share)?;
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
     Ok(config)
 }
@@ -91,7 +92,7 @@ fn scratch(shared: &Path) -> Result<StateDir> {
     let root = std::env::var_os("SLURM_TMPDIR").map_or_else(std::env::temp_dir, PathBuf::from);
     let output = xxhash_rust::xxh3::xxh3_64(shared.as_os_str().as_encoded_bytes());
     let state = StateDir::create(&root.join(format!("thresh-{user}-{output:016x}")))?;
-    // Anyone can foresee the name, and make the folder first.
+    // Another user could predict the name and make the folder first, in order to read what is saved there.
     let folder = state.path().symlink_metadata()?;
     let is_private = folder.is_dir() && folder.uid() == user && folder.mode() & 0o077 == 0;
     ensure!(is_private, "{} is not yours alone; choose another place with --state-dir", state.path().display());

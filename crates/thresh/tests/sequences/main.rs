@@ -50,7 +50,7 @@ const IN_STATE: [&str; 8] = [
     "node-2/reads.fq",
     "node-7/batches-1-1",
     "node-logs/monday",
-    "meeting-1/minutes",
+    "rendezvous-1/minutes",
 ];
 
 /// The contigs, the spectrum and the graph.
@@ -183,10 +183,10 @@ impl Sequence {
 
     /// Whether thresh has a documented reason to refuse the command.
     fn clashes(&self, command: &Command, is_finished: bool) -> bool {
-        // Under --peers, --force discards the state only of those nodes whose own inputs have changed.
-        let is_discarded = |&(start, sample, input): &(Start, &str, Input)| {
-            let have_all_changed = self.leftovers.len() == 1 && sample != command.sample && input == Input::Files;
-            command.force && (!matches!(start, Start::Peers(_)) || start != command.start || have_all_changed)
+        // Under --peers, --force does not give up the saved reads of a pipe.
+        let is_discarded = |&(start, _, input): &(Start, &str, Input)| {
+            let has_peers_pipe = matches!(start, Start::Peers(_)) && matches!(input, Input::Pipe | Input::EmptyPipe);
+            command.force && !(start == command.start && has_peers_pipe)
         };
         let is_in_the_way =
             |job: &(Start, &str, Input)| *job != (command.start, command.sample, command.input) && !is_discarded(job);

@@ -74,8 +74,19 @@ impl Coordinator {
                 let remedy = "start the other nodes, or remove the folders of the job that is not wanted";
                 Err(Some(format!("the nodes' state folders belong to two different jobs; {remedy}")))
             }
+            [.., first] if self.is_superseded(first) => self.new_job().map_err(Some),
             [.., first] => Ok(first.clone()),
         }
+    }
+
+    /// Whether the user wants a new job in place of this one: all nodes have just been started with `--force`, and some
+    /// name other inputs. Those have discarded their state, but the rest could not know. Streamed reads are never given
+    /// up in this way.
+    fn is_superseded(&self, manifest: &JobManifest) -> bool {
+        let is_forced = |it: &Follower| it.hello.force && it.report.job.is_none() && it.absent_file().is_none();
+        self.followers.values().filter(|it| is_forced(it)).count() == self.nodes()
+            && !manifest.sources.iter().any(Source::is_stream)
+            && self.followers.iter().any(|(&node, it)| self.misfit(manifest, node, &it.hello.inputs).is_some())
     }
 
     /// Whether the processes that still run `job` are outnumbered by new ones that were started for something else.

@@ -1,11 +1,12 @@
-//! How tasks learn each other's addresses, through a folder that they share.
+//! How the tasks of `srun` learn each other's addresses, through a folder that they share.
 //!
-//! Each task leaves a card. Once all cards are there, or most are and no more come, a task draws up the roster. A
-//! hard link gives the roster its name, so the first to be drawn up is the only one that anybody reads.
+//! Each task registers its address there. Once all have, or most have and no more arrive, any task may write the list of
+//! peers. The list gets its name by a hard link, which fails if the name is taken, so all tasks read the same one.
 //!
-//! The folder is named for the job, its requeueing and the step, so nothing of an earlier attempt is taken for current.
-//! A card is all in its file's name, and tasks only ever list the folder: one request to the file server, which NFS
-//! does not answer from its cache of missing names.
+//! The folder is named for the Slurm job, the number of times that it has been requeued, and the step. So the addresses
+//! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
+//! and a waiting task only lists the folder. That is one request to the file server, and unlike a test for one name, NFS
+//! does not answer it from its cache of missing files.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,30 +21,30 @@ use super::Step;
 use crate::args::NOWHERE;
 use crate::state::{StateDir, read_json};
 
-const FOLDER_PREFIX: &str = "meeting-";
-const ROSTER: &str = "roster";
+const FOLDER_PREFIX: &str = "rendezvous-";
+const PEER_LIST: &str = "peer-list";
 /// The job starts without the rest once no task has come for this long, or for half the pause limit if that is less.
-const LULL: Duration = Duration::from_secs(20);
+const LONGEST_GAP: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// What a task says of itself.
-pub struct Card {
+/// What one task tells the others.
+pub struct Registration {
     pub address: String,
     /// The lineage of its state folder, if that has survived from an earlier attempt.
     pub lineage: Option<u64>,
 }
 
-/// What all tasks go by.
+/// What all tasks agree on.
 #[derive(Serialize, Deserialize)]
-pub struct Roster {
-    /// By task. One that has not come is [`NOWHERE`], so the others keep their numbers and their folders.
+pub struct PeerList {
+    /// The address of each task. One that has not arrived is [`NOWHERE`], so the others keep their numbers and their folders.
     pub peers: Vec<String>,
     /// A random number that attempts share if each resumes the one before. The state of other lineages is ignored.
     pub lineage: u64,
 }
 
-pub struct Meeting {
+pub struct Rendezvous {
     shared: StateDir,
     folder: MarkedFolder,
     task: usize,
@@ -51,7 +52,7 @@ pub struct Meeting {
     limit: Duration,
 }
 
-impl Meeting {
+impl Rendezvous {
     pub fn new(shared: &StateDir, mark: Mark, step: &Step, limit_seconds: u64) -> Result<Self> {
         let name = format!("{FOLDER_PREFIX}{}.{}.{}", step.job, step.restarts, step.number);
         let (folder, limit) = (MarkedFolder::at(shared.path().join(name)), Duration::from_secs(limit_seconds));
@@ -59,26 +60,27 @@ impl Meeting {
         Ok(Self { shared: shared.clone(), folder, task: step.task, tasks: step.tasks, limit })
     }
 
-    /// Waits for the roster. Gives `None` if it was drawn up without this task.
-    pub fn attend(&self, card: &Card, has_streams: bool) -> Result<Option<Roster>> {
+    /// Registers this task, and waits for the list of peers. Gives `None` if that was written without this task.
+    pub fn join(&self, registration: &Registration, has_streams: bool) -> Result<Option<PeerList>> {
         let place = self.folder.path().display();
-        let left = self.folder.write(&card.file_name(self.task), b"");
+        let left = self.folder.write(&registration.file_name(self.task), b"");
         left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.list().with_context(|| format!("cannot list {place}"))?;
-            if names.iter().any(|name| name == ROSTER) {
-                let roster: Roster =
-                    read_json(self.folder.path(), ROSTER).with_context(|| format!("cannot read {place}"))?;
-                return Ok((roster.peers.get(self.task) == Some(&card.address)).then_some(roster));
+            if names.iter().any(|name| name == PEER_LIST) {
+                let list: PeerList =
+                    read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"))?;
+                return Ok((list.peers.get(self.task) == Some(&registration.address)).then_some(list));
             }
-            let cards: BTreeMap<_, _> = names.iter().filter_map(|name| Card::from_file_name(name)).collect();
-            if cards.len() > present {
-                (present, last_arrival) = (cards.len(), Instant::now());
+            let registrations: BTreeMap<_, _> =
+                names.iter().filter_map(|name| Registration::from_file_name(name)).collect();
+            if registrations.len() > present {
+                (present, last_arrival) = (registrations.len(), Instant::now());
             }
-            let have_stopped_coming = last_arrival.elapsed() > LULL.min(self.limit / 2);
+            let have_stopped_coming = last_arrival.elapsed() > LONGEST_GAP.min(self.limit / 2);
             if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
-                self.propose(&Roster::of(&cards, self.tasks, has_streams))?;
+                self.propose(&PeerList::of(&registrations, self.tasks, has_streams))?;
                 continue;
             }
             ensure!(
@@ -95,29 +97,29 @@ impl Meeting {
         fs::read_dir(self.folder.path())?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn propose(&self, roster: &Roster) -> Result<()> {
+    fn propose(&self, list: &PeerList) -> Result<()> {
         let (draft, folder) = (format!("proposal-{}", self.task), self.folder.path());
-        self.folder.write(&draft, &serde_json::to_vec(roster)?)?;
-        match fs::hard_link(folder.join(draft), folder.join(ROSTER)) {
+        self.folder.write(&draft, &serde_json::to_vec(list)?)?;
+        match fs::hard_link(folder.join(draft), folder.join(PEER_LIST)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
             linked => linked.with_context(|| format!("cannot make a hard link in {}", folder.display()))?,
         }
-        let absent: Vec<_> = (0..self.tasks).filter(|&task| roster.peers[task] == NOWHERE).collect();
+        let absent: Vec<_> = (0..self.tasks).filter(|&task| list.peers[task] == NOWHERE).collect();
         if !absent.is_empty() {
             tracing::warn!("tasks {absent:?} have not started; going on without them");
         }
         Ok(())
     }
 
-    /// Removes what is left of this meeting and of earlier ones. Other tasks do the same at the same time.
+    /// Removes what is left of this rendezvous and of earlier ones. Other tasks do the same at the same time.
     pub fn clear(self) {
         let entries = fs::read_dir(self.shared.path()).into_iter().flatten().flatten();
-        let meetings = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
-        meetings.for_each(|meeting| drop(MarkedFolder::at(meeting.path()).remove(|_| true)));
+        let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
+        folders.for_each(|folder| drop(MarkedFolder::at(folder.path()).remove(|_| true)));
     }
 }
 
-impl Card {
+impl Registration {
     fn file_name(&self, task: usize) -> String {
         format!("{task}@{}@{}", self.address, self.lineage.map_or(String::new(), |lineage| lineage.to_string()))
     }
@@ -129,19 +131,21 @@ impl Card {
     }
 }
 
-impl Roster {
+impl PeerList {
     /// An attempt resumes the last one if at most one task has lost its state. With more lost, the files must be read
     /// again anyway, so it starts afresh. But streamed reads cannot be read again, so a job with streams always resumes.
-    fn of(cards: &BTreeMap<usize, Card>, tasks: usize, has_streams: bool) -> Self {
-        let holders = |lineage: &u64| cards.values().filter(|card| card.lineage == Some(*lineage)).count();
-        let commonest = cards.values().filter_map(|card| card.lineage).max_by_key(holders);
+    fn of(registrations: &BTreeMap<usize, Registration>, tasks: usize, has_streams: bool) -> Self {
+        let holders = |lineage: &u64| {
+            registrations.values().filter(|registration| registration.lineage == Some(*lineage)).count()
+        };
+        let commonest = registrations.values().filter_map(|registration| registration.lineage).max_by_key(holders);
         let survivor = commonest.filter(|lineage| has_streams || holders(lineage) + 1 >= tasks);
-        let address = |task| cards.get(&task).map_or(NOWHERE, |card| &card.address).to_owned();
+        let address = |task| registrations.get(&task).map_or(NOWHERE, |registration| &registration.address).to_owned();
         Self { peers: (0..tasks).map(address).collect(), lineage: survivor.unwrap_or_else(|| fastrand::u64(..)) }
     }
 
     pub fn first_present(&self) -> usize {
-        self.peers.iter().position(|peer| peer != NOWHERE).expect("whoever drew it up is on it")
+        self.peers.iter().position(|peer| peer != NOWHERE).expect("the task that wrote it is on it")
     }
 }
 
@@ -152,8 +156,8 @@ mod tests {
     #[test]
     fn a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams() {
         let resumes = |lineages: &[Option<u64>], has_streams| {
-            let cards = lineages.iter().map(|&lineage| Card { address: "host:1".to_owned(), lineage });
-            Roster::of(&cards.enumerate().collect(), 4, has_streams).lineage == 7
+            let registrations = lineages.iter().map(|&lineage| Registration { address: "host:1".to_owned(), lineage });
+            PeerList::of(&registrations.enumerate().collect(), 4, has_streams).lineage == 7
         };
         assert!(resumes(&[None, None, Some(7), Some(7)], true));
         let goes_on = |lineages: &[Option<u64>]| resumes(lineages, false);
