@@ -53,6 +53,8 @@ pub struct Node {
     leader: Arc<Leader>,
     follower: Follower,
     pending_links: Arc<PendingLinks>,
+    /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
+    batch_forwarder: RpcClient,
 }
 
 impl Node {
@@ -105,7 +107,9 @@ impl Node {
             contact,
             heartbeats_sent: 0.into(),
         };
-        Ok(Arc::new(Self { context, platform, raft, discovery, leader, follower, pending_links: Arc::default() }))
+        let batch_forwarder = RpcClient::new(platform.network.clone(), &context.config.spec.peers);
+        let pending_links = Arc::default();
+        Ok(Arc::new(Self { context, platform, raft, discovery, leader, follower, pending_links, batch_forwarder }))
     }
 
     /// How the job stands, if this node is its leader.
@@ -237,7 +241,8 @@ impl Node {
         let Ok(request) = postcard::from_bytes(request) else {
             return Response::Refused("the request to be forwarded is malformed".to_owned());
         };
-        let answer = self.follower.rpc.call_within(CALL_LIMIT, to, &request).await;
+        let rpc = if Request::is_bulky(&request) { &self.batch_forwarder } else { &self.follower.rpc };
+        let answer = rpc.call_within(CALL_LIMIT, to, &request).await;
         answer.unwrap_or_else(|error| {
             Response::Later(format!("node {} cannot reach node {to}: {error}", self.context.config.node))
         })

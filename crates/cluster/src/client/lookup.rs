@@ -1,4 +1,7 @@
-//! Looks up counts. The client sorts its k-mers by owner, and asks all owners at once.
+//! Looks up the counts of k-mers in a job that was started with `--serve`.
+//!
+//! The client fetches the directory, which says which node owns each shard of the table. It sorts its k-mers by owner
+//! and asks all owners at once. For k-mers that get no answer, it fetches the directory again and repeats.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +9,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use thresh_dna::Kmer;
 
-use super::{Client, ClientError, PROMPT, no_older_than};
+use super::{Client, ClientError, QUICK_CALL_LIMIT, no_older_than};
 use crate::protocol::directory::{Directory, write_key};
 use crate::protocol::{Request, Response};
 
@@ -18,18 +21,18 @@ impl Client {
 
     /// The exact count of each k-mer, which may be given on either strand and must have the length [`Client::k`].
     pub async fn counts<const W: usize>(&self, kmers: &[Kmer<W>]) -> Result<Vec<u64>, ClientError> {
-        let (mut attempts, mut directory) = (self.attempts(), self.directory(None).await?);
+        let (mut retries, mut directory) = (self.retries(), self.directory(None).await?);
         let mut counts = vec![0; kmers.len()];
         let mut unanswered: Vec<u32> = (0..kmers.len() as u32).collect();
         loop {
             let ask = |(owner, (indices, keys)): (u32, (Vec<u32>, Vec<u8>))| {
                 let (request, limit) =
-                    (Request::Lookup { plan: directory.digest, keys: keys.into() }, attempts.limit(PROMPT));
-                async move { (indices, self.bulk.call_within(limit, owner as usize, &request).await) }
+                    (Request::Lookup { plan: directory.digest, keys: keys.into() }, retries.limit(QUICK_CALL_LIMIT));
+                async move { (indices, self.routes.call(limit, owner as usize, &request).await) }
             };
             let answers = join_all(by_owner(&directory, kmers, &unanswered).into_iter().map(ask)).await;
             unanswered.clear();
-            let mut setback = None;
+            let mut failure = None;
             for (indices, answer) in answers {
                 match answer {
                     Ok(Response::Counts(found)) if found.len() == indices.len() => {
@@ -37,17 +40,17 @@ impl Client {
                     }
                     other => {
                         unanswered.extend(indices);
-                        setback = Some(other);
+                        failure = Some(other);
                     }
                 }
             }
-            let Some(setback) = setback else { return Ok(counts) };
-            attempts.after(setback).await?;
+            let Some(failure) = failure else { return Ok(counts) };
+            retries.after(failure).await?;
             directory = self.directory(Some(&directory)).await?;
         }
     }
 
-    /// If `stale` is the one that is known, asks for another.
+    /// Returns the directory. The last one is used again, unless the caller has found it to be `stale`.
     async fn directory(&self, stale: Option<&Arc<Directory>>) -> Result<Arc<Directory>, ClientError> {
         let known = self.directory.lock().clone();
         if let Some(fresh) = self.unless_stale(&known, stale) {

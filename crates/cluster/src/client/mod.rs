@@ -1,94 +1,97 @@
-//! A client of a running job. Its calls ride out lost nodes and changes of leader, for as long as its patience lasts.
+//! A client of a running job. It retries each request through lost nodes and changes of leader, up to its time-out.
+//!
+//! Every request may safely be repeated, so the client never needs to know whether an unanswered one had its effect.
 
 mod lookup;
+mod routes;
 mod submit;
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 pub use submit::Submission;
 use tokio::time::{Instant, sleep};
 
+use self::routes::Routes;
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, LEAST_LINK_TIMEOUT};
 use crate::protocol::status::Status;
 use crate::protocol::{Request, Response};
-use crate::rpc::RpcClient;
+use crate::source::list_numbers;
 
-/// The limit on a call that needs no disk. Each retry gets a little longer, in case the job is merely busy.
-const PROMPT: Duration = Duration::from_millis(1500);
+/// The first time limit on a call that needs no disk.
+const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
 
 /// Why a client gave up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
-    /// The job has said no, or has ended.
+    /// The job has refused the request, or has ended.
     #[error("{0}")]
     Refused(String),
-    /// Nothing came of it within the client's patience. It may yet have had its effect.
-    #[error("no answer from the job for {0} s: {1}; see whether it is running with `thresh status`")]
+    /// No answer came in so many seconds, for this last reason. The request may still have had its effect.
+    #[error("no answer from the job for {0} s: {1}")]
     Unanswered(u64, String),
 }
 
 /// Talks to the nodes of one job.
 pub struct Client {
-    caller: RpcClient,
-    /// Batches and lookups have connections of their own.
-    bulk: RpcClient,
+    routes: Routes,
     nodes: usize,
-    patience: Duration,
-    /// Whom to ask next: the leader, if it is known.
+    timeout: Duration,
+    /// The node to ask next, which is the leader if that is known.
     contact: AtomicUsize,
+    /// The latest answers to the two questions that say where other requests must go.
     job_update: Mutex<Option<Arc<JobUpdate>>>,
     directory: Mutex<Option<Arc<Directory>>>,
 }
 
-/// Paces the attempts at one thing.
-struct Attempts {
-    patience: Duration,
+/// Spaces out the attempts at one request, and gives up after the client's time-out.
+struct Retries {
+    timeout: Duration,
     began: Instant,
-    failed: u32,
+    failures: u32,
 }
 
-impl Attempts {
-    /// Each failure adds an eighth to the time limit of a call.
+impl Retries {
+    /// The time limit for the next call. Each failure adds an eighth, in case the job is merely busy.
     fn limit(&self, first: Duration) -> Duration {
-        first + first * self.failed.min(40) / 8
+        first + first * self.failures.min(40) / 8
     }
 
-    /// Waits for the next attempt, unless what came of the last rules it out.
-    async fn after(&mut self, answer: std::io::Result<Response>) -> Result<(), ClientError> {
+    /// Waits before the next attempt. It fails if the last answer was final, or if the time is up.
+    async fn after(&mut self, answer: io::Result<Response>) -> Result<(), ClientError> {
         let cause = match answer {
             Ok(Response::Refused(reason)) => return Err(ClientError::Refused(reason)),
             Err(error) if error.kind() == ErrorKind::Unsupported => {
                 return Err(ClientError::Refused(error.to_string()));
             }
             Ok(Response::Later(reason)) => reason,
-            Ok(_) => "it has no team or no leader".to_owned(),
+            Ok(_) => "it has no leader yet, or its nodes have not started work".to_owned(),
             Err(error) => error.to_string(),
         };
-        if self.began.elapsed() > self.patience {
+        if self.began.elapsed() > self.timeout {
             return Err(ClientError::Unanswered(self.began.elapsed().as_secs(), cause));
         }
-        self.failed += 1;
-        sleep(Duration::from_millis(u64::from(self.failed.min(14)).pow(2))).await;
+        self.failures += 1;
+        sleep(Duration::from_millis(u64::from(self.failures.min(14)).pow(2))).await;
         Ok(())
     }
 }
 
 impl Client {
-    /// `peers` is the job's own list. Connections are made when they are needed.
-    pub fn new(network: Arc<dyn Network>, peers: &[String], patience: Duration) -> Self {
-        let [caller, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), peers));
-        let (job_update, directory) = Default::default();
-        Self { caller, bulk, nodes: peers.len(), patience, contact: AtomicUsize::new(0), job_update, directory }
+    /// `peers` is the list that the job's nodes were given. Connections are made when they are first needed.
+    pub fn new(network: Arc<dyn Network>, peers: &[String], timeout: Duration) -> Self {
+        let (contact, job_update, directory) = Default::default();
+        Self { routes: Routes::new(network, peers), nodes: peers.len(), timeout, contact, job_update, directory }
     }
 
-    /// How the job stands.
+    /// Asks the leader how the job stands.
     pub async fn status(&self) -> Result<Status, ClientError> {
         let accept = |answer: &Response| match answer {
             Response::Status(status) => Some(Status::clone(status)),
@@ -97,38 +100,80 @@ impl Client {
         self.ask(&Request::Status, accept).await
     }
 
-    /// Ends the job: well, if it has published its contigs.
+    /// Ends the job. It succeeds if it has published its contigs, and fails if not.
     pub async fn stop(&self) -> Result<(), ClientError> {
         self.tell(&Request::Stop).await
+    }
+
+    /// Says why the job cannot go on, and what to do about it, if it is paused or not running. This takes a few seconds
+    /// at most, and needs no leader.
+    pub async fn reason_for_pause(&self) -> Option<String> {
+        let ask = |node| self.routes.call_by_known_route(QUICK_CALL_LIMIT, node, &Request::Status);
+        let mut answers = vec![ask(self.contact.load(Relaxed)).await];
+        if !matches!(answers[0], Ok(Response::Status(_))) {
+            answers = join_all((0..self.nodes).map(ask)).await;
+        }
+        for answer in &answers {
+            match answer {
+                Ok(Response::Status(status)) => {
+                    return status.pause.as_ref().map(|pause| format!("the job is paused: {}", pause.reason));
+                }
+                Ok(Response::NotLeader(Some(leader))) => {
+                    // The leader may be running, and only out of this client's reach.
+                    if self.routes.call(QUICK_CALL_LIMIT, *leader, &Request::Ping).await.is_ok() {
+                        return None;
+                    }
+                    break;
+                }
+                _ => {}
+            }
+        }
+        let silent: Vec<u64> = (0..).zip(&answers).filter(|(_, it)| it.is_err()).map(|(node, _)| node).collect();
+        Some(match silent.len() {
+            0 => "the job is paused: it has no leader; see that its nodes can reach each other".to_owned(),
+            all if all == self.nodes => {
+                "no node answers, so the job has ended or is not running; see its log".to_owned()
+            }
+            _ => format!(
+                "the job is paused: it has no leader, and nodes {} do not answer; start them again",
+                list_numbers(silent)
+            ),
+        })
     }
 
     async fn tell(&self, request: &Request) -> Result<(), ClientError> {
         self.ask(request, |answer| matches!(answer, Response::Done).then_some(())).await
     }
 
-    /// Goes from node to node until one gives an answer that `accept` takes.
+    /// Goes from node to node, and to any leader that one names, until `accept` takes an answer.
     async fn ask<T>(&self, request: &Request, accept: impl Fn(&Response) -> Option<T>) -> Result<T, ClientError> {
-        let mut attempts = self.attempts();
+        let mut retries = self.retries();
         let mut next = self.contact.load(Relaxed);
-        let (mut node, mut was_pointed_to) = (next, false);
+        let (mut node, mut is_leader) = (next, false);
         loop {
-            let answer = self.caller.call_within(attempts.limit(PROMPT), node, request).await;
+            let limit = retries.limit(QUICK_CALL_LIMIT);
+            let answer = if is_leader {
+                self.routes.call(limit, node, request).await
+            } else {
+                self.routes.call_by_known_route(limit, node, request).await
+            };
             if let Some(accepted) = answer.as_ref().ok().and_then(&accept) {
                 self.contact.store(node, Relaxed);
                 return Ok(accepted);
             }
-            (node, was_pointed_to) = match answer {
-                Ok(Response::NotLeader(Some(leader))) if !was_pointed_to => (leader, true),
+            (node, is_leader) = match answer {
+                Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
                 _ => {
                     next = (next + 1) % self.nodes;
                     (next, false)
                 }
             };
-            attempts.after(answer).await?;
+            retries.after(answer).await?;
         }
     }
 
-    /// A job update of a job that has a team and has not failed. If `stale` is the one that is known, asks for another.
+    /// Returns the job's team and sources, once it has a team, or an error if the job has failed. The last answer is
+    /// used again, unless the caller has found it to be `stale`.
     async fn job_update(&self, stale: Option<&Arc<JobUpdate>>) -> Result<Arc<JobUpdate>, ClientError> {
         let known = self.job_update.lock().clone();
         if let Some(fresh) = self.unless_stale(&known, stale) {
@@ -149,8 +194,8 @@ impl Client {
         Ok(self.job_update.lock().insert(latest).clone())
     }
 
-    /// Gives what is known, unless that is what has proved stale. Then the next question goes to another node: the
-    /// last contact may have been cut off from the others, and know no more than this client does.
+    /// Returns the `known` answer, unless it is the one that has proved `stale`. In that case the next question goes to
+    /// another node, because the last one may have been cut off from the others and know no more than this client does.
     fn unless_stale<T>(&self, known: &Option<Arc<T>>, stale: Option<&Arc<T>>) -> Option<Arc<T>> {
         let fresh = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale)));
         if fresh.is_none() && stale.is_some() {
@@ -159,13 +204,15 @@ impl Client {
         fresh
     }
 
-    fn attempts(&self) -> Attempts {
-        Attempts { patience: self.patience, began: Instant::now(), failed: 0 }
+    fn retries(&self) -> Retries {
+        Retries { timeout: self.timeout, began: Instant::now(), failures: 0 }
     }
 }
 
-/// Tells which epochs to accept in one search. An earlier one is usually that of a node that is cut off, and is passed
-/// over at first. But old disks can set the whole job back, and acting on a stale answer only costs time.
+/// Returns a test of whether to accept an answer from some epoch, given that the client has already seen the epoch `known`.
+///
+/// An earlier epoch usually comes from a node that is cut off, so it is passed over at first. It is accepted after a
+/// while, because old disks can set the whole job back, and acting on a stale answer only costs time.
 fn no_older_than(known: u64) -> impl Fn(u64) -> bool {
     let began = Instant::now();
     move |epoch| epoch >= known || began.elapsed() > LEAST_LINK_TIMEOUT

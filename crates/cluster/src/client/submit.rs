@@ -1,4 +1,7 @@
-//! Streams batches into a job.
+//! Streams batches of reads into a job.
+//!
+//! Each batch goes to the primary for its name in the present team, which answers once it is synced on two nodes. If
+//! that fails, the client asks for the team again and repeats.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,9 +14,9 @@ use super::{Client, ClientError};
 use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchDigests, BatchId, Source};
 
-/// The first limit on saving a batch, which waits for two disks.
-const SAVING: Duration = Duration::from_secs(4);
-const REMINDER: Duration = Duration::from_secs(1);
+/// The first time limit on saving a batch, which waits for two disks.
+const SAVING_LIMIT: Duration = Duration::from_secs(4);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One stream of a job. A batch may be submitted any number of times, by any number of clients.
 pub struct Submission<'a> {
@@ -22,12 +25,13 @@ pub struct Submission<'a> {
 }
 
 impl Client {
-    /// Keeps the job from giving up on its open streams, however long the reads take to come.
+    /// Tells the leader every second that a client is still there, so that the job waits for its open streams however
+    /// long the reads take to come.
     pub async fn keep_job_waiting(self: Arc<Self>) -> Infallible {
         loop {
             // If the job is gone, the next batch will show it.
             let _ = self.tell(&Request::StillSubmitting).await;
-            tokio::time::sleep(REMINDER).await;
+            tokio::time::sleep(REMINDER_INTERVAL).await;
         }
     }
 
@@ -52,16 +56,16 @@ impl Submission<'_> {
         &self.source
     }
 
-    /// Resolves once the batch is saved.
+    /// Returns once the batch is saved.
     pub async fn submit(&self, ordinal: u64, batch: &Batch) -> Result<(), ClientError> {
         let (client, id) = (self.client, BatchId { source: self.source.id, ordinal });
-        let (mut attempts, mut job_update) = (client.attempts(), client.job_update(None).await?);
+        let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
             let members = job_update.view.members(client.nodes);
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
-            match client.bulk.call_within(attempts.limit(SAVING), members[primary(id, members.len())], &request).await {
+            match client.routes.call(retries.limit(SAVING_LIMIT), members[primary(id, members.len())], &request).await {
                 Ok(Response::Done) => return Ok(()),
-                answer => attempts.after(answer).await?,
+                answer => retries.after(answer).await?,
             }
             job_update = client.job_update(Some(&job_update)).await?;
         }
@@ -72,18 +76,18 @@ impl Submission<'_> {
     /// Every member of the team first checks the list and syncs it. The leader then closes the stream for good.
     pub async fn close(&self, digests: &BatchDigests) -> Result<(), ClientError> {
         let (client, source) = (self.client, self.source.id);
-        let (mut attempts, mut job_update) = (client.attempts(), client.job_update(None).await?);
+        let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
-            let ask = |node| client.bulk.call_within(attempts.limit(SAVING), node, &request);
+            let ask = |node| client.routes.call(retries.limit(SAVING_LIMIT), node, &request);
             let answers = join_all(job_update.view.members(client.nodes).into_iter().map(ask)).await;
-            let setbacks = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
-            let setback = setbacks.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_))));
+            let failures = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
+            let failure = failures.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_))));
             // A job whose stream is closed already may end at any moment, and need not get the list again.
             let mut sources = job_update.sources.iter().flat_map(|sources| sources.iter());
             let is_closed = sources.any(|it| it.id == source && it.closed.is_some());
-            match setback.filter(|_| !is_closed) {
-                Some(setback) => attempts.after(setback).await?,
+            match failure.filter(|_| !is_closed) {
+                Some(failure) => retries.after(failure).await?,
                 None => return client.tell(&Request::Close { source, checksum: digests.checksum() }).await,
             }
             job_update = client.job_update(Some(&job_update)).await?;

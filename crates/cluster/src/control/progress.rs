@@ -91,6 +91,15 @@ impl Reporter {
         self.progress.observer.advance();
     }
 
+    /// Counts a batch from a client as work of the ingest phase. It is not work of the program, so no observer is told.
+    pub fn count_submitted_batch(&self) {
+        self.update(|report| {
+            if report.phase == Phase::INGEST {
+                (report.done, report.total) = (report.done + 1, report.total + 1);
+            }
+        });
+    }
+
     pub fn all_saved(&self) {
         self.update(|report| report.saved = true);
     }

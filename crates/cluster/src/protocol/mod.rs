@@ -87,6 +87,11 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Whether it is a client's request that may be large, and so must not share a connection with urgent ones.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self, Self::Submit { .. } | Self::PrepareClose { .. } | Self::Lookup { .. })
+    }
+
     /// Wraps this request, so that whichever node gets it passes it on to `to`.
     pub fn forwarded_to(&self, to: usize) -> Self {
         Self::Forward { to, request: postcard::to_stdvec(self).expect("requests can be encoded").into() }

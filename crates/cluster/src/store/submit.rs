@@ -40,6 +40,8 @@ pub(crate) struct SubmitHandler {
     pub store: Arc<Store>,
     pub replicator: Arc<Replicator>,
     pub interrupter: Interrupter,
+    /// Is called for each batch that has been saved, to show progress.
+    pub on_saved: Box<dyn Fn() + Send + Sync>,
     /// Why this team cannot acknowledge batches, if it cannot.
     pub hindrance: Option<String>,
     /// The number of the job's nodes that are not in the team.
@@ -70,7 +72,11 @@ impl SubmitHandler {
         let put = move |store: &Store| store.put(epoch, version, true, &own_copy);
         let here = self.store.write(put, Durability::Sync, replicator.disk_timeout);
         let (here, there) = tokio::join!(biased; here, replicator.replicate(version, &batch, Durability::Sync));
-        self.answer(here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time)))
+        let is_in_time = here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time));
+        if matches!(is_in_time, Ok(true)) {
+            (self.on_saved)();
+        }
+        self.answer(is_in_time)
     }
 
     /// Decides whether a batch with this digest may be saved under its name, and as which version.

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use thresh_cluster::Client;
+use anyhow::{Context, Result, anyhow, ensure};
+use thresh_cluster::{Client, ClientError};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::peer_list;
@@ -20,8 +20,10 @@ use crate::state::{PEERS, SECRET, STATE};
 
 /// A script may start a client right after its job, before that has written down its addresses.
 const START_UP: Duration = Duration::from_secs(3);
+/// While a command runs, it asks this often whether the job is paused.
+const PAUSE_POLL: Duration = Duration::from_secs(2);
 
-/// How to reach a job.
+/// The options that say how to reach a job.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The job")]
 pub struct Contact {
@@ -61,7 +63,34 @@ impl Contact {
             peer_list(&peers).context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
         let endpoint = Endpoint::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
         let client = Client::new(Arc::new(endpoint), &peers, Duration::from_secs(self.timeout));
-        machine::runtime(machine::cores().min(8))?.block_on(command(Arc::new(client)))
+        machine::runtime(machine::cores().min(8))?.block_on(explaining_pauses(Arc::new(client), command))
+    }
+}
+
+/// Runs a command. If the job pauses meanwhile, the log says why, and so does the error if the command gives up.
+async fn explaining_pauses(client: Arc<Client>, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
+    let watcher = tokio::spawn(log_pauses(client.clone()));
+    let result = command(client.clone()).await;
+    watcher.abort();
+    let Err(error) = result else { return Ok(()) };
+    let is_unanswered = matches!(error.downcast_ref(), Some(ClientError::Unanswered(..)));
+    match if is_unanswered { client.reason_for_pause().await } else { None } {
+        Some(reason) => Err(anyhow!("{error:#}; {reason}")),
+        None => Err(error),
+    }
+}
+
+async fn log_pauses(client: Arc<Client>) {
+    let (mut seen, mut logged) = (None, None);
+    loop {
+        tokio::time::sleep(PAUSE_POLL).await;
+        let reason = client.reason_for_pause().await;
+        // An election looks like a pause for a moment, so a reason is logged only if two polls in a row give it.
+        if reason == seen && reason != logged {
+            reason.iter().for_each(|reason| tracing::warn!("{reason}"));
+            logged = reason.clone();
+        }
+        seen = reason;
     }
 }
 

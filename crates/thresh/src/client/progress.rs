@@ -8,27 +8,28 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use thresh_cluster::{Client, Phase, Status};
 use tokio::time::{Instant, sleep};
 
-/// Of the nodes that a barrier waits for.
+/// A line names at most this many of the nodes that the others are waiting for.
 const MOST_NAMED: usize = 3;
 const POLL: Duration = Duration::from_millis(250);
-/// A log gets a line for each phase that is seen and each node that is waited for, and otherwise one this often.
+/// A log gets a line whenever the phase changes or another node is waited for, and otherwise one this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-/// It must stay one line, which is all that a node's log message clears before it prints.
+/// The bar must fit on one line, because a node's log message clears only one line before it prints.
 const BAR: &str = "{elapsed:>3} [{bar:16}] {wide_msg}";
 
-/// Passes each status to `observe` as well.
+/// Asks for the status a few times a second and shows it, for ever. It also passes each status to `observe`.
 pub async fn show(client: &Client, mut observe: impl FnMut(&Status)) -> Infallible {
     let style = ProgressStyle::with_template(BAR).expect("the template is valid").progress_chars("=> ");
     let bar = ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear);
-    let (mut pace, mut logged, mut waited_for) = (None::<Pace>, Instant::now(), Vec::new());
+    let (mut meter, mut logged, mut waited_for) = (None::<RateMeter>, Instant::now(), Vec::new());
     loop {
         sleep(POLL).await;
         let Ok(status) = client.status().await else { continue };
         observe(&status);
-        let is_new_step = pace.as_ref().is_none_or(|pace| pace.step != step_of(&status));
-        pace.take_if(|_| is_new_step);
-        let pace = pace.get_or_insert(Pace { step: step_of(&status), since: Instant::now(), done_then: status.done });
-        let line = describe(&status, pace.units_per_second(&status));
+        let is_new_step = meter.as_ref().is_none_or(|meter| meter.step != step_of(&status));
+        meter.take_if(|_| is_new_step);
+        let meter =
+            meter.get_or_insert(RateMeter { step: step_of(&status), since: Instant::now(), done_then: status.done });
+        let line = describe(&status, meter.units_per_second(&status));
         let is_new_wait = !status.waiting_for.iter().all(|node| waited_for.contains(node));
         waited_for = status.waiting_for;
         if bar.is_hidden() && (is_new_step || is_new_wait || !status.published && logged.elapsed() > LOG_INTERVAL) {
@@ -46,20 +47,21 @@ pub fn headline(status: &Status) -> String {
     describe(status, None)
 }
 
+/// Work is counted afresh whenever the epoch, k or phase changes, or the job publishes.
 type Step = (u64, usize, Phase, bool);
 
 fn step_of(status: &Status) -> Step {
     (status.epoch, status.k, status.phase, status.published)
 }
 
-/// Where a step stood when it was first seen.
-struct Pace {
+/// Measures the rate of work, from where a step stood when it was first seen.
+struct RateMeter {
     step: Step,
     since: Instant,
     done_then: u64,
 }
 
-impl Pace {
+impl RateMeter {
     fn units_per_second(&self, status: &Status) -> Option<f64> {
         let units = status.done.checked_sub(self.done_then).filter(|&units| units > 0)?;
         Some(units as f64 / self.since.elapsed().as_secs_f64())
@@ -78,7 +80,11 @@ fn describe(status: &Status, units_per_second: Option<f64>) -> String {
     for node in status.waiting_for.iter().take(MOST_NAMED).map(|&node| &status.nodes[node]) {
         parts.push(format!("waiting for node {} on {}", node.node, node.host.as_deref().unwrap_or("an unknown host")));
     }
-    if let Some(percent) = (100 * status.done).checked_div(status.total) {
+    // Nobody knows how long an open stream will be.
+    let is_total_known = status.open_streams.is_empty();
+    if !is_total_known {
+        parts.push(format!("{} batches", status.done));
+    } else if let Some(percent) = (100 * status.done).checked_div(status.total) {
         parts.push(format!("{}%", percent.min(100)));
     }
     if let Some(rate) = units_per_second {
@@ -89,9 +95,11 @@ fn describe(status: &Status, units_per_second: Option<f64>) -> String {
             Phase::COUNT => format!("{rate:.0} shards/s"),
             _ => format!("{rate:.0} pieces/s"),
         });
-        parts.push(format!("{:.0} s left", status.total.saturating_sub(status.done) as f64 / rate));
+        if is_total_known {
+            parts.push(format!("{:.0} s left", status.total.saturating_sub(status.done) as f64 / rate));
+        }
     }
-    if !status.open_streams.is_empty() {
+    if !is_total_known {
         parts.push(format!("with streams {:?} open", status.open_streams));
     }
     parts.join(", ")

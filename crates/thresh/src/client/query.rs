@@ -1,4 +1,4 @@
-//! `thresh query`
+//! `thresh query`, which prints the exact counts of k-mers from a job that was started with `--serve`.
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::Contact;
 
-/// K-mers that are looked up together.
+/// This many k-mers are looked up together.
 const BATCH: usize = 1 << 17;
 
 const DETAILS: &str = "It waits until counting is over, then prints each k-mer and its count, with a tab between them.";

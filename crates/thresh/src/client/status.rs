@@ -1,4 +1,4 @@
-//! `thresh status`
+//! `thresh status`, which prints a running job's phase, nodes and faults.
 
 use std::io::{Write, stdout};
 

@@ -1,7 +1,8 @@
-//! `thresh submit`
+//! `thresh submit`, which cuts reads into batches and streams them into a running job.
 
 use std::io::{Read, Write, stdout};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -11,8 +12,10 @@ use tokio::runtime::Handle;
 
 use super::Contact;
 
-/// Batches that may await their acknowledgement at once.
+/// This many batches may await their acknowledgement at once.
 const IN_FLIGHT: usize = 8;
+/// The log gets a line this often while batches are being saved, and one at the end.
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 const DETAILS: &str = "\
 It prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCHES` at the end. If it is interrupted, \
@@ -55,7 +58,37 @@ pub fn run(args: &Args) -> Result<()> {
     })
 }
 
-/// Blocks until every batch is saved.
+/// Counts what has been saved of a stream, for the log.
+struct Throughput {
+    began: Instant,
+    logged: Instant,
+    batches: u64,
+    reads: u64,
+    bases: u64,
+}
+
+impl Throughput {
+    fn add(&mut self, name: &str, batch: &Batch) {
+        let summary = batch.summary();
+        self.batches += 1;
+        self.reads += summary.reads;
+        self.bases += summary.bases;
+        if self.logged.elapsed() >= LOG_INTERVAL {
+            self.log(name, "so far");
+        }
+    }
+
+    fn log(&mut self, name: &str, extent: &str) {
+        let (Self { batches, reads, .. }, seconds) = (&self, self.began.elapsed().as_secs_f64());
+        let rate = self.bases as f64 / 1e6 / seconds;
+        tracing::info!(
+            "{name}: {batches} batches with {reads} reads saved {extent}, in {seconds:.1} s at {rate:.1} Mbases/s"
+        );
+        self.logged = Instant::now();
+    }
+}
+
+/// Submits all of `reads`, and calls `saved` for each batch as it is acknowledged. It blocks until all are.
 pub fn submit_all(
     runtime: &Handle,
     stream: &Submission,
@@ -63,10 +96,16 @@ pub fn submit_all(
     reads: impl Read + Send,
     saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<BatchDigests> {
-    measure(stream.source().declared.batch_size, name, reads, |ordinal, batch| {
+    let (source, began) = (stream.source(), Instant::now());
+    let (label, throughput) = (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
+    let throughput = Mutex::new(throughput);
+    let digests = measure(source.declared.batch_size, name, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
+        throughput.lock().add(&label, batch);
         saved(ordinal, batch)
-    })
+    })?;
+    throughput.into_inner().log(&label, "in all");
+    Ok(digests)
 }
 
 /// Cuts reads into batches, visits each, and returns their digests.

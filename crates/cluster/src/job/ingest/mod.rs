@@ -146,10 +146,12 @@ fn reconcile_sources(
 
 /// Starts to take batches from clients.
 fn accept_submissions(context: &EpochContext, reconciled: &mut Reconciled) {
+    let reporter = context.reporter.clone();
     context.node.submit_handler.send_replace(Some(Arc::new(SubmitHandler {
         store: context.node.store.clone(),
         replicator: context.replicator.clone(),
         interrupter: context.team.interrupter(),
+        on_saved: Box::new(move || reporter.count_submitted_batch()),
         hindrance: hindrance_to_streams(context),
         absent: context.view.absent.len(),
         lengths: reconciled.totals.lengths.clone(),

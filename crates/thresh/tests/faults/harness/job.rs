@@ -237,10 +237,16 @@ impl Job {
 
     /// Starts `thresh submit` on a file, or on a pipe if that is `-`.
     pub fn submitter(&self, reads: &str) -> Process {
-        let mut submit = thresh("submit");
-        submit.args([reads, "--stream", STREAM, "--secret-file", "secret", "--peers", &self.peers.join(",")]);
-        let log = (0..).map(|number| self.path(&format!("submit-{number}.log"))).find(|log| !log.exists());
-        Process::start(submit.current_dir(&self.folder), &log.unwrap())
+        self.client_command(&format!("submit {reads} --stream {STREAM}"), &self.peers)
+    }
+
+    /// Starts a client's command, such as `status`, which takes the job's nodes to be at these addresses.
+    pub fn client_command(&self, words: &str, peers: &[String]) -> Process {
+        let (name, args) = words.split_once(' ').unwrap_or((words, ""));
+        let mut command = thresh(name);
+        command.args(args.split_whitespace()).args(["--secret-file", "secret", "--peers", &peers.join(",")]);
+        let log = (0..).map(|number| self.path(&format!("{name}-{number}.log"))).find(|log| !log.exists());
+        Process::start(command.current_dir(&self.folder), &log.unwrap())
     }
 
     /// Lets the job run, with all of its reads, until these nodes are held at the spot. Gives the epoch.

@@ -1,0 +1,111 @@
+//! Gets a client's request to one particular node, even if the client cannot reach that node itself.
+//!
+//! A firewall or a bad route can cut a client off from a node that all other nodes reach. The job then sees no fault and
+//! keeps that node in its team, so the client has to go round it. When a call fails or is slow, the client pings the node
+//! directly and through a few others. If only the indirect ping is answered, it sends its requests that way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::platform::Network;
+use crate::protocol::{Request, Response};
+use crate::rpc::RpcClient;
+
+/// A call that has had no answer for this long makes the client look for another route.
+const SLOW_CALL: Duration = Duration::from_millis(500);
+const PING_LIMIT: Duration = Duration::from_secs(1);
+/// The number of other nodes that one search tries as relays.
+const RELAYS_TRIED: usize = 3;
+
+pub(super) struct Routes {
+    peers: Vec<String>,
+    small: RpcClient,
+    /// Batches and lookups have connections of their own, so that small requests do not queue behind them.
+    bulk: RpcClient,
+    /// For each node that is out of the client's reach, the node that forwards requests to it.
+    relays: Mutex<BTreeMap<usize, usize>>,
+    /// Makes each search try other relays than the one before.
+    searches: AtomicUsize,
+    /// The nodes that the user has been told are out of reach.
+    reported: Mutex<BTreeSet<usize>>,
+}
+
+impl Routes {
+    pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
+        let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), peers));
+        let (relays, searches, reported) = Default::default();
+        Self { peers: peers.to_vec(), small, bulk, relays, searches, reported }
+    }
+
+    /// Calls a node that no other node can stand in for, and looks for a relay if need be.
+    pub async fn call(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
+        if self.relays.lock().contains_key(&node) {
+            return self.call_by_known_route(limit, node, request).await;
+        }
+        let mut direct = std::pin::pin!(self.call_by_known_route(limit, node, request));
+        let search = async {
+            sleep(SLOW_CALL).await;
+            self.find_relay(node).await
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = &mut direct => answer,
+            true = search => return self.call_by_known_route(limit, node, request).await,
+        };
+        // A call that timed out has had its search already.
+        let failed_at_once = answer.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut);
+        if failed_at_once && self.find_relay(node).await {
+            return self.call_by_known_route(limit, node, request).await;
+        }
+        answer
+    }
+
+    /// Calls a node through its relay if it has one, and otherwise directly. An error names the node that was dialled.
+    pub async fn call_by_known_route(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
+        let (rpc, relay) =
+            (if request.is_bulky() { &self.bulk } else { &self.small }, self.relays.lock().get(&node).copied());
+        let answer = match relay {
+            Some(relay) => rpc.call_within(limit, relay, &request.forwarded_to(node)).await,
+            None => rpc.call_within(limit, node, request).await,
+        };
+        // The trouble may be with the relay, so the next call looks for a route afresh.
+        if relay.is_some() && matches!(answer, Err(_) | Ok(Response::Later(_))) {
+            self.relays.lock().remove(&node);
+        }
+        answer.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.name(relay.unwrap_or(node)))))
+    }
+
+    /// Returns whether the node answers pings through another node, and not directly. That node is then its relay.
+    async fn find_relay(&self, node: usize) -> bool {
+        let ping = async |to: usize, request: Request| {
+            matches!(self.small.call_within(PING_LIMIT, to, &request).await, Ok(Response::Done)).then_some(to)
+        };
+        let others = self.peers.len() - 1;
+        let first = self.searches.fetch_add(RELAYS_TRIED, Relaxed);
+        let candidates = (first..).take(RELAYS_TRIED.min(others)).map(|turn| (node + 1 + turn % others) % (others + 1));
+        let indirect: FuturesUnordered<_> =
+            candidates.map(|relay| ping(relay, Request::Ping.forwarded_to(node))).collect();
+        let mut answered = indirect.filter_map(std::future::ready);
+        let (None, Some(relay)) = tokio::join!(biased; ping(node, Request::Ping), answered.next()) else {
+            return false;
+        };
+        self.relays.lock().insert(node, relay);
+        if self.reported.lock().insert(node) {
+            let (node, relay) = (self.name(node), self.name(relay));
+            tracing::warn!("this client cannot reach {node}, though the job can, so it goes through {relay}");
+        }
+        true
+    }
+
+    fn name(&self, node: usize) -> String {
+        format!("node {node} at {}", self.peers.get(node).map_or("an unknown address", String::as_str))
+    }
+}

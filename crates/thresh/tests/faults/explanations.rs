@@ -1,0 +1,77 @@
+//! Nodes and clients say what has become of the job, with advice that works.
+
+use std::io::Write;
+
+use crate::harness::{Job, Process, SAMPLE, STREAM, Setup, eventually};
+use crate::rig::Spot;
+
+const KMER: &str = "ACGTACGTACGTACGTACGTACGTACGTACG";
+
+#[track_caller]
+fn await_line(process: &Process, words: &[&str]) {
+    let says = |line: &str| words.iter().all(|word| line.contains(word));
+    eventually(&format!("a line says {words:?}"), || process.output().lines().any(says).then_some(()));
+}
+
+fn last_line(job: &mut Job, node: usize) -> String {
+    job.node(node).output().lines().last().unwrap().to_owned()
+}
+
+#[test]
+fn every_log_ends_by_saying_where_the_contigs_are() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.run();
+    job.supply_stream();
+    job.succeeds();
+    let place = format!("succeeded, and its contigs are in {}/contigs.fa on host-0", job.out(0).display());
+    job.all().for_each(|node| assert!(last_line(&mut job, node).ends_with(&place)));
+}
+
+#[test]
+fn every_log_ends_by_saying_why_the_job_has_failed() {
+    let mut job = Setup::nodes(3).run();
+    job.stop();
+    for node in job.all() {
+        job.node(node).fails_saying(&[]);
+        assert!(last_line(&mut job, node).contains("stopped by a client"));
+    }
+}
+
+#[test]
+fn a_paused_job_tells_query_and_status_why() {
+    let mut job = Setup::nodes(5).with("--serve").start();
+    job.run_until([3], Spot::COUNT);
+    job.kill([3, 4]);
+    job.await_pause("nodes 3-4 are missing");
+    let reason = ["paused", "on no live node", "nodes 3-4 are missing"];
+
+    await_line(&job.client_command(&format!("query {KMER}"), job.peers()), &reason);
+    job.client_command(&format!("query {KMER} --timeout 1"), job.peers()).fails_saying(&reason);
+    await_line(&job.client_command("status", job.peers()), &reason);
+}
+
+#[test]
+fn a_job_without_a_leader_tells_query_and_status_which_nodes_it_lacks() {
+    let mut job = Setup::nodes(3).with("--serve").run();
+    let survivor = job.followers()[0];
+    let lacking = ["1-2", "0, 2", "0-1"][survivor];
+    job.kill(job.all().filter(|&node| node != survivor));
+    for command in ["status".to_owned(), format!("query {KMER} --timeout 5")] {
+        job.client_command(&command, job.peers())
+            .fails_saying(&["no leader", &format!("nodes {lacking} do not answer")]);
+    }
+}
+
+#[test]
+fn streaming_logs_its_batches_and_their_rate() {
+    let mut job = Setup::nodes(3).run();
+    let (mut client, text) = (job.submitter("-"), SAMPLE.text(STREAM));
+    let mut pipe = client.input();
+    pipe.write_all(&text[..text.len() / 2]).unwrap();
+    await_line(job.node(0), &["ingest", "batches", "/s of input", "open"]);
+    pipe.write_all(&text[text.len() / 2..]).unwrap();
+    drop(pipe);
+    client.succeeds();
+    await_line(&client, &["batches", "saved so far", "Mbases/s"]);
+    await_line(&client, &[&format!(" {} batches", SAMPLE.batches.len()), "saved in all", "Mbases/s"]);
+    job.succeeds();
+}

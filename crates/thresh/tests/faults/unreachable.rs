@@ -1,0 +1,50 @@
+//! A client that cannot reach one node, though all other nodes can, goes through another node and names that one.
+
+use std::net::TcpListener;
+
+use crate::harness::{Assembly, FILE, Process, STREAM, Setup};
+
+/// The client is given an address for one node that leads nowhere.
+fn a_client_goes_round(picks_leader: bool, address: &str) {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(4) }.with("--serve").run();
+    let node = if picks_leader { job.leader() } else { job.followers()[0] };
+    let mut peers = job.peers().to_vec();
+    peers[node] = address.to_owned();
+    let names_it = |client: &Process| client.output().contains(&format!("cannot reach node {node} at {address}"));
+
+    let mut submit = job.client_command(&format!("submit {STREAM} --stream {STREAM}"), &peers);
+    submit.succeeds();
+    assert!(names_it(&submit));
+
+    let query = format!("query --fasta {FILE}");
+    let mut queries = [job.client_command(&query, &peers), job.client_command(&query, job.peers())];
+    queries.iter_mut().for_each(Process::succeeds);
+    assert!(names_it(&queries[0]));
+    let [relayed, direct] =
+        queries.map(|it| Vec::from_iter(it.output().lines().filter(|line| line.contains('\t')).map(str::to_owned)));
+    assert!(!direct.is_empty() && relayed == direct, "the counts differ");
+
+    job.client_command("stop", &peers).succeeds();
+    assert!(job.succeeds().faults.is_empty());
+}
+
+/// It accepts connections and never answers, as if a firewall dropped the packets.
+fn with_silent_address(test: impl FnOnce(&str)) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    test(&listener.local_addr().unwrap().to_string());
+}
+
+#[test]
+fn a_client_goes_round_a_follower_that_is_silent_to_it() {
+    with_silent_address(|address| a_client_goes_round(false, address));
+}
+
+#[test]
+fn a_client_goes_round_a_leader_that_is_silent_to_it() {
+    with_silent_address(|address| a_client_goes_round(true, address));
+}
+
+#[test]
+fn a_client_goes_round_a_node_that_refuses_its_connections() {
+    a_client_goes_round(false, "127.0.0.1:1");
+}
