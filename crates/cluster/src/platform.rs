@@ -1,4 +1,6 @@
-//! What a node needs from its machine. A simulator supplies its own.
+//! The network, the disk and the threads that a node runs on.
+//!
+//! They are traits so that tests can replace them: the simulator with its own, and the fault tests with ones that fail.
 
 use std::fs;
 use std::io;
@@ -15,13 +17,13 @@ use crate::protocol::messages::Phase;
 
 /// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
 pub trait Network: Send + Sync {
-    /// `ConnectionRefused` means that no process is there.
+    /// Connects to `host:port`. The error `ConnectionRefused` means that no process listens there.
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
 }
 
 /// A node's folder. All calls block, and nothing survives a loss of power until it has been synced.
 pub trait Disk: Send + Sync {
-    /// The names of its files.
+    /// Returns the names of its files.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Opens a file, which is made if it is not there.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -29,13 +31,13 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// Makes the names durable.
+    /// Makes the creating, renaming and deleting of files durable.
     fn sync(&self) -> io::Result<()>;
 }
 
 /// A file on a [`Disk`].
 pub trait File: Send + Sync {
-    /// Its length in bytes.
+    /// Returns its length in bytes.
     fn size(&self) -> io::Result<u64>;
     /// Cuts it to a length.
     fn truncate(&self, size: u64) -> io::Result<()>;
@@ -45,11 +47,11 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the content durable.
     fn sync(&self) -> io::Result<()>;
-    /// Has later reads, by any process, see what is on the disk and not what a failed sync has left in memory.
+    /// Drops the file from the page cache. After a failed sync, the cache may hold data that the disk does not.
     fn uncache(&self) {}
 }
 
-/// Follows a node's program, and may hold it up. That is how tests aim a fault at a phase.
+/// Is told of each step of a node's work, and may block to hold the node up. That is how tests aim a fault at a phase.
 pub trait Observer: Send + Sync {
     /// The program begins a phase.
     fn enter(&self, _epoch: u64, _k: usize, _phase: Phase) {}
@@ -61,21 +63,21 @@ pub trait Observer: Send + Sync {
 
 impl Observer for () {}
 
-/// A node's machine.
+/// All that a node uses of its machine.
 #[derive(Clone)]
 pub struct Platform {
-    /// Its way to other nodes.
+    /// Makes connections to other nodes.
     pub network: Arc<dyn Network>,
-    /// Its own folder.
+    /// The node's own folder.
     pub disk: Arc<dyn Disk>,
-    /// Its threads.
+    /// Runs work that blocks.
     pub scheduler: Arc<dyn Scheduler>,
-    /// Whoever watches it.
+    /// Is told of the node's progress.
     pub observer: Arc<dyn Observer>,
 }
 
 impl Platform {
-    /// A machine that nobody watches.
+    /// Makes a platform without an observer.
     pub fn new(network: Arc<dyn Network>, disk: Arc<dyn Disk>, scheduler: Arc<dyn Scheduler>) -> Self {
         Self { network, disk, scheduler, observer: Arc::new(()) }
     }
@@ -87,7 +89,7 @@ impl Network for Endpoint {
     }
 }
 
-/// A folder of the operating system.
+/// A [`Disk`] that is a real folder.
 pub struct Folder(pub PathBuf);
 
 impl Disk for Folder {
@@ -135,7 +137,7 @@ impl File for fs::File {
 
     #[cfg(target_os = "linux")]
     fn uncache(&self) {
-        // It is only advice, and the sync's own failure is what gets reported.
+        // The call is only advice to the kernel, and the sync's own failure is what gets reported.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -1,7 +1,8 @@
-//! Requests and responses over shared connections.
+//! Remote procedure calls between nodes, and from clients to nodes.
 //!
-//! Both ends of a connection first send their version, and the dialler then its [`Purpose`]. After that each frame is
-//! a call's number and a message. Calls overtake each other freely and have no time-out of their own.
+//! Both ends of a connection first send their version, and the end that dialled also sends the connection's [`Purpose`].
+//! After that, each frame holds the number of a call and its request or response. Many calls share one connection, and
+//! their responses may come in any order.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -23,10 +24,11 @@ use crate::protocol::{Purpose, Request, Response};
 /// The version number and a digest of the source code (see `build.rs`). Nodes that differ in it refuse each other.
 pub const VERSION: &str = env!("THRESH_VERSION");
 
-/// A batch that holds the longest chromosome still fits.
+/// No message may be larger. A batch that holds the longest known chromosome as one read still fits.
 const LARGEST_MESSAGE: usize = 1 << 30;
 const LARGEST_GREETING: usize = 256;
-/// The requests of one connection that may be in hand at once. Each counts as at least `LEAST_REQUEST_BYTES`.
+/// A server reads no more from a connection while it is working on this many bytes of its requests. Each request counts
+/// as at least `LEAST_REQUEST_BYTES`, which bounds their number too.
 const SERVED_BYTES: usize = 8 << 20;
 const LEAST_REQUEST_BYTES: usize = 32 << 10;
 /// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
@@ -46,14 +48,14 @@ pub(crate) async fn connect(network: &dyn Network, address: &str, purpose: Purpo
     Ok(stream)
 }
 
-/// The other side of [`connect`].
+/// Answers the greeting that [`connect`] sends, and returns what the connection is for.
 pub(crate) async fn greet(stream: &mut Stream) -> io::Result<Purpose> {
     send(stream, &VERSION).await?;
     let ((theirs, purpose), _): ((String, Purpose), _) = receive(stream, LARGEST_GREETING).await?;
     if theirs == VERSION { Ok(purpose) } else { Err(ErrorKind::Unsupported.into()) }
 }
 
-/// Answers a connection's requests until it closes. Those in hand are then seen through.
+/// Answers a connection's requests until it closes. Requests that have begun by then are still carried out.
 pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     stream: Stream,
     answer: impl Fn(Request) -> F,
@@ -66,59 +68,63 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
         let (response, writer) = (answer(request), writer.clone());
         tokio::spawn(async move {
             let response = response.await;
-            // If this fails, so does the next read.
+            // If sending fails, so does the next read, which ends the loop.
             let _ = send(&mut *writer.lock().await, &(number, response)).await;
             drop(claim);
         });
     }
 }
 
-/// Calls nodes by number, over one connection to each that is made when first needed.
+/// Calls nodes by their numbers. It keeps one connection to each, which it makes when that is first needed.
 pub(crate) struct RpcClient {
     network: Arc<dyn Network>,
     peers: Arc<[String]>,
-    lines: Mutex<BTreeMap<usize, Arc<Line>>>,
+    connections: Mutex<BTreeMap<usize, Arc<Connection>>>,
     calls: AtomicU64,
 }
 
-struct Line {
-    /// Callers wait for room, so it holds one request besides the one being written.
+struct Connection {
+    /// This queue holds one request besides the one that is being written. Further callers wait for room.
     requests: mpsc::Sender<Vec<u8>>,
-    state: Arc<Mutex<LineState>>,
+    state: Arc<Mutex<ConnectionState>>,
     _task: JoinSet<()>,
 }
 
 #[derive(Default)]
-struct LineState {
+struct ConnectionState {
+    /// The callers that are waiting for a response, by the number of their call.
     awaited: BTreeMap<u64, oneshot::Sender<Response>>,
-    owing_since: Option<Instant>,
+    /// When the first call was made that came after the latest response, if there has been one.
+    silent_since: Option<Instant>,
     failure: Option<(ErrorKind, String)>,
 }
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
-        Self { network, peers: peers.into(), lines: Mutex::default(), calls: AtomicU64::new(0) }
+        Self { network, peers: peers.into(), connections: Mutex::default(), calls: AtomicU64::new(0) }
     }
 
+    /// Sends a request and waits for its response, for as long as the connection lasts.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let line = self.line(node)?;
+        let connection = self.connection(node)?;
         let number = self.calls.fetch_add(1, Relaxed);
         let (sender, response) = oneshot::channel();
         {
-            let mut state = line.state.lock();
+            let mut state = connection.state.lock();
             state.awaited.retain(|_, sender| !sender.is_closed());
-            state.owing_since.get_or_insert_with(Instant::now);
+            state.silent_since.get_or_insert_with(Instant::now);
             if state.failure.is_none() {
                 state.awaited.insert(number, sender);
             } else {
                 drop(sender);
             }
         }
-        if let Ok(room) = line.requests.reserve().await {
+        if let Ok(room) = connection.requests.reserve().await {
             room.send(encode(&(number, request)));
         }
         response.await.map_err(|_| {
-            let (kind, cause) = line.state.lock().failure.clone().unwrap_or((ErrorKind::Other, "shut down".into()));
+            let (kind, cause) =
+                connection.state.lock().failure.clone().unwrap_or((ErrorKind::Other, "shut down".into()));
             io::Error::new(kind, cause)
         })
     }
@@ -128,26 +134,26 @@ impl RpcClient {
         timeout(limit, self.call(node, request)).await.map_err(|_| late())?
     }
 
-    fn line(&self, node: usize) -> io::Result<Arc<Line>> {
+    fn connection(&self, node: usize) -> io::Result<Arc<Connection>> {
         let address = self.peers.get(node).ok_or_else(|| io::Error::other(format!("there is no node {node}")))?;
-        let mut lines = self.lines.lock();
-        let is_sound = |line: &&Arc<Line>| {
-            let state = line.state.lock();
-            state.failure.is_none() && state.owing_since.is_none_or(|since| since.elapsed() < CALL_LIMIT)
+        let mut connections = self.connections.lock();
+        let is_sound = |connection: &&Arc<Connection>| {
+            let state = connection.state.lock();
+            state.failure.is_none() && state.silent_since.is_none_or(|since| since.elapsed() < CALL_LIMIT)
         };
-        if let Some(line) = lines.get(&node).filter(is_sound) {
-            return Ok(line.clone());
+        if let Some(connection) = connections.get(&node).filter(is_sound) {
+            return Ok(connection.clone());
         }
-        let line = Arc::new(Line::open(self.network.clone(), address.clone()));
-        lines.insert(node, line.clone());
-        Ok(line)
+        let connection = Arc::new(Connection::open(self.network.clone(), address.clone()));
+        connections.insert(node, connection.clone());
+        Ok(connection)
     }
 }
 
-impl Line {
+impl Connection {
     fn open(network: Arc<dyn Network>, address: String) -> Self {
         let (requests, queue) = mpsc::channel(1);
-        let state = Arc::<Mutex<LineState>>::default();
+        let state = Arc::<Mutex<ConnectionState>>::default();
         let mut task = JoinSet::new();
         let shared = state.clone();
         task.spawn(async move {
@@ -163,7 +169,7 @@ impl Line {
         network: &dyn Network,
         address: &str,
         mut queue: mpsc::Receiver<Vec<u8>>,
-        state: &Mutex<LineState>,
+        state: &Mutex<ConnectionState>,
     ) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(connect(network, address, Purpose::Calls).await?);
         let write = async {
@@ -176,7 +182,7 @@ impl Line {
             loop {
                 let ((number, response), _): ((u64, Response), _) = receive(&mut reader, LARGEST_MESSAGE).await?;
                 let mut state = state.lock();
-                state.owing_since = None;
+                state.silent_since = None;
                 if let Some(caller) = state.awaited.remove(&number) {
                     // The caller may have stopped waiting.
                     let _ = caller.send(response);
@@ -187,7 +193,7 @@ impl Line {
     }
 }
 
-/// The size is found first, since growing the buffer would copy a batch again.
+/// Encodes a message. Its size is computed first, because growing the buffer would copy a batch once more.
 fn encode(message: &impl Serialize) -> Vec<u8> {
     let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
     let encoded = size.and_then(|size| postcard::to_io(message, Vec::with_capacity(size)));
@@ -198,7 +204,7 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) 
     write_frame(stream, &[&encode(message)]).await
 }
 
-/// Also gives the message's size.
+/// Reads one message of at most `limit` bytes, and returns it with its size.
 async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<(T, usize)> {
     let mut frame = Vec::new();
     read_frame(stream, limit, &mut frame).await?;
