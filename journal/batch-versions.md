@@ -41,8 +41,8 @@ decides. `a_batch_that_is_sent_again_outranks_other_reads_that_came_in_between` 
 | The same, closed stream | Refused at once | Refused at once |
 | Two teams at once | Only one may acknowledge | Both may, and nothing is lost |
 
-The simulator's forger sends other reads under acknowledged names all through a run. Seeds 0 to 3,999 pass, with
-190,737 forgeries refused and 2,338 saved beside the true batch.
+The simulator's forger sends other reads under acknowledged names all through a run. Seeds 0 to 23,999 passed when
+this landed, with 1,093,468 forgeries refused and 19,907 saved beside the true batch.
 
 **What it cannot do.** If a second client's reads differ *only* in batches whose holders are both away, and it closes the
 stream before one is back, the job assembles that client's reads, and the first client is refused when it closes.

@@ -22,3 +22,6 @@ if it has seen the contigs itself.
 
 **What is left.** A host can still be destroyed in the moment after the last look. Only `--parts`, or an OUT that is
 shared, protects the contigs from then on.
+
+**A mistake.** The first version sent rank 0's time of modification to the team. That is real time even in the simulator,
+so seeds stopped replaying exactly. Each member now reads the receipt in its own OUT, and keeps the time to itself.

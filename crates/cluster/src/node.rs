@@ -98,6 +98,7 @@ impl Node {
         });
         let follower = Follower {
             store: context.store.clone(),
+            scheduler: platform.scheduler.clone(),
             config,
             rpc,
             progress: Arc::new(Progress::new(gauges, platform.observer.clone())),

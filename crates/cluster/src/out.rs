@@ -1,6 +1,7 @@
 //! Tells this job's assembly from any other that may be in OUT. The rules for that folder are in [`thresh_files::out`].
 
 use std::io;
+use std::path::Path;
 
 use thresh_files::out;
 
@@ -35,4 +36,17 @@ pub(crate) fn finish(config: &Config, job: u64) {
             "node {node} was absent when another host published, so {out} here still holds an older assembly"
         );
     }
+}
+
+/// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
+/// job learns of it this way, provided that it shares OUT with the node that published.
+pub(crate) fn find_success(config: &Config, job: u64) -> Option<String> {
+    let is_whole = is_published_here(config, job) && out::request(&config.out).is_ok();
+    let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { out::CONTIGS });
+    (is_whole && !out::is_serving(&config.out, assembly_id(config, job))).then(|| describe_place(config, &last_file))
+}
+
+/// Names a file in this node's OUT for the user, who may be reading the log of another host.
+pub(crate) fn describe_place(config: &Config, file: &Path) -> String {
+    format!("{} on {}", file.display(), config.location.host)
 }

@@ -27,6 +27,8 @@ use crate::source::list_numbers;
 
 /// The first time limit on a call that needs no disk.
 const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
+/// After a node has been silent, the client looks for one that answers among this many that follow it.
+const SKIPPED_AT_ONCE: usize = 64;
 
 /// Why a client gave up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -163,6 +165,13 @@ impl Client {
             }
             (node, is_leader) = match answer {
                 Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
+                // Neighbours often fall silent together, and waiting for each in turn would use up the time-out.
+                Err(ref error) if error.kind() == ErrorKind::TimedOut => {
+                    let steps = SKIPPED_AT_ONCE.min(self.nodes - 1);
+                    let following = (1..=steps).map(|step| (next + step) % self.nodes);
+                    next = self.routes.first_to_answer(limit, following).await.unwrap_or((next + steps) % self.nodes);
+                    (next, false)
+                }
                 _ => {
                     next = (next + 1) % self.nodes;
                     (next, false)

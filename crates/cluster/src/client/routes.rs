@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -81,6 +81,12 @@ impl Routes {
             self.relays.lock().remove(&node);
         }
         answer.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.name(relay.unwrap_or(node)))))
+    }
+
+    /// Pings these nodes all at once, and returns the first of them in order that answers in time.
+    pub async fn first_to_answer(&self, limit: Duration, nodes: impl Iterator<Item = usize>) -> Option<usize> {
+        let ping = async |node| self.call_by_known_route(limit, node, &Request::Ping).await.ok().map(|_| node);
+        nodes.map(ping).collect::<FuturesOrdered<_>>().filter_map(std::future::ready).next().await
     }
 
     /// Returns whether the node answers pings through another node, and not directly. That node is then its relay.

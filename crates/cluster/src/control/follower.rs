@@ -12,14 +12,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use thresh_exchange::Scheduler;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::health::HealthMonitor;
 use super::manifest::ManifestFile;
 use super::progress::Progress;
 use super::raft::voters::seeds;
 use crate::config::Config;
+use crate::out;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, LEAST_LINK_TIMEOUT, Report, State, heartbeat_interval};
 use crate::protocol::{Request, Response};
@@ -41,6 +43,7 @@ pub(crate) struct Follower {
     pub progress: Arc<Progress>,
     pub health: Arc<HealthMonitor>,
     pub store: Arc<Store>,
+    pub scheduler: Arc<dyn Scheduler>,
     pub manifest: Arc<ManifestFile>,
     pub job_update: watch::Sender<JobUpdate>,
     pub contact: watch::Sender<Contact>,
@@ -209,18 +212,28 @@ impl Follower {
                 // Seconds are counted one by one, so that time for which this process was stopped does not count.
                 () = sleep_until(next_second) => {
                     (seconds, next_second) = (seconds + 1, Instant::now() + Duration::from_secs(1));
-                    self.after_leaderless(seconds, &search, other_version.as_deref())?;
+                    self.after_leaderless(seconds, &search, other_version.as_deref()).await?;
                 }
             }
         }
     }
 
     /// Gives the job's outcome as an error, if so many seconds without a leader settle it.
-    fn after_leaderless(&self, seconds: u64, search: &Search, other_version: Option<&str>) -> Result<(), Outcome> {
+    async fn after_leaderless(
+        &self,
+        seconds: u64,
+        search: &Search,
+        other_version: Option<&str>,
+    ) -> Result<(), Outcome> {
         if seconds < REMINDER_SECONDS {
             return Ok(());
         }
         if let Some(place) = self.progress.report().published {
+            return Err(Outcome::Published(place));
+        }
+        if (seconds.is_multiple_of(REMINDER_SECONDS) || seconds >= self.leaderless_limit())
+            && let Some(place) = self.find_success_in_out().await
+        {
             return Err(Outcome::Published(place));
         }
         if let Some(complaint) = other_version {
@@ -269,16 +282,28 @@ impl Follower {
         (route, self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await)
     }
 
+    /// OUT may be on a file server that hangs, so this waits only for a moment.
+    async fn find_success_in_out(&self) -> Option<String> {
+        let (config, job) = (self.config.clone(), self.job_update.borrow().job);
+        timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?
+    }
+
+    /// A node cannot tell whether the others have crashed or have finished without it, so it gives advice for both.
     fn want_of_leader(&self, search: &Search, seconds: u64) -> String {
-        let trouble = match self.progress.report().state {
-            State::Broken { cause, .. } => format!(" (its last trouble: {cause})"),
-            _ => String::new(),
+        let Report { state, phase, .. } = self.progress.report();
+        let knowledge = match (self.progress.contigs.lock().clone(), state) {
+            (Some(place), _) => format!("the contigs had been published as {place}"),
+            (None, State::Broken { cause, .. }) => format!("it was in the phase {phase} (its last trouble: {cause})"),
+            (None, _) => format!("it was in the phase {phase}"),
         };
         format!(
-            "node {} has found no leader for {seconds} s{trouble}, and gives up after {} s: most of nodes {:?} must be up and \
-             within reach; start them, with empty state folders if theirs are lost, or run the same command again on all",
+            "node {} has found no leader for {seconds} s, and gives up after {} s; {knowledge}. If another host's log ends \
+             by saying that the job has succeeded, it also says where the contigs are: stop this node and delete {}. If \
+             not, most of nodes {:?} must be up and within reach; start them, with empty state folders if theirs are \
+             lost, or run the same command again on all",
             self.config.node,
             self.leaderless_limit(),
+            self.config.spill_dir.display(),
             search.voters,
         )
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use thresh_exchange::Gauges;
 use tokio::sync::watch;
 
@@ -17,6 +18,8 @@ pub(crate) struct Progress {
     /// Only a change of state wakes the watchers.
     report: watch::Sender<Report>,
     is_program_running: AtomicBool,
+    /// Where the contigs were when this node last heard that its team had found them.
+    pub contigs: Mutex<Option<String>>,
     gauges: Arc<Gauges>,
     observer: Arc<dyn Observer>,
 }
@@ -30,7 +33,13 @@ pub(crate) struct Reporter {
 
 impl Progress {
     pub fn new(gauges: Arc<Gauges>, observer: Arc<dyn Observer>) -> Self {
-        Self { report: watch::Sender::default(), is_program_running: false.into(), gauges, observer }
+        Self {
+            report: watch::Sender::default(),
+            is_program_running: false.into(),
+            contigs: Mutex::default(),
+            gauges,
+            observer,
+        }
     }
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
@@ -98,6 +107,10 @@ impl Reporter {
                 (report.done, report.total) = (report.done + 1, report.total + 1);
             }
         });
+    }
+
+    pub fn note_contigs(&self, place: &str) {
+        *self.progress.contigs.lock() = Some(place.to_owned());
     }
 
     pub fn all_saved(&self) {

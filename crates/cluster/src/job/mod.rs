@@ -71,6 +71,7 @@ fn finish(context: &EpochContext, mut assemble_and_publish: impl FnMut() -> Resu
         publish::confirm(context)?.ok_or_else(|| context.fail(Outcome::Failed(complaint.to_owned())))
     };
     let mut confirmed = ensure_published()?;
+    context.reporter.note_contigs(&confirmed.place);
     context.reporter.begin_stage(PUBLISHING_STAGE);
     context.reporter.finish_at(Phase::PUBLISH);
     if context.config().spec.serve {

@@ -2,6 +2,9 @@
 
 use std::io::Write;
 
+use rustix::process::Signal;
+use thresh_cluster::Phase;
+
 use crate::harness::{Job, Process, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::Spot;
 
@@ -74,4 +77,44 @@ fn streaming_logs_its_batches_and_their_rate() {
     await_line(&client, &["batches", "saved so far", "Mbases/s"]);
     await_line(&client, &[&format!(" {} batches", SAMPLE.batches.len()), "saved in all", "Mbases/s"]);
     job.succeeds();
+}
+
+/// Freezes node 3 while the others finish and exit, and then lets it run again.
+fn miss_the_end(setup: Setup) -> Job {
+    let is_serving = setup.args.contains(&"--serve");
+    let mut job = setup.start();
+    job.run_until([3], Spot::COUNT);
+    if is_serving {
+        job.release_all();
+        job.await_status("all serve", |it| it.published && it.nodes.iter().all(|it| it.phase == Some(Phase::PUBLISH)));
+    }
+    job.node(3).signal(Signal::STOP);
+    job.release_all();
+    if is_serving {
+        job.stop();
+    }
+    (0..3).for_each(|node| job.node(node).succeeds());
+    job.node(3).signal(Signal::CONT);
+    job
+}
+
+#[test]
+fn a_node_that_misses_the_end_finds_the_contigs_in_a_shared_out_and_succeeds() {
+    for setup in [Setup::nodes(4), Setup::nodes(4).with("--serve")] {
+        let mut job = miss_the_end(setup);
+        job.succeeds();
+        assert!(last_line(&mut job, 3).contains("succeeded"));
+        assert!(!job.node(3).output().contains("no leader"), "it did not succeed at its first look");
+    }
+}
+
+#[test]
+fn a_node_that_misses_the_end_and_cannot_see_the_contigs_says_what_it_knows_and_keeps_its_reads() {
+    let mut job = miss_the_end(Setup { separate_outs: true, pause_limit: 15, ..Setup::nodes(4) });
+    let advice = ["it was in the phase", "If another host's log ends", "delete"];
+    await_line(job.node(3), &[&["no leader for 10 s"][..], &advice].concat());
+    job.node(3).fails_saying(&advice);
+    assert!(last_line(&mut job, 0).contains("the job has succeeded, and its contigs are in"));
+    let folder = last_line(&mut job, 3).split("delete ").nth(1).unwrap().split(". ").next().unwrap().to_owned();
+    assert!(job.path(&folder).is_dir(), "{folder}");
 }

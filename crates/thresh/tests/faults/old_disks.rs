@@ -64,3 +64,31 @@ fn a_closing_that_was_undone_is_restored_from_the_disk_of_a_node_that_comes_late
     job.start_node(0);
     job.succeeds();
 }
+
+/// Nodes 0 to 3 come back with disks from before they lost their votes, and cannot reach the nodes that vote now. So they
+/// found a second Raft group, and both groups acknowledge batches of one stream.
+#[test]
+fn two_groups_that_exist_at_once_lose_no_acknowledged_batch() {
+    let mut job = Setup::nodes(7).run();
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.await_whole_raft_group();
+    let (old_side, new_side) = ([0, 1, 2, 3], [4, 5, 6]);
+    let old = old_side.map(|node| job.snapshot(node));
+    job.kill([0, 1]);
+    job.await_status("nodes 5 and 6 vote", |it| it.is_raft_group_whole && it.voters == [2, 3, 4, 5, 6]);
+    job.kill([2, 3]);
+    let across = old_side.into_iter().flat_map(|a| new_side.into_iter().flat_map(move |b| [(a, b), (b, a)]));
+    job.change(|script| script.cuts = across.collect());
+    for (node, old) in old_side.into_iter().zip(&old) {
+        job.replace_disk(node, old);
+        job.start_node(node);
+    }
+
+    // Each client reaches one side only, and the two take turns, so each group acknowledges while the other exists.
+    let clients = [job.stream_reaching(&old_side), job.stream_reaching(&new_side)];
+    second.for_each(|ordinal| clients[ordinal % 2].save([ordinal]));
+    job.change(|script| script.cuts.clear());
+    job.await_status("all are in one team", |status| status.nodes.iter().all(|node| node.phase.is_some()));
+    stream.close();
+    job.succeeds();
+}

@@ -48,3 +48,14 @@ fn a_client_goes_round_a_leader_that_is_silent_to_it() {
 fn a_client_goes_round_a_node_that_refuses_its_connections() {
     a_client_goes_round(false, "127.0.0.1:1");
 }
+
+/// Asking them one after another would take minutes, and `status` gives up after five seconds.
+#[test]
+fn a_client_skips_a_whole_run_of_silent_nodes() {
+    let job = Setup::nodes(3).run();
+    job.await_whole_raft_group();
+    let silent: Vec<_> = (0..40).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let addresses = silent.iter().map(|listener| listener.local_addr().unwrap().to_string());
+    let peers: Vec<_> = addresses.chain([job.peers()[job.leader()].clone()]).collect();
+    job.client_command("status", &peers).succeeds();
+}

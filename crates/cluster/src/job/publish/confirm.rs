@@ -80,8 +80,8 @@ pub(in crate::job) fn confirm(context: &EpochContext) -> Result<Option<Confirmed
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|(_, path, version)| FileVersion::of(path) == Some(*version));
-    let host = &context.config().location.host;
-    let own_place = seen.iter().find(|file| file.0 == 0).map(|(_, path, _)| format!("{} on {host}", path.display()));
+    let own_place =
+        seen.iter().find(|file| file.0 == 0).map(|(_, path, _)| out::describe_place(context.config(), path));
     let is_here = own_place.is_some();
 
     let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.0)), own_place);

@@ -21,6 +21,14 @@ pub struct Stream {
 }
 
 impl Job {
+    /// A client whose connections to all other nodes are refused.
+    pub fn stream_reaching(&self, nodes: &[usize]) -> Stream {
+        let address = |node| if nodes.contains(&node) { self.peers()[node].clone() } else { "127.0.0.1:1".to_owned() };
+        let peers: Vec<String> = self.all().map(address).collect();
+        let [patient, hasty] = [PATIENCE, BRIEFLY].map(|timeout| Client::new(self.endpoint.clone(), &peers, timeout));
+        Stream { patient, hasty, runtime: self.runtime.handle().clone() }
+    }
+
     pub fn stream(&self) -> Stream {
         Stream { patient: self.client(PATIENCE), hasty: self.client(BRIEFLY), runtime: self.runtime.handle().clone() }
     }
