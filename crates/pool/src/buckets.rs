@@ -7,6 +7,7 @@
 //! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
 //! pool. These buffers are not evicted, and together take at most an eighth of the pool or one disk block each.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
@@ -22,6 +23,8 @@ use crate::pool::{Evictable, Pool, Priority, Reservation};
 const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, 128 << 10);
 /// The least and the greatest size of a chunk in buckets whose final size is not known.
 const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
+/// How far ahead of a reader a spilled bucket is prefetched, so that the disk works while the reader does.
+const READ_AHEAD_BYTES: usize = 2 << 20;
 /// Fresh memory is slow if it costs more than this, which is ten times the usual cost.
 const SLOW_NANOS_PER_BYTE: u128 = 2;
 
@@ -172,6 +175,7 @@ impl Buckets {
     /// Empties a bucket and gives all its records in memory. This suits buckets that are small beside the pool.
     pub fn take(&self, bucket: usize) -> io::Result<Bucket> {
         let (mut chunks, spilled) = self.take_content(bucket);
+        spilled.iter().skip(1).for_each(Extent::prefetch);
         for extent in spilled {
             let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
             extent.read(&mut chunk.bytes)?;
@@ -190,8 +194,16 @@ impl Buckets {
         // Chunks are taken one by one, so that the rest can still be evicted.
         let pop = || self.buckets[bucket].content.lock().chunks.pop();
         std::iter::from_fn(pop).filter(|chunk| chunk.len > 0).try_for_each(|chunk| visit(chunk.padded()))?;
-        let mut buffer = Vec::new();
-        for extent in self.take_content(bucket).1 {
+        let (mut buffer, mut spilled) = (Vec::new(), VecDeque::from(self.take_content(bucket).1));
+        // The number and the size of the extents at the front of the queue that the disk has been asked for.
+        let mut ahead = (0, 0);
+        while !spilled.is_empty() {
+            while let Some(later) = spilled.get(ahead.0).filter(|_| ahead.0 < 2 || ahead.1 < READ_AHEAD_BYTES) {
+                later.prefetch();
+                ahead = (ahead.0 + 1, ahead.1 + later.len());
+            }
+            let extent = spilled.pop_front().expect("it is not empty");
+            ahead = (ahead.0 - 1, ahead.1 - extent.len());
             buffer.resize(extent.len(), 0);
             extent.read(&mut buffer)?;
             visit(&buffer)?;

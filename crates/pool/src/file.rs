@@ -1,8 +1,11 @@
 //! The file that takes whatever does not fit in memory.
 //!
-//! Each write goes to a fresh range at the end of the file, and a hole is punched in its place when it is no longer
-//! needed. The file thus takes no more disk space than its live content. It is never synced, since nothing in it has to
-//! survive the process.
+//! The file is divided into *extents* of whole blocks. One that is no longer needed is used again for later writes, so
+//! the file is about as large as its live content has been at the most. Giving each extent back to the file system at
+//! once would be simpler, but that locks the file against all other threads and waits for the disk.
+//!
+//! The file is never synced, since nothing in it has to survive the process. It is written through the page cache, so
+//! a machine with memory to spare hardly touches the disk.
 
 use std::fs::File;
 use std::io;
@@ -11,20 +14,33 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-/// Every extent starts on a block of the file system, so that its blocks can be freed without touching another's.
-const DISK_BLOCK: u64 = 4096;
+use parking_lot::Mutex;
+
+use crate::ranges::FreeRanges;
+
+/// Extents are whole blocks of the file system, since writing part of a block would have to read the rest first.
+const DISK_BLOCK: usize = 4096;
+/// Free space at the end of the file is given back to the file system once there is this much.
+const RELEASE_BYTES: u64 = 256 << 20;
 
 pub(crate) struct SpillFile {
     dir: PathBuf,
     /// The file is created by the first write.
     file: OnceLock<File>,
-    len: AtomicU64,
+    space: Mutex<Space>,
     written_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Space {
+    free: FreeRanges,
+    /// The file takes up no disk space from this offset on.
+    allocated_end: u64,
 }
 
 impl SpillFile {
     pub fn new(dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self { dir, file: OnceLock::new(), len: AtomicU64::new(0), written_bytes: AtomicU64::new(0) })
+        Arc::new(Self { dir, file: OnceLock::new(), space: Mutex::default(), written_bytes: AtomicU64::new(0) })
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -32,13 +48,38 @@ impl SpillFile {
     }
 
     pub fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Extent> {
-        let len = bytes.len() as u64;
-        let offset = self.len.fetch_add(len.next_multiple_of(DISK_BLOCK), Relaxed);
-        // The extent exists before the write, so that a write that fails half way gives its blocks back too.
+        let offset = {
+            let mut space = self.space.lock();
+            let offset = space.free.take(blocks_for(bytes.len()));
+            space.allocated_end = space.allocated_end.max(space.free.end);
+            offset
+        };
+        // The extent exists before the write, so that a write that fails frees its range too.
         let extent = Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes) };
-        self.open().and_then(|file| file.write_all_at(bytes, offset)).map_err(|error| self.explain(error))?;
-        self.written_bytes.fetch_add(len, Relaxed);
+        self.write_blocks(bytes, offset).map_err(|error| self.explain(error))?;
+        self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(extent)
+    }
+
+    fn write_blocks(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let (file, (blocks, rest)) = (self.open()?, bytes.as_chunks::<DISK_BLOCK>());
+        file.write_all_at(blocks.as_flattened(), offset)?;
+        if !rest.is_empty() {
+            let mut last = [0; DISK_BLOCK];
+            last[..rest.len()].copy_from_slice(rest);
+            file.write_all_at(&last, offset + (bytes.len() - rest.len()) as u64)?;
+        }
+        Ok(())
+    }
+
+    fn free(&self, offset: u64, len: u64) {
+        let mut space = self.space.lock();
+        space.free.free(offset, len);
+        let unused = space.allocated_end - space.free.end;
+        if let Some(file) = self.file.get().filter(|_| unused >= RELEASE_BYTES) {
+            hints::release(file, space.free.end, unused);
+            space.allocated_end = space.free.end;
+        }
     }
 
     fn open(&self) -> io::Result<&File> {
@@ -46,6 +87,7 @@ impl SpillFile {
             return Ok(file);
         }
         let file = thresh_files::scratch_file(&self.dir)?;
+        hints::expect_random_reads(&file);
         Ok(self.file.get_or_init(|| file))
     }
 
@@ -53,6 +95,11 @@ impl SpillFile {
         let dir = self.dir.display();
         io::Error::new(error.kind(), format!("data spilled to {dir}: {error}; check that disk, or raise --memory"))
     }
+}
+
+/// The size of the whole blocks that hold so many bytes. It is never zero.
+fn blocks_for(bytes: usize) -> u64 {
+    bytes.max(1).next_multiple_of(DISK_BLOCK) as u64
 }
 
 /// A range of the spill file, which is freed when this is dropped.
@@ -68,6 +115,11 @@ impl Extent {
         self.len
     }
 
+    /// Asks the system to start reading the extent, so that it is in the page cache when it is needed.
+    pub fn prefetch(&self) {
+        self.file.file.get().inspect(|file| hints::prefetch(file, self.offset, blocks_for(self.len)));
+    }
+
     /// Fills `bytes`, which must have the extent's length. It fails if the disk has changed the content.
     pub fn read(&self, bytes: &mut [u8]) -> io::Result<()> {
         assert_eq!(bytes.len(), self.len, "an extent is read whole");
@@ -81,15 +133,40 @@ impl Extent {
     }
 }
 
-#[cfg(target_os = "linux")]
 impl Drop for Extent {
     fn drop(&mut self) {
-        use rustix::fs::{FallocateFlags, fallocate};
-        let Some(file) = self.file.file.get() else { return };
-        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        // If this fails, the space is freed later, with the whole file.
-        let _ = fallocate(file, mode, self.offset, (self.len as u64).next_multiple_of(DISK_BLOCK));
+        self.file.free(self.offset, blocks_for(self.len));
     }
+}
+
+/// Advice to the system. If it is not taken, that costs only time or disk space.
+#[cfg(target_os = "linux")]
+mod hints {
+    use std::fs::File;
+
+    use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+
+    /// What follows an extent in the file is seldom what is read next, so reading ahead would waste the disk's time.
+    pub fn expect_random_reads(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+
+    pub fn prefetch(file: &File, offset: u64, len: u64) {
+        let _ = fadvise(file, offset, len.try_into().ok(), Advice::WillNeed);
+    }
+
+    pub fn release(file: &File, offset: u64, len: u64) {
+        let _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod hints {
+    use std::fs::File;
+
+    pub fn expect_random_reads(_: &File) {}
+    pub fn prefetch(_: &File, _: u64, _: u64) {}
+    pub fn release(_: &File, _: u64, _: u64) {}
 }
 
 #[cfg(test)]

@@ -27,6 +27,7 @@ mod cell;
 mod file;
 mod pages;
 mod pool;
+mod ranges;
 
 pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
