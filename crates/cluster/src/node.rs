@@ -41,7 +41,7 @@ const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 /// After the end, voters stay this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
-/// No stream has more batches. It bounds the census, which has a bit for each.
+/// No stream may have more batches, because the inventory of batches has a bit for each.
 const MOST_BATCHES: u64 = 1 << 26;
 
 /// One process of a job. Give it its connections with [`Node::accept`], while [`Node::run`] runs.

@@ -118,3 +118,14 @@ fn a_node_that_misses_the_end_and_cannot_see_the_contigs_says_what_it_knows_and_
     let folder = last_line(&mut job, 3).split("delete ").nth(1).unwrap().split(". ").next().unwrap().to_owned();
     assert!(job.path(&folder).is_dir(), "{folder}");
 }
+
+#[test]
+fn the_record_of_a_resumed_job_keeps_the_faults_from_before() {
+    let mut job = Setup::nodes(4).start();
+    let epoch = job.run_until([0], Spot::COUNT);
+    job.kill([3]);
+    job.run_until([0], Spot::JOIN.after_epoch(epoch));
+    job.kill(0..3);
+    job.start_all();
+    job.survives_losing(&[3]);
+}
