@@ -148,6 +148,21 @@ mod tests {
     }
 
     #[test]
+    fn a_scan_gives_each_node_what_lower_ranks_gave_under_its_keys() {
+        let keys = |rank: usize| (1..6).filter(move |key| (rank + 1).is_multiple_of(*key));
+        for grid in grids() {
+            let scan = |team: &Team| {
+                let values = keys(team.rank()).map(|key| (key, vec![team.rank()])).collect();
+                team.exclusive_scan(values, |a, b| [&a[..], b].concat()).unwrap()
+            };
+            for (rank, found) in Team::run_on_grid(grid, 1, 4096, scan).into_iter().enumerate() {
+                let lower = |key: usize| (key, (key - 1..rank).step_by(key).collect::<Vec<_>>());
+                assert!(found.into_iter().eq(keys(rank).map(lower).filter(|(_, ranks)| !ranks.is_empty())));
+            }
+        }
+    }
+
+    #[test]
     fn no_node_leaves_a_step_before_all_have_posted() {
         for grid in grids() {
             let posted = AtomicUsize::new(0);

@@ -35,6 +35,7 @@ mod grid;
 mod in_memory;
 mod link;
 mod outgoing;
+mod scan;
 mod scheduler;
 mod sequence;
 mod setup;

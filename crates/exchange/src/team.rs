@@ -323,24 +323,28 @@ impl Team {
         result
     }
 
-    fn begin_step(&self) -> Result<u32> {
+    pub(crate) fn grid(&self) -> crate::Grid {
+        self.switch.grid
+    }
+
+    pub(crate) fn begin_step(&self) -> Result<u32> {
         self.check()?;
         Ok(self.steps.fetch_add(1, Relaxed) + 1)
     }
 
-    fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {
+    pub(crate) fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {
         let mut outgoing = Outgoing::new(step, Kind::Value, encoded.len());
         outgoing.frame.extend_from_slice(encoded);
         self.switch.ports[self.switch.port_of(peer)].send(outgoing);
     }
 
-    fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {
+    pub(crate) fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {
         let mut values = self.values[self.switch.port_of(peer)].lock();
         // A link's reader interrupts the team before it closes its channel, so `check` has the cause.
         self.wait_at_barrier(values.recv())?.ok_or_else(|| self.check().err().unwrap_or(Interrupted::Dissolved))
     }
 }
 
-fn decode<T: DeserializeOwned>(peer: usize, encoded: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(peer: usize, encoded: &[u8]) -> Result<T> {
     postcard::from_bytes(encoded).map_err(|error| Interrupted::Link { peer, cause: error.to_string() })
 }

@@ -45,7 +45,7 @@ pub struct Input {
 pub struct Scratch {
     aligned_buffer: AlignedBuffer,
     buffer: Vec<u8>,
-    builder: BatchBuilder,
+    pub(crate) builder: BatchBuilder,
 }
 
 impl Input {
@@ -121,6 +121,24 @@ impl Input {
 
     /// Packs the records that start in a range of the file.
     fn pack(&self, range: Range<u64>, scratch: &mut Scratch) -> Result<(), Cause> {
+        self.parse_range(range.clone(), scratch, |parser, builder| {
+            parser.pack(Limit::offset(range.end), builder, &mut |_| ())?;
+            // FASTA needs no such check: the parser has stopped at a line that starts with `>`, which the next batch's
+            // search cannot miss.
+            if self.format == Format::Fastq && !parser.is_at_end()? {
+                parser.record(&mut ())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Calls `parse` with a parser at the first record that starts in a range of the file, unless there is none.
+    pub(crate) fn parse_range(
+        &self,
+        range: Range<u64>,
+        scratch: &mut Scratch,
+        parse: impl FnOnce(&mut Parser<Section>, &mut BatchBuilder) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
         let mut direct =
             self.direct.reader(&self.file, range.start..range.end.min(self.size), &mut scratch.aligned_buffer);
         let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));
@@ -131,13 +149,7 @@ impl Input {
             let Some(first) = self.format.find_record(&mut window, range.end)? else { return Ok(()) };
             Parser::from_record(Window::new(self.section(range.end, direct.as_mut()), first, buffer), self.format)
         };
-        parser.pack(Limit::offset(range.end), &mut scratch.builder, &mut |_| ())?;
-        // FASTA needs no such check: the parser has stopped at a line that starts with `>`, which the next batch's
-        // search cannot miss.
-        if self.format == Format::Fastq && !parser.is_at_end()? {
-            parser.record(&mut ())?;
-        }
-        Ok(())
+        parse(&mut parser, &mut scratch.builder)
     }
 
     fn section<'a, 'b>(&'a self, wanted_end: u64, direct: Option<&'a mut Reader<'b>>) -> Section<'a, 'b> {
@@ -152,13 +164,17 @@ impl Input {
         &self.file
     }
 
+    pub(crate) fn format(&self) -> Format {
+        self.format
+    }
+
     pub(crate) fn codec(&self) -> Codec {
         self.codec
     }
 }
 
 /// A plain file's text, of which little is expected to be needed beyond `wanted_end`.
-struct Section<'a, 'b> {
+pub(crate) struct Section<'a, 'b> {
     input: &'a Input,
     wanted_end: u64,
     direct: Option<&'a mut Reader<'b>>,

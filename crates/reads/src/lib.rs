@@ -11,7 +11,7 @@
 //!
 //! Batches therefore depend only on the text and on `B`, and not on compression, on threads, or on who reads them.
 //! [`Lane::for_each_batch`] makes all batches of any lane in one process. [`Input::read_batch`] makes any one batch of
-//! an uncompressed file of single reads.
+//! an uncompressed file of single reads. [`slices`] lets many nodes share any plain or gzip file.
 //!
 //! The remaining modules are there for speed and change no batch: `direct` bypasses the page cache, `gzip` inflates on
 //! several threads, and `fast_path` and `pack` parse with vector instructions.
@@ -35,6 +35,7 @@ mod pack;
 mod parse;
 mod read;
 mod read_ahead;
+pub mod slices;
 mod stream;
 mod summary;
 mod window;

@@ -15,17 +15,18 @@
 //! reader starts again with the serial decoder, which has the last word on what is valid.
 
 mod blocks;
-mod history;
-mod slice;
+pub mod history;
+pub mod slice;
 
 use std::fs::File;
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::Scope;
 
 use crc32fast::Hasher;
 
 use self::history::History;
-use self::slice::{Piece, Slicer, Slicing};
+use self::slice::{Limits, Piece, Slicer};
 use crate::compression::Decompressed;
 use crate::error::Cause;
 use crate::input::{FromStart, Input};
@@ -35,6 +36,33 @@ use crate::window::Text;
 pub const SLICE_BYTES: u64 = 1 << 20;
 /// As much text as a batch usually has.
 const REREAD_STEP_BYTES: u64 = 8 << 20;
+
+/// A slice with more text than this is given up. Reads compress four to eight times, and a slice may be of triple size.
+const MAX_TEXT_BYTES: usize = 48 << 20;
+
+/// How a file is cut. Worker `i` has slices `i`, `i + workers` and so on, and those of worker 0 are twice as long.
+#[derive(Clone, Copy)]
+struct Slicing {
+    file_bytes: u64,
+    slice_bytes: u64,
+    workers: u64,
+}
+
+impl Slicing {
+    /// Returns the number of slices. The last one takes in the remainder of the file.
+    fn slices(self) -> u64 {
+        let units = self.file_bytes / self.slice_bytes;
+        (units - (units + self.workers - 1) / (self.workers + 1)).max(1)
+    }
+
+    fn offset(self, slice: u64) -> u64 {
+        (slice + slice.div_ceil(self.workers)) * self.slice_bytes
+    }
+
+    fn range(self, slice: u64) -> Range<u64> {
+        self.offset(slice)..if slice + 1 == self.slices() { self.file_bytes } else { self.offset(slice + 1) }
+    }
+}
 
 /// The text of a gzip file. Its workers end with it, or soon after it is dropped.
 pub struct ParallelGzip<'a> {
@@ -76,11 +104,13 @@ impl<'a> ParallelGzip<'a> {
         to_workers.rotate_left(1);
         let workers = (0..).zip(from_previous.into_iter().zip(to_workers)).map(|(first, (histories, next))| {
             let ((to_reader, pieces), (spent, from_reader)) = (sync_channel(1), sync_channel(2));
-            let mut slicer = Slicer::new(file, slicing);
+            let mut slicer = Slicer::new(Limits { search_bytes: slice_bytes as usize, text_bytes: MAX_TEXT_BYTES });
             let ring = Ring { is_first: first == 0, histories, next, to_reader };
             let pieces_to_fill = [Piece::default(), Piece::default()].into_iter().chain(from_reader);
             let mut jobs = (first..slices).step_by(threads).zip(pieces_to_fill);
-            scope.spawn(move || jobs.try_for_each(|(slice, piece)| ring.work(&mut slicer, slice, piece)));
+            scope.spawn(move || {
+                jobs.try_for_each(|(slice, piece)| ring.work(&mut slicer, input, slicing.range(slice), piece))
+            });
             Link { pieces, spent }
         });
         let (workers, piece, crc) = (workers.collect(), Piece::default(), Hasher::new);
@@ -136,7 +166,9 @@ impl Text for ParallelGzip<'_> {
             if let Some(serial) = &mut self.serial {
                 return serial.read(offset, buffer);
             }
-            let count = self.piece.take_text(buffer);
+            let text = self.piece.take_text(buffer.len());
+            let count = text.len();
+            buffer[..count].copy_from_slice(text);
             if count > 0 {
                 self.member_crc.update(&buffer[..count]);
                 self.total_crc.update(&buffer[..count]);
@@ -169,14 +201,17 @@ struct Ring {
 }
 
 impl Ring {
-    fn work(&self, slicer: &mut Slicer, slice: u64, mut piece: Piece) -> Option<()> {
-        slicer.load(slice)?;
+    fn work(&self, slicer: &mut Slicer, input: &Input, range: Range<u64>, mut piece: Piece) -> Option<()> {
+        slicer.load(input.file(), input.size(), range).ok()?;
         let known = if self.is_first { Some(self.histories.recv().ok()?) } else { None };
-        let mut draft = slicer.inflate(known.as_ref(), &mut piece)?;
+        slicer.inflate(known.as_ref(), &mut piece).ok()?;
         let history = known.or_else(|| self.histories.recv().ok())?;
-        // Nobody waits for the history after the last slice.
-        self.next.send(draft.history_after(&history)).ok();
-        draft.fill_in(&history);
+        let [first_tail, second_tail] = slicer.tails(&piece);
+        let mut next = first_tail.to_vec();
+        history.fill_in(&mut next, second_tail);
+        // Sending fails only after the last slice, whose history nobody waits for.
+        self.next.send(History::new(&next)).ok();
+        slicer.fill_in(&history, &mut piece);
         self.to_reader.send(piece).ok()
     }
 }

@@ -1,9 +1,15 @@
-//! Inflates one slice of a gzip file without knowing the text before it.
+//! Inflates one slice of a gzip file, with or without knowing the text before it.
 //!
-//! Every failure here is a `None`. The serial decoder then finds out what, if anything, is wrong.
+//! The slice for a range of the file's bytes runs from the first deflate block that starts at or after the range's
+//! start up to the first that starts at or after its end. The readers on both sides of a boundary search from the same
+//! byte and so find the same block. If no block starts within the range, the slice is empty.
+//!
+//! The search for a block can be misled, but then the slice before fails, because its decoder does not end there. So
+//! if all slices up to some point succeed, their text is that of a decoder that started at the beginning of the file.
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -13,35 +19,32 @@ use sirocco::inflate::Decoder;
 use super::blocks::{self, Finder, PROOF_BYTES};
 use super::history::{self, HISTORY_BYTES, History};
 
-/// A slice with more text than this is given up. Reads compress four to eight times, and a slice may be triple.
-const MAX_TEXT_BYTES: usize = 48 << 20;
 const GROWTH_BYTES: usize = 1 << 20;
-const SEARCH_STEP_BYTES: u64 = 32 << 10;
+const SEARCH_STEP_BYTES: usize = 16 << 10;
 
-/// How a file is cut. Worker `i` has slices `i`, `i + workers` and so on; those of worker 0 are twice as long.
-#[derive(Clone, Copy)]
-pub struct Slicing {
-    pub file_bytes: u64,
-    pub slice_bytes: u64,
-    pub workers: u64,
+/// Why a slice could not be inflated.
+#[derive(Debug)]
+pub enum Failure {
+    Unreadable(io::Error),
+    /// The file ends in the middle of a member.
+    CutOff,
+    /// The stream is damaged, or is built in a way that slices cannot handle. Only a serial decoder can tell which.
+    Unusual,
 }
 
-impl Slicing {
-    /// The last slice takes in the remainder, so that every slice is long enough to hold the start of a block.
-    pub fn slices(self) -> u64 {
-        let units = self.file_bytes / self.slice_bytes;
-        (units - (units + self.workers - 1) / (self.workers + 1)).max(1)
-    }
-
-    pub fn offset(self, slice: u64) -> u64 {
-        (slice + slice.div_ceil(self.workers)) * self.slice_bytes
-    }
+/// The bounds beyond which a stream is given up as unusual.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// How far the search for a block goes.
+    pub search_bytes: usize,
+    /// How much text a slice may have.
+    pub text_bytes: usize,
 }
 
 /// The text of a slice.
 #[derive(Default)]
 pub struct Piece {
-    /// Starts with a history. Keeps its length when reused, so that it is zeroed only once.
+    /// The history, followed by the text. It keeps its length when it is reused, so that it is zeroed only once.
     buffer: Vec<u8>,
     unread: Range<usize>,
     /// Where members end in the buffer, with the CRC and the size that their trailers give.
@@ -49,164 +52,207 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// Copies out text, up to the end of a member.
-    pub fn take_text(&mut self, out: &mut [u8]) -> usize {
+    /// Consumes text up to the end of the current member, but no more than `most_bytes`.
+    pub fn take_text(&mut self, most_bytes: usize) -> &[u8] {
         let end = self.trailers.front().map_or(self.unread.end, |&(end, _)| end);
-        let count = out.len().min(end - self.unread.start);
-        out[..count].copy_from_slice(&self.buffer[self.unread.start..][..count]);
-        self.unread.start += count;
-        count
+        let start = self.unread.start;
+        self.unread.start += most_bytes.min(end - start);
+        &self.buffer[start..self.unread.start]
     }
 
-    /// The trailer of the member whose text has just been taken.
+    /// Consumes the trailer of the member whose text has just been taken.
     pub fn take_trailer(&mut self) -> Option<[u32; 2]> {
         self.trailers.pop_front().map(|(_, trailer)| trailer)
     }
-}
 
-/// The texts of both passes, each with its history. The second stops with the first member, as copying from it does.
-pub struct Draft<'a> {
-    first: &'a mut [u8],
-    second: &'a [u8],
-}
-
-impl Draft<'_> {
-    /// The history of the next slice.
-    pub fn history_after(&self, history: &History) -> History {
-        let start = self.first.len() - HISTORY_BYTES;
-        let mut end = self.first[start..].to_vec();
-        history.fill_in(&mut end, self.second.get(start..).unwrap_or_default());
-        History::new(&end)
-    }
-
-    pub fn fill_in(&mut self, history: &History) {
-        history.fill_in(self.first, self.second);
+    /// Returns the history followed by all of the text, consumed or not.
+    pub fn with_history(&mut self) -> &mut [u8] {
+        &mut self.buffer[..self.unread.end]
     }
 }
 
-/// One worker's view of the file, and its memory.
-pub struct Slicer<'a> {
-    file: &'a File,
-    slicing: Slicing,
+/// One thread's decoder and buffers.
+pub struct Slicer {
     finder: Finder,
     decoder: Box<Decoder>,
     history_blocks: [Vec<u8>; 2],
-    /// The loaded slice: what stands for its first byte, all its bytes, and whether it ends the file.
-    lead_in: Vec<u8>,
+    /// The bytes of the file from `compressed_offset` on, as far as they have been read.
     compressed: Vec<u8>,
-    is_last: bool,
+    compressed_offset: u64,
+    /// The loaded slice is `lead_in`, which replaces its first byte, followed by `compressed[body_start..]`.
+    lead_in: Vec<u8>,
+    body_start: usize,
+    ends_file: bool,
+    /// The text of the second pass, with its history. That pass stops at the end of the first member, because later
+    /// members cannot copy from the history. It is empty if the history was known.
     second_text: Vec<u8>,
+    second_end: usize,
+    limits: Limits,
 }
 
-impl<'a> Slicer<'a> {
-    pub fn new(file: &'a File, slicing: Slicing) -> Self {
-        let (finder, decoder) = (Finder::new(), Box::new(Decoder::new(Format::Deflate)));
-        let history_blocks = [0, 1].map(|pass| blocks::history_block(history::made_up(pass)));
-        let [lead_in, compressed, second_text] = Default::default();
-        Self { file, slicing, finder, decoder, history_blocks, lead_in, compressed, is_last: false, second_text }
-    }
-
-    /// Reads a slice, and makes it a deflate stream of its own but for the history.
-    pub fn load(&mut self, slice: u64) -> Option<()> {
-        let start = self.first_block(slice)?;
-        self.is_last = slice + 1 == self.slicing.slices();
-        if self.is_last {
-            self.read(start / 8..self.slicing.file_bytes)?;
-        } else {
-            let stop = self.first_block(slice + 1).filter(|&stop| stop / 8 > start / 8)?;
-            self.read(start / 8..stop / 8 + 1)?;
-            blocks::lead_out(&mut self.compressed, stop % 8);
+impl Slicer {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            finder: Finder::new(),
+            decoder: Box::new(Decoder::new(Format::Deflate)),
+            history_blocks: [0, 1].map(|pass| blocks::history_block(history::made_up(pass))),
+            compressed: Vec::new(),
+            compressed_offset: 0,
+            lead_in: Vec::new(),
+            body_start: 0,
+            ends_file: false,
+            second_text: Vec::new(),
+            second_end: 0,
+            limits,
         }
-        self.lead_in = blocks::lead_in(*self.compressed.first()?, start % 8);
-        Some(())
     }
 
-    /// Inflates the loaded slice: once if its history is known, otherwise twice.
-    pub fn inflate<'b>(&'b mut self, known: Option<&History>, piece: &'b mut Piece) -> Option<Draft<'b>> {
-        let (lead_in, body, is_last) = (&self.lead_in[..], &self.compressed[1..], self.is_last);
-        let [first_block, second_block] = &self.history_blocks;
-        let (first_block, second_end) = match known {
-            Some(history) => (&blocks::history_block(history.text()), 0),
-            None => {
-                (first_block, inflate(&mut self.decoder, &[second_block, lead_in, body], &mut self.second_text, 0)?.0)
-            }
+    /// Reads the slice for a range of the file, and makes it a deflate stream that lacks only its history.
+    pub fn load(&mut self, file: &File, file_bytes: u64, range: Range<u64>) -> Result<(), Failure> {
+        self.compressed.clear();
+        self.compressed_offset = range.start;
+        let length = (range.end - range.start) as usize;
+        self.read_up_to(file, file_bytes, length + SEARCH_STEP_BYTES + PROOF_BYTES)?;
+        let start = match range.start {
+            0 => Some(8 * (self.compressed.len() - skip_header(&self.compressed)?.len()) as u64),
+            _ => self.first_block(file, file_bytes, 0)?,
         };
-        let (mut end, mut rest) = inflate(&mut self.decoder, &[first_block, lead_in, body], &mut piece.buffer, 0)?;
-        // The input runs out after the lead-out, or in the last slice after a trailer.
-        while is_last || !rest.is_empty() {
-            let (trailer, after) = rest.split_first_chunk::<8>()?;
+        let stop = self.first_block(file, file_bytes, length)?;
+        self.ends_file = start.is_some() && stop.is_none();
+        let start = match (start, stop) {
+            _ if start == stop => {
+                self.compressed = vec![0];
+                blocks::lead_out(&mut self.compressed, 0);
+                0
+            }
+            (Some(start), Some(stop)) if start / 8 < stop / 8 => {
+                self.compressed.truncate(stop as usize / 8 + 1);
+                blocks::lead_out(&mut self.compressed, stop % 8);
+                start
+            }
+            (Some(start), None) => start,
+            _ => return Err(Failure::Unusual),
+        };
+        self.lead_in = blocks::lead_in(*self.compressed.get(start as usize / 8).ok_or(Failure::CutOff)?, start % 8);
+        self.body_start = start as usize / 8 + 1;
+        Ok(())
+    }
+
+    /// Inflates the loaded slice into `piece`: once if its history is known, and otherwise twice. In the second case
+    /// the piece's text is wrong until [`Self::fill_in`] is called.
+    pub fn inflate(&mut self, known: Option<&History>, piece: &mut Piece) -> Result<(), Failure> {
+        let (lead_in, body, ends_file) = (&self.lead_in[..], &self.compressed[self.body_start..], self.ends_file);
+        let (decoder, most_bytes) = (&mut self.decoder, self.limits.text_bytes);
+        // Input that runs out in any other slice means that its end was not really the start of a block.
+        let mut inflate =
+            |parts: &[&[u8]], text: &mut Vec<u8>, start| match inflate(decoder, parts, text, start, most_bytes) {
+                Err(Failure::CutOff) if !ends_file => Err(Failure::Unusual),
+                outcome => outcome,
+            };
+        let [first_block, second_block] = &self.history_blocks;
+        let true_block = known.map(|history| blocks::history_block(history.text()));
+        self.second_end = match known {
+            Some(_) => 0,
+            None => inflate(&[second_block, lead_in, body], &mut self.second_text, 0)?.0,
+        };
+        piece.trailers.clear();
+        let first_block = true_block.as_ref().unwrap_or(first_block);
+        let (mut end, mut left) = inflate(&[first_block, lead_in, body], &mut piece.buffer, 0)?;
+        // The input runs out after the lead-out or, at the end of the file, after a trailer.
+        while ends_file || left > 0 {
+            let no_trailer = if ends_file { Failure::CutOff } else { Failure::Unusual };
+            let (trailer, after) = body[body.len() - left..].split_first_chunk::<8>().ok_or(no_trailer)?;
             piece.trailers.push_back((end, bytemuck::cast::<_, [u32; 2]>(*trailer).map(u32::from_le)));
-            if is_last && after.is_empty() {
+            if ends_file && after.is_empty() {
                 break;
             }
-            (end, rest) = inflate(&mut self.decoder, &[skip_header(after)?], &mut piece.buffer, end)?;
+            (end, left) = inflate(&[skip_header(after)?], &mut piece.buffer, end)?;
         }
         piece.unread = HISTORY_BYTES..end;
-        Some(Draft { first: &mut piece.buffer[..end], second: &self.second_text[..second_end] })
+        Ok(())
     }
 
-    /// The bit of the file at which a slice begins. The workers on either side of it find the same.
-    fn first_block(&mut self, slice: u64) -> Option<u64> {
-        if slice == 0 {
-            self.read(0..SEARCH_STEP_BYTES)?;
-            return Some(8 * (self.compressed.len() - skip_header(&self.compressed)?.len()) as u64);
-        }
-        let start = self.slicing.offset(slice);
-        for offset in (start..start + self.slicing.slice_bytes).step_by(SEARCH_STEP_BYTES as usize) {
-            self.read(offset..offset + SEARCH_STEP_BYTES + PROOF_BYTES as u64)?;
-            if let Some(bit) = self.finder.first_block(&self.compressed, SEARCH_STEP_BYTES as usize) {
-                return Some(8 * offset + bit);
+    /// Returns the last 32 KiB of the first pass, and as much of the same positions as the second pass has.
+    pub fn tails<'a>(&'a self, piece: &'a Piece) -> [&'a [u8]; 2] {
+        let start = piece.unread.end - HISTORY_BYTES;
+        [&piece.buffer[start..piece.unread.end], self.second_text[..self.second_end].get(start..).unwrap_or_default()]
+    }
+
+    /// Replaces the bytes that were copied from the history, and the history itself, by their true values.
+    pub fn fill_in(&self, history: &History, piece: &mut Piece) {
+        history.fill_in(piece.with_history(), &self.second_text[..self.second_end]);
+    }
+
+    /// Returns the first bit of `compressed`, from byte `from` on, at which a block starts, or `None` if the file ends
+    /// first. In that case all the rest of the file has been read.
+    fn first_block(&mut self, file: &File, file_bytes: u64, from: usize) -> Result<Option<u64>, Failure> {
+        for at in (from..from + self.limits.search_bytes).step_by(SEARCH_STEP_BYTES) {
+            let end = self.read_up_to(file, file_bytes, at + SEARCH_STEP_BYTES + PROOF_BYTES)?;
+            if let Some(bit) = self.finder.first_block(&self.compressed[at..end], SEARCH_STEP_BYTES) {
+                return Ok(Some(8 * at as u64 + bit));
+            } else if end <= at + SEARCH_STEP_BYTES {
+                return Ok(None);
             }
         }
-        None
+        Err(Failure::Unusual)
     }
 
-    fn read(&mut self, range: Range<u64>) -> Option<()> {
-        self.compressed.resize((range.end.min(self.slicing.file_bytes) - range.start) as usize, 0);
-        self.file.read_exact_at(&mut self.compressed, range.start).ok()
+    /// Extends `compressed` to `length` bytes, or to the end of the file. Returns which of the two is less.
+    fn read_up_to(&mut self, file: &File, file_bytes: u64, length: usize) -> Result<usize, Failure> {
+        let (held, length) = (self.compressed.len(), (file_bytes - self.compressed_offset).min(length as u64) as usize);
+        if held < length {
+            self.compressed.resize(length, 0);
+            file.read_exact_at(&mut self.compressed[held..], self.compressed_offset + held as u64)
+                .map_err(Failure::Unreadable)?;
+        }
+        Ok(length)
     }
 }
 
-/// Inflates a stream that comes in parts, and ends in the last, into `text` from `start` on. Returns where its text
-/// ends and what is left of that part.
-fn inflate<'a>(
+/// Inflates a deflate stream into `text` from `start` on. The stream comes in parts, and must end in the last one.
+/// Returns where its text ends, and how many bytes of the last part are left.
+fn inflate(
     decoder: &mut Decoder,
-    parts: &[&'a [u8]],
+    parts: &[&[u8]],
     text: &mut Vec<u8>,
     start: usize,
-) -> Option<(usize, &'a [u8])> {
+    most_bytes: usize,
+) -> Result<(usize, usize), Failure> {
     decoder.reset();
     let mut end = start;
     for (index, mut input) in parts.iter().copied().enumerate() {
         loop {
             if end == text.len() {
-                text.resize(Some(end + GROWTH_BYTES).filter(|&size| size <= MAX_TEXT_BYTES)?, 0);
+                text.resize(Some(end + GROWTH_BYTES).filter(|&size| size <= most_bytes).ok_or(Failure::Unusual)?, 0);
             }
-            let progress = decoder.decompress(input, &mut text[start..], false).ok()?;
+            let progress = decoder.decompress(input, &mut text[start..], false).map_err(|_| Failure::Unusual)?;
             (end, input) = (end + progress.output.len(), &input[progress.consumed..]);
             if progress.done {
-                return (index + 1 == parts.len()).then_some((end, input));
+                return if index + 1 == parts.len() { Ok((end, input.len())) } else { Err(Failure::Unusual) };
             } else if !progress.full {
                 break;
             }
         }
     }
-    None
+    Err(Failure::CutOff)
 }
 
-/// What follows a member's header (RFC 1952). Headers with a checksum of their own are left to the serial decoder.
-fn skip_header(bytes: &[u8]) -> Option<&[u8]> {
+/// Returns what follows a member's header (RFC 1952). A header with a checksum of its own counts as unusual.
+fn skip_header(bytes: &[u8]) -> Result<&[u8], Failure> {
     const EXTRA: u8 = 4;
     const NAME: u8 = 8;
     const COMMENT: u8 = 16;
     const IS_TEXT: u8 = 1;
-    let (&[0x1f, 0x8b, 8, flags, ..], mut rest) = bytes.split_first_chunk::<10>()? else { return None };
-    if flags & EXTRA != 0 {
-        let (size, after) = rest.split_first_chunk()?;
-        rest = after.get(u16::from_le_bytes(*size).into()..)?;
-    }
-    for _ in 0..(flags & (NAME | COMMENT)).count_ones() {
-        rest = &rest[memchr::memchr(0, rest)? + 1..];
-    }
-    (flags & !(EXTRA | NAME | COMMENT | IS_TEXT) == 0).then_some(rest)
+    let skip = || {
+        let (&[0x1f, 0x8b, 8, flags, ..], mut rest) = bytes.split_first_chunk::<10>()? else { return None };
+        if flags & EXTRA != 0 {
+            let (size, after) = rest.split_first_chunk()?;
+            rest = after.get(u16::from_le_bytes(*size).into()..)?;
+        }
+        for _ in 0..(flags & (NAME | COMMENT)).count_ones() {
+            rest = &rest[memchr::memchr(0, rest)? + 1..];
+        }
+        (flags & !(EXTRA | NAME | COMMENT | IS_TEXT) == 0).then_some(rest)
+    };
+    skip().ok_or(Failure::Unusual)
 }

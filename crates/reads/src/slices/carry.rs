@@ -1,0 +1,56 @@
+//! What one part of a gzip file passes on to the parts after it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::gzip::history::{HISTORY_BYTES, History};
+
+/// The length and the last 32 KiB of the text of some consecutive slices.
+///
+/// Deflate copies from up to 32 KiB back, its *history*. Slices that were inflated without their history have bytes
+/// that are known only as "a copy of position `i` of the history". A carry keeps those as the `gzip::history` module
+/// describes, as a difference between two passes. Combining carries is associative, so a team can do it along a tree
+/// instead of handing the history from node to node.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Carry {
+    text_bytes: u64,
+    first_pass: Bytes,
+    /// It may be shorter than the first pass. The bytes beyond its end do not depend on the history.
+    second_pass: Bytes,
+}
+
+impl Carry {
+    /// Returns the carry at the start of a file.
+    pub fn at_start() -> Self {
+        Self::new(0, [&[0; HISTORY_BYTES], &[]])
+    }
+
+    pub(super) fn new(text_bytes: u64, [first, second]: [&[u8]; 2]) -> Self {
+        Self { text_bytes, first_pass: Bytes::copy_from_slice(first), second_pass: Bytes::copy_from_slice(second) }
+    }
+
+    /// Returns the carry of these slices followed by the `next` ones.
+    pub fn then(&self, next: &Self) -> Self {
+        let after = |history: &[u8]| {
+            let mut text = next.first_pass.to_vec();
+            History::new(history).fill_in(&mut text, &next.second_pass);
+            Bytes::from(text)
+        };
+        let second_pass = if self.second_pass.is_empty() || next.second_pass.is_empty() {
+            Bytes::new()
+        } else {
+            after(&[&self.second_pass[..], &self.first_pass[self.second_pass.len()..]].concat())
+        };
+        Self { text_bytes: self.text_bytes + next.text_bytes, first_pass: after(&self.first_pass), second_pass }
+    }
+
+    pub(super) fn text_bytes(&self) -> u64 {
+        self.text_bytes
+    }
+
+    /// Returns the true history. The carry must reach back to the start of the file.
+    pub(super) fn history(&self) -> History {
+        assert!(self.second_pass.is_empty(), "the history is not known yet");
+        History::new(&self.first_pass)
+    }
+}

@@ -1,0 +1,230 @@
+//! Reads any range of a plain or gzip file, so that many threads on many hosts can share one file.
+//!
+//! This module does the work on a single slice. The crate `thresh-slices` decides who reads which, and passes the
+//! results between nodes. A slice is read in two steps:
+//!
+//! 1. [`SliceReader::inflate`], for gzip only, gives the slice's [`Carry`]. Combining the carries of all earlier slices
+//!    gives the slice's place in the text, and the 32 KiB of text before it.
+//! 2. [`SliceReader::parse`] packs the slice's records into [`Chunk`]s, and gives a [`SliceSummary`]. Adding the
+//!    summaries to a [`Position`] in order checks that the slices fit together, and numbers their records.
+//!
+//! A record belongs to the slice in whose text it starts. In a gzip file, a slice has the text before it but not the
+//! text after it, so the boundaries are moved back by an overlap that is longer than any short read's record.
+
+mod carry;
+mod position;
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::carry::Carry;
+use self::position::Checksums;
+pub use self::position::{Position, SliceSummary};
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::compression::Codec;
+use crate::error::Cause;
+use crate::gzip::history::HISTORY_BYTES;
+use crate::gzip::slice::{Failure, Limits, Piece, Slicer};
+use crate::input::{Input, Scratch};
+use crate::names::{name_in, template_name};
+use crate::parse::{Limit, Parser};
+use crate::window::{Text, Window};
+
+/// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
+const LIMITS: Limits = Limits { search_bytes: 4 << 20, text_bytes: 128 << 20 };
+
+/// Why a file cannot be read in slices beyond some point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SliceFailure {
+    /// The file is damaged, or has very long records or an unusual compression. A reader that starts at the beginning
+    /// of the file can tell which, and can read it unless it is damaged.
+    Unusual,
+    /// The file ends in the middle of a gzip member.
+    CutOff,
+    /// The text of a gzip member does not match its CRC or its length.
+    WrongChecksum,
+}
+
+/// The outer error is this host's failure to read the file, and the inner one is a property of the file.
+pub type SliceResult<T> = io::Result<Result<T, SliceFailure>>;
+
+/// How a file's records are to be packed. It must be the same for all slices of the file.
+#[derive(Clone, Copy)]
+pub struct Packing {
+    /// The size of the lane's batches. No chunk crosses a multiple of this offset in the text.
+    pub batch_bytes: u64,
+    /// The most text in a chunk, apart from the end of its last record.
+    pub chunk_bytes: u64,
+    /// Whether chunks get hashes of their reads' names.
+    pub hashes_names: bool,
+}
+
+/// Consecutive records of one file.
+#[derive(Clone)]
+pub struct Chunk {
+    /// The records' sequences. There is at least one.
+    pub reads: Batch,
+    /// A hash of each record's name, which is the same for two mates. It is empty if it was not asked for.
+    pub name_hashes: Vec<u32>,
+}
+
+/// The memory for reading one slice at a time.
+#[derive(Default)]
+pub struct SliceReader {
+    scratch: Scratch,
+    slicer: Option<Slicer>,
+    piece: Piece,
+}
+
+impl Input {
+    /// Whether it is a gzip file. Only those and uncompressed files can be read in slices.
+    pub fn is_gzip(&self) -> bool {
+        self.codec() == Codec::Gzip
+    }
+
+    /// Asks the operating system to start reading a range that will be needed soon.
+    pub fn prefetch(&self, range: Range<u64>) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(
+            self.file(),
+            range.start,
+            (range.end - range.start).try_into().ok(),
+            rustix::fs::Advice::WillNeed,
+        );
+    }
+}
+
+impl SliceReader {
+    /// Inflates the slice for a range of a gzip file's bytes, and keeps its text for [`Self::parse`].
+    ///
+    /// If the carry of all text `before` it is given, this takes half the time, and the result includes that carry.
+    pub fn inflate(&mut self, input: &Input, range: Range<u64>, before: Option<&Carry>) -> SliceResult<Carry> {
+        let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
+        let history = before.map(Carry::history);
+        let loaded = slicer.load(input.file(), input.size(), range);
+        match loaded.and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)) {
+            Ok(()) => {
+                let text_bytes = (self.piece.with_history().len() - HISTORY_BYTES) as u64;
+                Ok(Ok(Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes, slicer.tails(&self.piece))))
+            }
+            // The reader that takes over reports a file that has shrunk.
+            Err(Failure::Unreadable(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+            Err(Failure::CutOff) => Ok(Err(SliceFailure::CutOff)),
+            Err(_) => Ok(Err(SliceFailure::Unusual)),
+        }
+    }
+
+    /// Packs the records of the slice for a range of a file's bytes. For a gzip file, the slice must just have been
+    /// inflated, and `before` must be the carry of all text before it. For an uncompressed file `before` is `None`.
+    pub fn parse(
+        &mut self,
+        input: &Input,
+        range: Range<u64>,
+        before: Option<&Carry>,
+        packing: Packing,
+    ) -> SliceResult<(SliceSummary, Vec<Chunk>)> {
+        self.scratch.builder.clear();
+        let parsed = match before {
+            Some(before) => self.parse_inflated(input, range.end, before, packing),
+            None => {
+                let mut slice = Packer::new(range.end, range.end, range.clone(), packing);
+                let packed = input.parse_range(range, &mut self.scratch, |parser, builder| slice.pack(parser, builder));
+                packed.map(|()| Some(slice))
+            }
+        };
+        match parsed {
+            Ok(Some(Packer { summary, chunks, .. })) => Ok(Ok((summary, chunks))),
+            Err(Cause::Unreadable(error)) => Err(error),
+            Ok(None) | Err(_) => Ok(Err(SliceFailure::Unusual)),
+        }
+    }
+
+    /// Returns `None` if the slice's last record may go on beyond its text.
+    fn parse_inflated(
+        &mut self,
+        input: &Input,
+        end: u64,
+        before: &Carry,
+        packing: Packing,
+    ) -> Result<Option<Packer>, Cause> {
+        self.slicer.as_ref().expect("the slice has been inflated").fill_in(&before.history(), &mut self.piece);
+        let checksums = Checksums::of(&mut self.piece);
+        let (buffer, text_start) = (self.piece.with_history(), before.text_bytes());
+        let text_end = text_start + (buffer.len() - HISTORY_BYTES) as u64;
+        // Small batches get a small overlap, so that tests can have many slices in a small file.
+        let overlap = packing.batch_bytes.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
+        let is_last = end == input.size();
+        let range =
+            text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
+        let mut slice = Packer::new(end, text_end, range.clone(), packing);
+        slice.summary.checksums = Some(checksums);
+        if range.is_empty() {
+            return Ok(Some(slice));
+        }
+        let index_of = |offset: u64| (HISTORY_BYTES as u64 + offset - text_start) as usize;
+        let mut parser = if range.start == 0 {
+            Parser::from_start(Window::whole(&mut buffer[index_of(0)..], 0))?
+        } else {
+            let mut window = Window::whole(&mut buffer[index_of(range.start - 1)..], range.start - 1);
+            let Some(first) = input.format().find_record(&mut window, range.end)? else { return Ok(Some(slice)) };
+            Parser::from_record(Window::whole(&mut buffer[index_of(first)..], first), input.format())
+        };
+        slice.pack(&mut parser, &mut self.scratch.builder)?;
+        Ok((is_last || !parser.is_at_end()?).then_some(slice))
+    }
+}
+
+/// Collects the chunks and the summary of one slice.
+struct Packer {
+    range: Range<u64>,
+    packing: Packing,
+    summary: SliceSummary,
+    chunks: Vec<Chunk>,
+}
+
+impl Packer {
+    /// The slice ends at byte `file_end` of the file and at `text_end` of the text. Its records start within `range`.
+    fn new(file_end: u64, text_end: u64, range: Range<u64>, packing: Packing) -> Self {
+        let batches = range.end.div_ceil(packing.batch_bytes) - range.start.div_ceil(packing.batch_bytes);
+        let summary = SliceSummary {
+            file_end,
+            text_end,
+            parsed_to: range.end,
+            spanned: None,
+            records: 0,
+            batch_starts: vec![0; batches as usize],
+            checksums: None,
+        };
+        Self { range, packing, summary, chunks: Vec::new() }
+    }
+
+    /// Packs the slice's records, given a parser at the first of them.
+    fn pack(&mut self, parser: &mut Parser<impl Text>, builder: &mut BatchBuilder) -> Result<(), Cause> {
+        let Packing { batch_bytes, chunk_bytes, hashes_names } = self.packing;
+        // Blank lines at the start of the text count as a part of its first record.
+        let first = if self.range.start == 0 { 0 } else { parser.offset() };
+        let (mut start, mut batch_starts) = (self.range.start, self.summary.batch_starts.iter_mut());
+        while start < self.range.end {
+            if start.is_multiple_of(batch_bytes) {
+                *batch_starts.next().expect("there is one for each multiple") = self.summary.records;
+            }
+            start = (start + chunk_bytes).min((start + 1).next_multiple_of(batch_bytes)).min(self.range.end);
+            let mut name_hashes = Vec::new();
+            parser.pack(Limit::offset(start), builder, &mut |header| {
+                if hashes_names {
+                    name_hashes.push(xxh3_64(template_name(name_in(header))) as u32);
+                }
+            })?;
+            if builder.reads() > 0 {
+                self.summary.records += builder.reads();
+                self.chunks.push(Chunk { reads: builder.finish(false), name_hashes });
+            }
+        }
+        self.summary.spanned = Some(first..parser.offset());
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Chooses the node that saves each batch, and puts a batch together from the chunks that hold its records.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use thresh_reads::slices::Chunk;
+use thresh_reads::{Batch, BatchBuilder, Lane, PackedRead};
+
+use crate::lane::CompleteBatch;
+
+/// A chunk whose records have been numbered.
+#[derive(Clone)]
+pub(crate) struct NumberedChunk {
+    pub first_record: u64,
+    pub chunk: Chunk,
+}
+
+impl NumberedChunk {
+    pub fn records(&self) -> Range<u64> {
+        self.first_record..self.first_record + self.chunk.reads.read_count()
+    }
+
+    /// Encodes the chunk as its first record, its number of hashes, the hashes, and the reads, all little-endian.
+    pub fn encode(&self) -> Vec<u8> {
+        let Chunk { reads, name_hashes } = &self.chunk;
+        let mut bytes = Vec::with_capacity(16 + 4 * name_hashes.len() + reads.bytes().len());
+        bytes.extend([self.first_record, name_hashes.len() as u64].iter().flat_map(|number| number.to_le_bytes()));
+        bytes.extend(name_hashes.iter().flat_map(|hash| hash.to_le_bytes()));
+        bytes.extend_from_slice(reads.bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        let (first_record, rest) = bytes.split_first_chunk()?;
+        let (count, rest) = rest.split_first_chunk()?;
+        let (hashes, reads) =
+            rest.split_at_checked(usize::try_from(u64::from_le_bytes(*count)).ok()?.checked_mul(4)?)?;
+        let name_hashes = hashes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        let chunk = Chunk { reads: Batch::decode(bytes.slice_ref(reads)).ok()?, name_hashes };
+        Some(Self { first_record: u64::from_le_bytes(*first_record), chunk })
+    }
+}
+
+/// Chooses owners so that all ranks save about equally many reads. `saved` has each rank's reads so far.
+///
+/// A batch stays with the rank that read it as long as that rank has no more than its share, since most of its chunks
+/// then need not travel. The others go to the ranks that have the least, which need not be able to see the file.
+pub(crate) fn choose_owners(
+    batches: &mut [CompleteBatch],
+    saved: &mut [u64],
+    reads_in: impl Fn(&CompleteBatch) -> u64,
+) {
+    let share = (saved.iter().sum::<u64>() + batches.iter().map(&reads_in).sum::<u64>()) / saved.len() as u64;
+    let mut moved = Vec::new();
+    for batch in batches {
+        let reads = reads_in(batch);
+        if saved[batch.owner] + reads / 2 <= share {
+            saved[batch.owner] += reads;
+        } else {
+            moved.push((batch, reads));
+        }
+    }
+    let mut least: BinaryHeap<_> = saved.iter().enumerate().map(|(rank, &reads)| Reverse((reads, rank))).collect();
+    for (batch, reads) in moved {
+        let Reverse((_, rank)) = least.pop().expect("a team has a node");
+        batch.owner = rank;
+        saved[rank] += reads;
+        least.push(Reverse((saved[rank], rank)));
+    }
+}
+
+/// Why a batch cannot be made.
+pub(crate) enum Refusal {
+    /// The pair that begins with this record, counted from 0, has two different names.
+    Names(u64),
+    /// It would hold more letters than a batch can.
+    TooLong,
+}
+
+/// Makes a batch. `chunks` has, for each file, chunks in ascending order among which are all of the batch's records.
+pub(crate) fn assemble(
+    files: &Lane<&str>,
+    batch: &CompleteBatch,
+    chunks: [&[NumberedChunk]; 2],
+    builder: &mut BatchBuilder,
+) -> Result<Batch, Refusal> {
+    let [firsts, seconds] = chunks.map(|chunks| overlapping(chunks, &batch.records));
+    let count = batch.records.end - batch.records.start;
+    let hashes = |chunks| within(chunks, &batch.records, |chunk| chunk.name_hashes.iter().copied());
+    let reads = |chunks| within::<PackedRead, _>(chunks, &batch.records, |chunk| chunk.reads.packed_reads());
+    let (mismatch, reads_per_record) = match (files, firsts) {
+        (Lane::Single(_), [whole]) if whole.records() == batch.records && !batch.is_last => {
+            return Ok(whole.chunk.reads.clone());
+        }
+        (Lane::Single(_), _) => (None, 1),
+        (Lane::Interleaved(_), _) => {
+            let pairs = hashes(firsts).step_by(2).zip(hashes(firsts).skip(1).step_by(2));
+            (first_difference(pairs).map(|pair| 2 * pair), 1)
+        }
+        (Lane::Paired(..), _) => (first_difference(hashes(firsts).zip(hashes(seconds))), 2),
+    };
+    if let Some(record) = mismatch {
+        return Err(Refusal::Names(batch.records.start + record));
+    }
+    let mut mates = reads(seconds);
+    for read in reads(firsts) {
+        builder.push_read(read);
+        if let Some(mate) = mates.next() {
+            builder.push_read(mate);
+        }
+    }
+    assert_eq!(builder.reads(), count * reads_per_record, "a chunk of batch {} is missing", batch.ordinal);
+    if builder.bases() > BatchBuilder::MAX_BASES {
+        *builder = BatchBuilder::default();
+        return Err(Refusal::TooLong);
+    }
+    Ok(if files.has_pairs() { builder.finish_pairs(batch.is_last) } else { builder.finish(batch.is_last) })
+}
+
+fn first_difference(mut pairs: impl Iterator<Item = (u32, u32)>) -> Option<u64> {
+    pairs.position(|(first, second)| first != second).map(|index| index as u64)
+}
+
+/// Returns those of some ascending chunks that hold any of `records`.
+pub(crate) fn overlapping<'a>(chunks: &'a [NumberedChunk], records: &Range<u64>) -> &'a [NumberedChunk] {
+    let from_start = &chunks[chunks.partition_point(|chunk| chunk.records().end <= records.start)..];
+    &from_start[..from_start.partition_point(|chunk| chunk.first_record < records.end && !records.is_empty())]
+}
+
+/// Returns an item for each of `records`, given the consecutive chunks that hold them and each chunk's items.
+fn within<'a, T, I: Iterator<Item = T>>(
+    chunks: &'a [NumberedChunk],
+    records: &Range<u64>,
+    items: impl Fn(&'a Chunk) -> I,
+) -> impl Iterator<Item = T> {
+    let before = chunks.first().map_or(0, |first| records.start - first.first_record);
+    let all = chunks.iter().flat_map(move |numbered| items(&numbered.chunk));
+    all.skip(before as usize).take((records.end - records.start) as usize)
+}

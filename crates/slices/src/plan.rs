@@ -1,0 +1,150 @@
+//! Decides which thread reads which slice in a superstep. Every node works out the same plan.
+//!
+//! A superstep ends when its slowest thread does, so all slices are sized to take about equally long. The two files of
+//! a lane are kept at about the same record, because reads wait in memory until their mates have been parsed.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use crate::lane::{FileState, LaneState};
+
+/// The first slice of a gzip file in a superstep has its history, and is inflated once. The others are inflated twice.
+/// Two threads on a file would thus use twice the CPU time for half as much speed again, which is not worth it.
+const FEWEST_SHARING_THREADS: usize = 3;
+/// How much text a slice has, in units of one that is inflated twice, if it is to take the same time.
+const UNITS_INFLATED_ONCE: u64 = 2;
+const UNITS_PLAIN: u64 = 4;
+/// The bytes of text for each byte of a gzip file, until that has been measured. Too high a guess only makes the first
+/// superstep short.
+const FIRST_COMPRESSION_GUESS: f64 = 6.0;
+
+/// A range of a file's bytes, and the rank that reads it.
+#[derive(Clone, Debug)]
+pub(crate) struct Slice {
+    pub lane: usize,
+    pub file: usize,
+    pub rank: usize,
+    pub range: Range<u64>,
+    /// Whether it is its file's first in the superstep.
+    pub is_first: bool,
+}
+
+/// Plans the next superstep, given each rank's threads and the bytes of text in a unit.
+///
+/// The slices of a file are listed together and in order, and their ranks never descend, as a prefix scan needs.
+pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) -> Vec<Slice> {
+    let text_left = |lane: &LaneState| lane.files.iter().map(FileState::text_left).sum::<u64>();
+    let mut waiting: Vec<_> = lanes
+        .iter()
+        .enumerate()
+        .filter(|(_, lane)| lane.is_active())
+        .map(|(index, lane)| (text_left(lane), index))
+        .filter(|&(left, _)| left > 0)
+        .collect();
+    waiting.sort_by_key(|&(left, index)| (Reverse(left), index));
+    let mut visible_text = vec![0; threads.len()];
+    for &(left, index) in &waiting {
+        lanes[index].task.readers.iter().for_each(|&rank| visible_text[rank] += left);
+    }
+
+    let (mut free, mut slices) = (threads.to_vec(), Vec::new());
+    for (left, index) in waiting {
+        let lane = &mut lanes[index];
+        let (readers, files) = (&lane.task.readers, lane.files.len());
+        let free_threads: usize = readers.iter().map(|&rank| free[rank]).sum();
+        if free_threads < files.min(readers.iter().map(|&rank| threads[rank]).sum()) {
+            continue;
+        }
+        // Each rank divides its threads among the lanes that it can see, so that they all end at about the same time.
+        let share: f64 =
+            readers.iter().map(|&rank| threads[rank] as f64 * left as f64 / visible_text[rank] as f64).sum();
+        let worthwhile = (4 * left / unit_bytes) as usize;
+        let mut per_file = ((share / files as f64).round() as usize).min(free_threads.min(worthwhile) / files).max(1);
+        if per_file < FEWEST_SHARING_THREADS && lane.files.iter().any(|file| file.is_gzip) {
+            per_file = 1;
+        }
+        // The files take the ranks in turn, so that a node with several threads has mates of its own reads.
+        let ranks = take_threads(readers, &mut free, per_file * files);
+        for (file, end) in ends(&lane.files, per_file, unit_bytes).into_iter().enumerate() {
+            let state = &mut lane.files[file];
+            let (start, units) = (std::mem::replace(&mut state.planned, end), state.units_before(per_file));
+            let boundary = |slice| {
+                start + (u128::from(end - start) * u128::from(state.units_before(slice)) / u128::from(units)) as u64
+            };
+            let ranges = (0..per_file).map(|slice| (ranks[slice * files + file], boundary(slice)..boundary(slice + 1)));
+            let slice = |(rank, range): (_, Range<u64>)| Slice {
+                lane: index,
+                file,
+                rank,
+                is_first: range.start == start,
+                range,
+            };
+            slices.extend(ranges.filter(|(_, range)| !range.is_empty()).map(slice));
+        }
+    }
+    slices
+}
+
+/// Takes `count` threads from the readers that have the most free, and returns their ranks in ascending order.
+fn take_threads(readers: &[usize], free: &mut [usize], count: usize) -> Vec<usize> {
+    let mut candidates: BinaryHeap<_> = readers.iter().map(|&rank| (free[rank], Reverse(rank))).collect();
+    let take = |_| {
+        let (_, Reverse(rank)) = candidates.pop().expect("a lane has a reader");
+        free[rank] = free[rank].saturating_sub(1);
+        candidates.push((free[rank], Reverse(rank)));
+        rank
+    };
+    let mut ranks: Vec<_> = (0..count).map(take).collect();
+    ranks.sort_unstable();
+    ranks
+}
+
+/// Returns the offset up to which each file of a lane is read in this superstep. At least one file moves on.
+fn ends(files: &[FileState], slices_per_file: usize, unit_bytes: u64) -> Vec<u64> {
+    let furthest = |file: &FileState| {
+        let capacity = (file.units_before(slices_per_file) * unit_bytes) as f64 / file.compression();
+        // The rest of the file is divided evenly, so that no short superstep is left over at its end.
+        let left = file.size - file.planned;
+        file.planned + left.div_ceil(((left as f64 / capacity - 0.1).ceil() as u64).max(1))
+    };
+    // Until both files have shown how large their records are, the same fraction of each is taken to hold the mates.
+    let is_measured = files.iter().all(|file| file.position.records > 0);
+    let progress_per_byte = |file: &FileState| match is_measured {
+        true => file.position.records as f64 / file.position.file_offset as f64,
+        false => 1.0 / file.size as f64,
+    };
+    let unfinished = files.iter().enumerate().filter(|(_, file)| file.planned < file.size);
+    let reaches = unfinished.map(|(index, file)| (furthest(file) as f64 * progress_per_byte(file), index));
+    let (target, slowest) = reaches.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the lane has text left");
+    let is_last_superstep = furthest(&files[slowest]) == files[slowest].size;
+    let end = |(index, file)| match index == slowest || is_last_superstep {
+        true => furthest(file),
+        false => ((target / progress_per_byte(file)) as u64).clamp(file.planned, furthest(file)),
+    };
+    files.iter().enumerate().map(end).collect()
+}
+
+impl FileState {
+    /// Estimates the bytes of text that have not been planned yet.
+    pub fn text_left(&self) -> u64 {
+        ((self.size - self.planned) as f64 * self.compression()).ceil() as u64
+    }
+
+    fn compression(&self) -> f64 {
+        match self.position {
+            _ if !self.is_gzip => 1.0,
+            position if position.text_bytes == 0 => FIRST_COMPRESSION_GUESS,
+            position => (position.text_bytes as f64 / position.file_offset as f64).max(1.0),
+        }
+    }
+
+    /// Returns the units of text in the first `slices` slices of a superstep.
+    fn units_before(&self, slices: usize) -> u64 {
+        match slices as u64 {
+            0 => 0,
+            slices if self.is_gzip => UNITS_INFLATED_ONCE + slices - 1,
+            slices => UNITS_PLAIN * slices,
+        }
+    }
+}

@@ -1,0 +1,382 @@
+//! One node's part in the supersteps that the crate's documentation describes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
+
+use thresh_exchange::{Interrupted, Message, Result, Team};
+use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
+use thresh_reads::{BatchBuilder, Input};
+
+use crate::batches::{NumberedChunk, Refusal, assemble, choose_owners, overlapping};
+use crate::lane::{CompleteBatch, FileState, LaneState};
+use crate::plan::{Slice, plan};
+use crate::resume::{AccessPoint, AccessPoints};
+use crate::{Node, Outcome, Task};
+
+/// A thread holds two units of text, and with its compressed bytes, chunks and batches about this many in all.
+const UNITS_IN_MEMORY: u64 = 8;
+/// Longer supersteps spend less of their time at barriers, but need more fresh memory, and lose more to a fault.
+const AIMED_SUPERSTEPS: u64 = 24;
+const MOST_UNIT_BYTES: u64 = 16 << 20;
+/// With less than this in a slice, the search for its two ends would cost too much.
+const LEAST_UNIT_BYTES: u64 = 1 << 20;
+
+/// A file, as the index of its lane and its index within the lane.
+type FileId = (usize, usize);
+
+/// What this node alone has of a file.
+#[derive(Default)]
+struct LocalFile {
+    input: OnceLock<Input>,
+    /// For gzip, the carry of all slices so far. It is up to date only on the rank that reads the next slice.
+    carry: Option<Carry>,
+    /// The chunks that this node has parsed and that a batch may still need, in order.
+    chunks: Vec<NumberedChunk>,
+}
+
+/// A slice that this node has parsed.
+struct Parsed {
+    before: Option<Carry>,
+    outcome: Result<(SliceSummary, Vec<Chunk>), SliceFailure>,
+}
+
+pub(crate) struct Reading<'a> {
+    team: &'a Team,
+    node: &'a dyn Node,
+    access_points: &'a mut AccessPoints,
+    lanes: Vec<LaneState<'a>>,
+    local: Vec<[LocalFile; 2]>,
+    /// For each gzip file, the rank that read its latest slice and so has its carry.
+    carry_holders: BTreeMap<FileId, usize>,
+    /// The threads of each rank.
+    threads: Vec<usize>,
+    unit_bytes: u64,
+    readers: Vec<SliceReader>,
+    /// The reads that each rank has been given to save.
+    saved: Vec<u64>,
+    /// The lanes in which this node could not make a batch, each with the record at which the names differ, if that was
+    /// the reason. The team hears of them in the next superstep.
+    refusals: Vec<(usize, Option<u64>)>,
+}
+
+impl<'a> Reading<'a> {
+    /// Lets all nodes learn the sizes of the files, each other's threads, and where to begin.
+    pub fn start(
+        team: &'a Team,
+        tasks: &'a [Task],
+        memory: u64,
+        access_points: &'a mut AccessPoints,
+        node: &'a dyn Node,
+    ) -> Result<Self> {
+        let mut local: Vec<[LocalFile; 2]> = tasks.iter().map(|_| Default::default()).collect();
+        let mut described = Vec::new();
+        for (lane, task) in
+            tasks.iter().enumerate().filter(|(lane, task)| task.readers[lane % task.readers.len()] == team.rank())
+        {
+            for (file, path) in task.files.files().enumerate() {
+                let input = local[lane][file].input(path)?;
+                described.push(((lane, file), (input.size(), input.is_gzip(), input.is_compressed())));
+            }
+            node.slice_was_read(lane)?;
+        }
+        let gathered = team.all_gather((team.threads(), memory / team.threads() as u64, described))?;
+        let threads: Vec<_> = gathered.iter().map(|&(threads, ..)| threads).collect();
+        let memory_per_thread = gathered.iter().map(|&(_, memory, _)| memory).min().expect("a team has a node");
+        let described: BTreeMap<FileId, _> = gathered.into_iter().flat_map(|(.., described)| described).collect();
+
+        let mut lanes = Vec::new();
+        for (lane, (task, points)) in tasks.iter().zip(access_points.agree(team, tasks)?).enumerate() {
+            let (mut files, mut can_be_sliced) = (Vec::new(), true);
+            for (file, AccessPoint { position, carry }) in
+                points.into_iter().enumerate().take(task.files.files().count())
+            {
+                let (size, is_gzip, is_compressed) = described[&(lane, file)];
+                can_be_sliced &= is_gzip || !is_compressed;
+                local[lane][file].carry = is_gzip.then(|| carry.unwrap_or_else(Carry::at_start));
+                files.push(FileState { size, is_gzip, position, planned: position.file_offset });
+            }
+            lanes.push(LaneState::new(task, files));
+            lanes[lane].outcome = (!can_be_sliced).then_some(Outcome::NeedsOneReader { is_unexpected: false });
+        }
+
+        let text_bytes: u64 = lanes.iter().flat_map(|lane| &lane.files).map(FileState::text_left).sum();
+        let aimed = text_bytes / threads.iter().sum::<usize>() as u64 / AIMED_SUPERSTEPS;
+        let batch_bytes = tasks.iter().map(|task| task.batch_bytes).min().unwrap_or(1);
+        // Tests choose tiny batches, and get many supersteps in small files that way.
+        let unit_bytes = aimed.max(4 * LEAST_UNIT_BYTES).min(memory_per_thread / UNITS_IN_MEMORY);
+        let unit_bytes = unit_bytes.clamp(LEAST_UNIT_BYTES, MOST_UNIT_BYTES).min(batch_bytes.saturating_mul(2));
+        let (saved, (carry_holders, readers, refusals)) = (vec![0; team.size()], Default::default());
+        Ok(Self {
+            team,
+            node,
+            access_points,
+            lanes,
+            local,
+            carry_holders,
+            threads,
+            unit_bytes,
+            readers,
+            saved,
+            refusals,
+        })
+    }
+
+    pub fn run(mut self) -> Result<Vec<Outcome>> {
+        let mut slices = plan(&mut self.lanes, &self.threads, self.unit_bytes);
+        while self.lanes.iter().any(LaneState::is_active) {
+            slices.retain(|slice| self.lanes[slice.lane].is_active());
+            // Planning a superstep ahead lets its bytes be fetched from a slow disk or a file server meanwhile.
+            let next = plan(&mut self.lanes, &self.threads, self.unit_bytes);
+            self.prefetch(&next)?;
+            let parsed = self.read_own(&slices)?;
+            let batches = self.add_up(&slices, parsed)?;
+            let chunks = self.exchange(&batches, &next)?;
+            self.save_own(&batches, &chunks)?;
+            slices = next;
+        }
+        let refusals = self.team.all_gather(std::mem::take(&mut self.refusals))?;
+        self.apply_refusals(refusals.concat());
+        Ok(self.lanes.into_iter().map(|lane| lane.outcome.expect("no lane is active")).collect())
+    }
+
+    fn own<'s>(&self, slices: &'s [Slice]) -> Vec<&'s Slice> {
+        slices.iter().filter(|slice| slice.rank == self.team.rank()).collect()
+    }
+
+    fn is_gzip(&self, slice: &Slice) -> bool {
+        self.lanes[slice.lane].files[slice.file].is_gzip
+    }
+
+    fn input(&self, slice: &Slice) -> Result<&Input> {
+        let path = self.lanes[slice.lane].task.files.files().nth(slice.file).expect("the lane has this file");
+        self.local[slice.lane][slice.file].input(path)
+    }
+
+    /// Uncompressed files are left out, because they are read past the page cache where that is faster.
+    fn prefetch(&self, slices: &[Slice]) -> Result<()> {
+        for slice in self.own(slices).into_iter().filter(|slice| self.is_gzip(slice)) {
+            self.input(slice)?.prefetch(slice.range.clone());
+        }
+        Ok(())
+    }
+
+    /// Inflates and parses this node's slices.
+    fn read_own(&mut self, slices: &[Slice]) -> Result<Vec<Parsed>> {
+        let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
+        readers.resize_with(readers.len().max(own.len()), SliceReader::default);
+        let unreadable = |slice: &Slice, error| {
+            Interrupted::Local(format!("{}: cannot be read: {error}", self.lanes[slice.lane].task.files))
+        };
+
+        let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
+        let carries = self.team.map(to_inflate.collect(), |(&slice, reader)| {
+            let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
+            let carry = reader.inflate(self.input(slice)?, slice.range.clone(), before);
+            carry.map_err(|error| unreadable(slice, error))
+        })?;
+        let (befores, afters) = self.scan(slices, carries)?;
+
+        let to_parse = own.iter().zip(&mut readers).zip(befores);
+        let parsed = self.team.map(to_parse.collect(), |((&slice, reader), before)| {
+            let before = match before {
+                Ok(before) => before,
+                Err(failure) => {
+                    return self
+                        .node
+                        .slice_was_read(slice.lane)
+                        .map(|()| Parsed { before: None, outcome: Err(failure) });
+                }
+            };
+            let packing = self.lanes[slice.lane].packing(slice.file);
+            let outcome = reader.parse(self.input(slice)?, slice.range.clone(), before.as_ref(), packing);
+            self.node.slice_was_read(slice.lane)?;
+            Ok(Parsed { before, outcome: outcome.map_err(|error| unreadable(slice, error))? })
+        })?;
+        self.readers = readers;
+        for ((lane, file), after) in afters {
+            self.local[lane][file].carry = after;
+        }
+        Ok(parsed)
+    }
+
+    /// Takes the carries of this node's gzip slices. Returns the carry of all text before each of its slices, which is
+    /// `None` for an uncompressed one, and for each gzip file the carry up to the end of this node's last slice.
+    #[allow(clippy::type_complexity, reason = "the comment explains both halves")]
+    fn scan(
+        &self,
+        slices: &[Slice],
+        carries: Vec<Result<Carry, SliceFailure>>,
+    ) -> Result<(Vec<Result<Option<Carry>, SliceFailure>>, BTreeMap<FileId, Option<Carry>>)> {
+        // In the scan, `None` stands for slices of which one has failed.
+        let then = |a: &Option<Carry>, b: &Option<Carry>| Some(a.as_ref()?.then(b.as_ref()?));
+        let changes_rank =
+            |pair: &&[Slice]| !pair[1].is_first && pair[0].rank != pair[1].rank && self.is_gzip(&pair[1]);
+        let shared: BTreeSet<FileId> = slices.windows(2).filter(changes_rank).map(|pair| pair[1].file_id()).collect();
+        let (own, mut totals) = (self.own(slices), BTreeMap::new());
+        let inflated = own.iter().filter(|slice| self.is_gzip(slice)).zip(&carries);
+        for (slice, carry) in inflated.filter(|(slice, _)| shared.contains(&slice.file_id())) {
+            let carry = carry.clone().ok();
+            totals.entry(slice.file_id()).and_modify(|total| *total = then(total, &carry)).or_insert(carry);
+        }
+        let mut so_far = if shared.is_empty() { BTreeMap::new() } else { self.team.exclusive_scan(totals, then)? };
+
+        let mut carries = carries.into_iter();
+        let before = |slice: &Slice| {
+            if !self.is_gzip(slice) {
+                return Ok(None);
+            }
+            let carry = carries.next().expect("every gzip slice has been inflated");
+            let (before, after) = match slice.is_first {
+                // This slice was given the carry before it, and its own includes that.
+                true => (self.local[slice.lane][slice.file].carry.clone(), carry.clone().ok()),
+                false => (so_far[&slice.file_id()].clone(), then(&so_far[&slice.file_id()], &carry.clone().ok())),
+            };
+            so_far.insert(slice.file_id(), after);
+            carry.and(before.map(Some).ok_or(SliceFailure::Unusual))
+        };
+        Ok((own.into_iter().map(before).collect(), so_far))
+    }
+
+    /// Tells all nodes of all slices, and returns the missing batches that are now complete, with their owners.
+    fn add_up(&mut self, slices: &[Slice], parsed: Vec<Parsed>) -> Result<Vec<CompleteBatch>> {
+        let summary =
+            |parsed: &Parsed| parsed.outcome.as_ref().map(|(summary, _)| summary.clone()).map_err(|&failure| failure);
+        let own = (parsed.iter().map(summary).collect::<Vec<_>>(), std::mem::take(&mut self.refusals));
+        let (summaries, refusals): (Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().unzip();
+        self.apply_refusals(refusals.concat());
+
+        let mut summaries: Vec<_> = summaries.into_iter().map(Vec::into_iter).collect();
+        let mut parsed = parsed.into_iter();
+        for slice in slices {
+            let summary = summaries[slice.rank].next().expect("each rank reports all of its slices");
+            let own = if slice.rank == self.team.rank() { parsed.next() } else { None };
+            let lane = &mut self.lanes[slice.lane];
+            if !lane.is_active() {
+                continue;
+            }
+            let position = lane.files[slice.file].position;
+            lane.add_slice(slice.file, slice.rank, summary);
+            if lane.files[slice.file].is_gzip {
+                self.carry_holders.insert(slice.file_id(), slice.rank);
+            }
+            if let Some(Parsed { before, outcome: Ok((_, chunks)) }) = own {
+                self.access_points.add(lane.task.id, slice.file, AccessPoint { position, carry: before });
+                let mut first_record = position.records;
+                for chunk in chunks {
+                    let numbered = NumberedChunk { first_record, chunk };
+                    first_record = numbered.records().end;
+                    self.local[slice.lane][slice.file].chunks.push(numbered);
+                }
+            }
+        }
+
+        let active = self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.is_active());
+        let mut batches: Vec<_> = active.flat_map(|(index, lane)| lane.take_complete(index)).collect();
+        batches.retain(|batch| self.node.is_missing(batch.lane, batch.ordinal));
+        let reads_in = |batch: &CompleteBatch| {
+            (batch.records.end - batch.records.start) * self.lanes[batch.lane].files.len() as u64
+        };
+        choose_owners(&mut batches, &mut self.saved, reads_in);
+        Ok(batches)
+    }
+
+    fn apply_refusals(&mut self, mut refusals: Vec<(usize, Option<u64>)>) {
+        refusals.sort_unstable();
+        refusals.dedup_by_key(|&mut (lane, _)| lane);
+        for (lane, record) in refusals {
+            match record {
+                Some(record) => self.lanes[lane].refuse_names(record),
+                None => self.lanes[lane].outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
+            }
+        }
+    }
+
+    /// Sends chunks to the owners of the batches, and each carry to the rank that reads its file's `next` slice.
+    /// Returns the chunks for this node's batches, in order for each file.
+    fn exchange(&mut self, batches: &[CompleteBatch], next: &[Slice]) -> Result<BTreeMap<FileId, Vec<NumberedChunk>>> {
+        let (rank, mut chunks, mut outgoing) = (self.team.rank(), BTreeMap::<FileId, Vec<_>>::new(), BTreeMap::new());
+        for (batch, file) in batches.iter().flat_map(|batch| [(batch, 0), (batch, 1)]) {
+            for chunk in overlapping(&self.local[batch.lane][file].chunks, &batch.records) {
+                // Each rank begins with the rank after itself, so that all do not send to the same one at once.
+                let turn = (batch.owner + self.team.size() - rank) % self.team.size();
+                outgoing.insert((turn, (batch.lane, file), chunk.first_record), (batch.owner, chunk));
+            }
+        }
+        let messages = self.team.exchange(|post| {
+            for ((_, file, _), (owner, chunk)) in outgoing {
+                match owner == rank {
+                    true => chunks.entry(file).or_default().push(chunk.clone()),
+                    false => post.send(owner, tag(file, false), &chunk.encode())?,
+                }
+            }
+            for slice in next.iter().filter(|slice| slice.is_first && slice.rank != rank) {
+                if self.carry_holders.get(&slice.file_id()) == Some(&rank) {
+                    let carry = postcard::to_stdvec(&self.local[slice.lane][slice.file].carry);
+                    post.send(slice.rank, tag(slice.file_id(), true), &carry.expect("a carry can be encoded"))?;
+                }
+            }
+            Ok(())
+        })?;
+
+        for Message { from, tag, bytes } in messages {
+            let malformed = || Interrupted::Link { peer: from, cause: "a malformed piece of a file".into() };
+            let (lane, file) = ((tag >> 2) as usize, (tag >> 1 & 1) as usize);
+            if tag & 1 == 1 {
+                self.local[lane][file].carry = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
+            } else {
+                chunks
+                    .entry((lane, file))
+                    .or_default()
+                    .push(NumberedChunk::decode(bytes.into()).ok_or_else(malformed)?);
+            }
+        }
+        chunks.values_mut().for_each(|chunks| chunks.sort_unstable_by_key(|chunk| chunk.first_record));
+        for (lane, files) in self.lanes.iter().zip(&mut self.local) {
+            let needed_from = lane.first_needed_record();
+            match lane.is_active() {
+                true => files.iter_mut().for_each(|file| file.chunks.retain(|chunk| chunk.records().end > needed_from)),
+                false => *files = Default::default(),
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Makes and saves the batches that this node owns.
+    fn save_own(&mut self, batches: &[CompleteBatch], chunks: &BTreeMap<FileId, Vec<NumberedChunk>>) -> Result<()> {
+        let own: Vec<_> = batches.iter().filter(|batch| batch.owner == self.team.rank()).collect();
+        let states =
+            self.team.for_each(own.len(), <(BatchBuilder, Vec<_>)>::default, |(builder, refusals), index| {
+                let batch = own[index];
+                let chunks = [0, 1].map(|file| chunks.get(&(batch.lane, file)).map_or(&[][..], Vec::as_slice));
+                match assemble(&self.lanes[batch.lane].task.files, batch, chunks, builder) {
+                    Ok(made) => self.node.save(batch.lane, batch.ordinal, made)?,
+                    Err(Refusal::Names(record)) => refusals.push((batch.lane, Some(record))),
+                    Err(Refusal::TooLong) => refusals.push((batch.lane, None)),
+                }
+                Ok(())
+            })?;
+        self.refusals.extend(states.into_iter().flat_map(|(_, refusals)| refusals));
+        Ok(())
+    }
+}
+
+fn tag((lane, file): FileId, is_carry: bool) -> u64 {
+    (lane as u64) << 2 | (file as u64) << 1 | u64::from(is_carry)
+}
+
+impl Slice {
+    fn file_id(&self) -> FileId {
+        (self.lane, self.file)
+    }
+}
+
+impl LocalFile {
+    /// Opens the file when it is first needed. It has been opened before, so a failure now is taken to be this node's.
+    fn input(&self, path: &str) -> Result<&Input> {
+        if let Some(input) = self.input.get() {
+            return Ok(input);
+        }
+        let input = Input::open(path).map_err(|error| Interrupted::Local(error.to_string()))?;
+        Ok(self.input.get_or_init(|| input))
+    }
+}

@@ -1,0 +1,330 @@
+//! A team that reads in slices makes the batches that one reader makes, and gives up or refuses when it must.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use fastrand::Rng;
+use flate2::{Compression, GzBuilder};
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use thresh_exchange::{Interrupted, Result, Team};
+use thresh_reads::{Batch, InputError, Lane};
+use thresh_slices::{AccessPoints, Node, Outcome, Task};
+
+type Batches = BTreeMap<(usize, u64), Batch>;
+
+/// FASTQ or FASTA with reads of unequal lengths, some empty or all N. Reads get longer or shorter along the file, so
+/// that mates lie at quite different fractions of their files.
+fn text(random: &mut Rng, names: impl Iterator<Item = String>) -> Vec<u8> {
+    let (is_fastq, mut longest, mut text) = (random.u8(..4) > 0, random.usize(20..200), Vec::new());
+    for name in names {
+        longest = if random.u8(..) == 0 { random.usize(20..200) } else { longest };
+        let alphabet: &[u8] = [&b"ACGT"[..], b"ACGT", b"ACGT", b"ACGTacgtN", b"N"][random.usize(..5)];
+        let length = [0, longest, longest, random.usize(..longest)][random.usize(..4)];
+        let mut pick = |alphabet: &[u8]| {
+            (0..length).map(|_| char::from(alphabet[random.usize(..alphabet.len())])).collect::<String>()
+        };
+        let (letters, qualities) = (pick(alphabet), pick(b"@+FFFF"));
+        let record =
+            if is_fastq { format!("@{name} x\n{letters}\n+\n{qualities}\n") } else { format!(">{name}\n{letters}\n") };
+        text.extend(record.bytes());
+    }
+    text
+}
+
+/// One member or many, with a new block at least every few kilobytes of text.
+fn gzip(random: &mut Rng, mut text: &[u8]) -> Vec<u8> {
+    let (member_bytes, block_bytes) = ([usize::MAX, 50_000, 3000][random.usize(..3)], random.usize(1000..9000));
+    let mut file = Vec::new();
+    while file.is_empty() || !text.is_empty() {
+        let member = text.split_off(..random.usize(..member_bytes).min(text.len())).unwrap();
+        let mut encoder = GzBuilder::new().extra(*b"BC").write(&mut file, Compression::new(random.u32(2..10)));
+        member.chunks(block_bytes).for_each(|block| encoder.write_all(block).and_then(|()| encoder.flush()).unwrap());
+        encoder.finish().unwrap();
+    }
+    file
+}
+
+fn draw_texts(random: &mut Rng, records: usize) -> Lane<Vec<u8>> {
+    let names = |mate| (0..records).map(move |number| format!("r{number}/{mate}"));
+    match random.u8(..4) {
+        0 => Lane::Single(text(random, names(1))),
+        1 => Lane::Interleaved(text(random, names(1).zip(names(2)).flat_map(<[_; 2]>::from))),
+        _ => Lane::Paired(text(random, names(1)), text(random, names(2))),
+    }
+}
+
+/// Lanes in files, and a team to read them.
+struct Job {
+    files: Vec<Lane<NamedTempFile>>,
+    batch_bytes: u64,
+    nodes: usize,
+    threads: usize,
+    readers: Vec<Vec<usize>>,
+    access_points: Vec<Mutex<AccessPoints>>,
+}
+
+/// What one node of a team does with the batches, and when it dies.
+struct Recorder<'a> {
+    held: &'a Batches,
+    saved: Mutex<Batches>,
+    slices: &'a AtomicU64,
+    dies_after_slices: u64,
+}
+
+impl Node for Recorder<'_> {
+    fn is_missing(&self, lane: usize, ordinal: u64) -> bool {
+        !self.held.contains_key(&(lane, ordinal))
+    }
+
+    fn slice_was_read(&self, _: usize) -> Result<()> {
+        if self.slices.fetch_add(1, Relaxed) < self.dies_after_slices { Ok(()) } else { Err(Interrupted::Dissolved) }
+    }
+
+    fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
+        assert!(self.is_missing(lane, ordinal) && self.saved.lock().insert((lane, ordinal), batch).is_none());
+        Ok(())
+    }
+}
+
+struct Run {
+    /// It is `None` if the team was interrupted.
+    outcomes: Option<Vec<Outcome>>,
+    saved_by_rank: Vec<Batches>,
+    slices: u64,
+}
+
+impl Job {
+    fn new(random: &mut Rng, contents: Vec<Lane<Vec<u8>>>) -> Self {
+        let write = |content: Vec<u8>| {
+            let mut file = NamedTempFile::new().unwrap();
+            file.write_all(&content).unwrap();
+            file
+        };
+        let (nodes, threads, batch_bytes) = (random.usize(1..10), random.usize(1..4), random.u64(300..4000));
+        let readers = |_| match random.u8(..4) {
+            0 => vec![random.usize(..nodes)],
+            1 => (random.usize(..nodes)..nodes).step_by(2).collect(),
+            _ => (0..nodes).collect(),
+        };
+        let readers = (0..contents.len()).map(readers).collect();
+        let files = contents.into_iter().map(|lane| lane.map(write)).collect();
+        Self {
+            files,
+            batch_bytes,
+            nodes,
+            threads,
+            readers,
+            access_points: (0..nodes).map(|_| Mutex::default()).collect(),
+        }
+    }
+
+    fn by_one_reader(&self) -> Result<Batches, InputError> {
+        let batches = Mutex::new(Batches::new());
+        for (lane, files) in self.files.iter().enumerate() {
+            files.for_each_batch(
+                self.batch_bytes,
+                1,
+                || (),
+                |ordinal, batch| {
+                    batches.lock().insert((lane, ordinal), batch);
+                    Ok::<_, InputError>(())
+                },
+            )?;
+        }
+        Ok(batches.into_inner())
+    }
+
+    fn run(&self, held: &Batches, dies_after_slices: u64) -> Run {
+        let task = |(lane, files): (usize, &'_ Lane<NamedTempFile>)| {
+            let missing = |&ordinal: &u64| !held.contains_key(&(lane, ordinal));
+            let last = held.range((lane, 0)..(lane + 1, 0)).find(|(_, batch)| batch.is_last());
+            let end =
+                last.map_or(u64::MAX, |(&(_, last), _)| (0..last).rfind(missing).map_or(0, |ordinal| ordinal + 1));
+            (
+                files.as_ref().map(|file| file.path().to_str().unwrap().to_owned()),
+                (0..end).find(missing).unwrap_or(0)..end,
+            )
+        };
+        let lanes: Vec<_> = self.files.iter().enumerate().map(task).collect();
+        let tasks: Vec<_> = (0..lanes.len())
+            .map(|lane| Task {
+                id: lane as u64,
+                files: lanes[lane].0.as_ref().map(String::as_str),
+                batch_bytes: self.batch_bytes,
+                readers: self.readers[lane].clone(),
+                missing: lanes[lane].1.clone(),
+            })
+            .collect();
+        let (slices, interrupters) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+        let results = Team::run_in_memory(self.nodes, self.threads, |team| {
+            interrupters.lock().push(team.interrupter());
+            team.all_gather(()).ok();
+            let node = Recorder { held, saved: Mutex::default(), slices: &slices, dies_after_slices };
+            let outcomes =
+                thresh_slices::read(team, &tasks, 1 << 30, &mut self.access_points[team.rank()].lock(), &node);
+            if outcomes.is_err() {
+                interrupters.lock().iter().for_each(|other| other.interrupt(Interrupted::Dissolved));
+            }
+            (outcomes.ok(), node.saved.into_inner())
+        });
+        let (mut outcomes, saved_by_rank): (Vec<_>, _) = results.into_iter().unzip();
+        assert!(
+            outcomes
+                .iter()
+                .flatten()
+                .all(|own| outcomes[0].as_ref().is_none_or(|first| format!("{own:?}") == format!("{first:?}")))
+        );
+        Run { outcomes: outcomes.swap_remove(0), saved_by_rank, slices: slices.into_inner() }
+    }
+}
+
+impl Run {
+    fn saved(&self) -> Batches {
+        let all: Batches = self.saved_by_rank.iter().flatten().map(|(&id, batch)| (id, batch.clone())).collect();
+        assert_eq!(all.len(), self.saved_by_rank.iter().map(Batches::len).sum::<usize>(), "a batch is saved twice");
+        all
+    }
+
+    fn is_success(&self) -> bool {
+        self.outcomes.as_ref().is_some_and(|all| all.iter().all(|outcome| matches!(outcome, Outcome::Saved)))
+    }
+}
+
+fn draw_job(random: &mut Rng, lanes: usize, records: std::ops::Range<usize>) -> Job {
+    let mut lane = |_| {
+        let records = random.usize(records.clone());
+        draw_texts(random, records).map(|text| if random.u8(..3) > 0 { gzip(random, &text) } else { text })
+    };
+    let contents = (0..lanes).map(&mut lane).collect();
+    Job::new(random, contents)
+}
+
+#[test]
+fn the_batches_are_those_of_one_reader_and_are_saved_evenly() {
+    for seed in 0..150 {
+        let random = &mut Rng::with_seed(seed);
+        let job = draw_job(random, 1 + seed as usize % 4, 0..[3, 100, 2000][seed as usize % 3]);
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(run.is_success() && run.saved() == expected, "seed {seed}: {:?}", run.outcomes);
+        let reads = |batches: &Batches| batches.values().map(Batch::read_count).sum::<u64>();
+        let most = reads(&expected) / job.nodes as u64 + expected.values().map(Batch::read_count).max().unwrap();
+        assert!(run.saved_by_rank.iter().all(|saved| reads(saved) <= most), "seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_fault_little_more_than_the_unsaved_slices_is_read_again() {
+    let (mut undisturbed, mut disturbed) = (0, 0);
+    for seed in 0..30 {
+        let random = &mut Rng::with_seed(seed);
+        let mut job = draw_job(random, 1 + seed as usize % 2, 4000..6000);
+        (job.nodes, job.threads, job.batch_bytes) = (job.nodes.max(2), 2, 1500);
+        job.access_points.resize_with(job.nodes, Mutex::default);
+        let slices = job.run(&Batches::new(), u64::MAX).slices;
+        job.access_points.fill_with(Mutex::default);
+
+        let first = job.run(&Batches::new(), random.u64(slices / 2..slices));
+        assert!(first.outcomes.is_none());
+        // One node loses its memory, and the last batch that it made was not yet copied.
+        let (mut held, lost) = (first.saved(), random.usize(..job.nodes));
+        *job.access_points[lost].lock() = AccessPoints::default();
+        first.saved_by_rank[lost].keys().next_back().and_then(|id| held.remove(id));
+        let second = job.run(&held, u64::MAX);
+        held.extend(second.saved());
+        assert!(second.is_success() && held == job.by_one_reader().unwrap(), "seed {seed}");
+        (undisturbed, disturbed) = (undisturbed + slices, disturbed + first.slices + second.slices);
+    }
+    // Starting again from the beginning would read 1.75 times as much.
+    assert!(disturbed < undisturbed * 5 / 4, "{disturbed} slices instead of {undisturbed}");
+}
+
+#[test]
+fn any_batches_can_be_made_again_with_or_without_access_points() {
+    for seed in 0..40 {
+        let random = &mut Rng::with_seed(seed);
+        let job = draw_job(random, 2, 500..1500);
+        let expected = job.by_one_reader().unwrap();
+        for _ in 0..3 {
+            let mut held = expected.clone();
+            held.retain(|_, _| random.u8(..30) > 0);
+            let run = job.run(&held, u64::MAX);
+            held.extend(run.saved());
+            assert!(run.is_success() && held == expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn damaged_lanes_never_become_complete_and_sound_ones_are_never_refused() {
+    let mut verdicts = BTreeMap::<_, u32>::new();
+    for seed in 0..600 {
+        let random = &mut Rng::with_seed(seed);
+        let (stage, mut is_victim) = (random.u8(..3), random.bool());
+        let damage = |random: &mut Rng, bytes: &mut Vec<u8>| {
+            let at = if random.u8(..4) == 0 { bytes.len() - random.usize(1..9) } else { random.usize(50..bytes.len()) };
+            match random.u8(..4) {
+                0 => bytes.truncate(at),
+                1 => drop(bytes.drain(at..bytes.len().min(at + random.usize(..400)))),
+                _ => bytes[at] ^= 1 << random.u8(..8),
+            }
+        };
+        let texts = draw_texts(random, 400);
+        is_victim |= texts.second().is_none();
+        let contents = texts.map(|mut bytes| {
+            is_victim = !is_victim;
+            if !is_victim && stage < 2 {
+                damage(random, &mut bytes);
+            }
+            bytes = if stage > 0 { gzip(random, &bytes) } else { bytes };
+            if !is_victim && stage == 2 {
+                damage(random, &mut bytes);
+            }
+            bytes
+        });
+        let job = Job::new(random, vec![contents]);
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader());
+        // A file that is damaged at its very start cannot even be opened.
+        let Some(outcome) = run.outcomes.as_ref().map(|outcomes| &outcomes[0]) else { continue };
+        let saved = run.saved();
+        match (outcome, &expected) {
+            (Outcome::Saved, Ok(expected)) => assert!(saved == *expected, "seed {seed}"),
+            (Outcome::NeedsOneReader { .. }, Ok(expected)) => {
+                assert!(saved.iter().all(|(id, batch)| expected[id] == *batch), "seed {seed}");
+            }
+            (Outcome::NeedsOneReader { .. } | Outcome::Refused(_), Err(_)) => {
+                let last = saved.iter().find(|(_, batch)| batch.is_last());
+                assert!(last.is_none_or(|(&(_, last), _)| saved.len() as u64 <= last), "seed {seed}");
+            }
+            _ => panic!("seed {seed}: {outcome:?}, but one reader gives {:?}", expected.map(|all| all.len())),
+        }
+        *verdicts.entry(format!("{outcome:?}").split(['(', ' ']).next().unwrap().to_owned()).or_default() += 1;
+    }
+    assert!(verdicts.len() == 3 && verdicts.values().all(|&count| count > 30), "{verdicts:?}");
+}
+
+#[test]
+fn records_that_are_longer_than_the_overlap_of_gzip_slices_go_to_one_reader() {
+    let random = &mut Rng::with_seed(1);
+    let record =
+        |_| [b">long\n".to_vec(), (0..50_000).map(|_| b"ACGT"[random.usize(..4)]).collect(), b"\n".to_vec()].concat();
+    let text: Vec<u8> = (0..4).flat_map(record).collect();
+    let contents = vec![Lane::Single(gzip(random, &text)), Lane::Single(text)];
+    let outcomes = Job::new(random, contents).run(&Batches::new(), u64::MAX).outcomes.unwrap();
+    assert!(matches!(outcomes[..], [Outcome::NeedsOneReader { is_unexpected: true }, Outcome::Saved]), "{outcomes:?}");
+}
+
+#[test]
+fn mates_that_go_out_of_step_late_are_refused_without_reading_again() {
+    let records = |last: &str| [">\nA\n".repeat(4_100_000).into_bytes(), last.into()].concat();
+    for (second, complaint) in [(">b\nA\n", "record 4100001 has different names"), ("", "ends after 4100000 records")] {
+        let mut job = Job::new(&mut Rng::with_seed(1), vec![Lane::Paired(records(">a\nA\n"), records(second))]);
+        job.batch_bytes = 1 << 20;
+        let outcomes = job.run(&Batches::new(), u64::MAX).outcomes.unwrap();
+        assert!(
+            matches!(&outcomes[0], Outcome::Refused(error) if error.to_string().contains(complaint)),
+            "{outcomes:?}"
+        );
+    }
+}
