@@ -92,6 +92,11 @@ impl Workload {
         Pool::new(self.without_slack(memory.saturating_sub(self.overhead())), spill_dir)
     }
 
+    /// The part of a node's `memory` that is free for reading files, which comes before the table needs any.
+    pub fn ingest_bytes(&self, memory: u64) -> u64 {
+        memory.saturating_sub(self.overhead())
+    }
+
     /// The threads that may inflate compressed files in parallel, which they do before the pool is in use.
     pub fn inflating_threads(&self, memory: u64) -> usize {
         self.threads.min((memory.saturating_sub(self.overhead()) / BYTES_PER_INFLATER) as usize)

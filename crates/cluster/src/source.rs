@@ -119,6 +119,8 @@ pub struct FileFacts {
     /// The number of batches, for an uncompressed file of single reads. Any node that sees such a file can make any of
     /// its batches alone.
     pub(crate) batches: Option<u64>,
+    /// Whether any of the files is compressed.
+    pub(crate) is_compressed: bool,
     /// The size of the text. It is exact for uncompressed files, and a guess for compressed ones.
     pub(crate) likely_text_bytes: u64,
 }
@@ -137,6 +139,7 @@ impl FileFacts {
             modified: seen.unwrap_or_default().1,
             fingerprint: hash_of(&inputs.files().map(Input::fingerprint).collect::<Vec<_>>()),
             batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
+            is_compressed: inputs.files().any(Input::is_compressed),
             likely_text_bytes: inputs.files().map(text_bytes).sum(),
         })
     }

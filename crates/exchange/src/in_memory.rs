@@ -155,7 +155,7 @@ mod tests {
                 let values = keys(team.rank()).map(|key| (key, vec![team.rank()])).collect();
                 team.exclusive_scan(values, |a, b| [&a[..], b].concat()).unwrap()
             };
-            for (rank, found) in Team::run_on_grid(grid, 1, 4096, scan).into_iter().enumerate() {
+            for (rank, found) in Team::run_on_grid(grid, 1, 4096, u64::MAX, scan).into_iter().enumerate() {
                 let lower = |key: usize| (key, (key - 1..rank).step_by(key).collect::<Vec<_>>());
                 assert!(found.into_iter().eq(keys(rank).map(lower).filter(|(_, ranks)| !ranks.is_empty())));
             }

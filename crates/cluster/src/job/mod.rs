@@ -24,7 +24,7 @@ use thresh_graph::Contigs;
 
 use self::checkpoints::DiskCheckpoints;
 use self::context::{EpochContext, QueryIndex};
-use self::ingest::Unchanged;
+use self::ingest::FileCache;
 use self::reads::SavedReads;
 use crate::config::Location;
 use crate::protocol::directory::Directory;
@@ -37,14 +37,14 @@ const PUBLISHING_STAGE: u16 = u16::MAX;
 /// What a node keeps in memory from one epoch to the next. Losing it costs only time.
 #[derive(Default)]
 pub(crate) struct Cache {
-    unchanged: Unchanged,
+    files: FileCache,
     tables: Tables,
 }
 
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     preflight::check(context)?;
-    let reads = ingest::ingest(context, &mut cache.unchanged)?;
+    let reads = ingest::ingest(context, &mut cache.files)?;
     let (saved_reads, checkpoints) = (SavedReads::new(context, &reads), DiskCheckpoints::open(context)?);
     let stages = context_for_stages(context, &saved_reads, &checkpoints);
     if context.config().spec.serve {

@@ -72,9 +72,10 @@ impl Finder {
     /// (tested for 32 positions at once), its first Huffman code is complete, the decoder accepts the header, and the
     /// decoder accepts what follows.
     pub fn first_block(&mut self, bytes: &[u8], searched: usize) -> Option<u64> {
-        for at in (0..searched.min(bytes.len().saturating_sub(HEADER_BYTES))).step_by(4) {
+        let searched = searched.min(bytes.len().saturating_sub(HEADER_BYTES));
+        for at in (0..searched).step_by(4) {
             let word = u128::from_le_bytes(*bytes[at..].first_chunk()?);
-            let mut starts = plausible_starts(word as u64);
+            let mut starts = plausible_starts(word as u64) & u32::MAX >> (8 * (at + 4).saturating_sub(searched));
             while starts != 0 {
                 let bit = starts.trailing_zeros();
                 let (rest, shift) = (&bytes[at + bit as usize / 8..], bit % 8);
@@ -105,8 +106,14 @@ impl Finder {
         let proof = &bytes[1..bytes.len().min(PROOF_BYTES)];
         is_led_in
             && self.decoder.decompress(proof, &mut self.text, false).is_ok_and(|progress| {
-                let after_trailer = proof.get(progress.consumed + 8..progress.consumed + 10);
-                !progress.done || after_trailer.is_none_or(|magic| magic == [0x1f, 0x8b])
+                let after_trailer = proof.get(progress.consumed + 8..);
+                // A short proof runs to the end of the file, so a true member ends within it, with a whole trailer.
+                let is_short = bytes.len() < PROOF_BYTES;
+                match after_trailer {
+                    _ if !progress.done => progress.full || !is_short,
+                    Some(rest) => [0x1f, 0x8b].starts_with(&rest[..rest.len().min(2)]),
+                    None => !is_short,
+                }
             })
     }
 }

@@ -1,6 +1,7 @@
-//! Which batches exist anywhere in the team, and who could make those that do not.
+//! Records which batches of a source the team holds, and which members could read those that are missing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
@@ -9,40 +10,29 @@ use serde::{Deserialize, Serialize};
 use crate::source::{Source, SourceChecksum, list_numbers};
 use crate::store::Replica;
 
-/// What is known of one source: by one member, or, once merged, by all.
+/// What one member knows of a source. Once the members' inventories have been merged, it is what the whole team knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct BatchInventory {
     /// The ordinals of the batches that are held.
     held: FixedBitSet,
-    /// How many batches it has, if that is known yet.
+    /// The number of the source's batches, if it is known yet. For most files it is known only once the last batch is
+    /// held.
     batches: Option<u64>,
-    /// What a stream was closed with, but only if every member has heard of that. Only then has each looked at its
-    /// store after the last batch was saved.
+    /// The checksum that a stream was closed with, but only if every member has heard of the closing. Only then is it
+    /// certain that each member looked at its store after the last batch was saved.
     pub closed: Option<SourceChecksum>,
     /// Whether some member has the list of digests with which the stream was closed, and whether some member lacks it.
     has_digests: bool,
     lacks_digests: bool,
     /// The ranks that can read the file.
     readers: FixedBitSet,
-    /// Times of modification other than the one that the job began with, each with the first rank that sees it.
+    /// The file's times of modification that differ from the one that the job began with, each with the lowest rank
+    /// that sees it.
     pub new_times: BTreeMap<Duration, usize>,
 }
 
-/// Reading to be done. The source is given by its index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum ReadTask {
-    Batch {
-        source: usize,
-        ordinal: u64,
-    },
-    /// A compressed file can only be read from its start.
-    Whole {
-        source: usize,
-    },
-}
-
 impl BatchInventory {
-    /// What `rank` knows, given the time of modification of the file as it sees it, if it does.
+    /// Makes the inventory of one rank. `seen_time` is the file's time of modification, if that rank can read the file.
     pub fn of(
         source: &Source,
         replicas: &[Replica],
@@ -63,7 +53,7 @@ impl BatchInventory {
         }
     }
 
-    /// `other` must be of later ranks.
+    /// Merges two inventories. `other` must come from higher ranks than `self`.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.held.union_with(&other.held);
         self.readers.union_with(&other.readers);
@@ -99,11 +89,28 @@ impl BatchInventory {
         self.batches.or(self.closed.map(|checksum| checksum.batches))
     }
 
-    fn missing(&self) -> impl Iterator<Item = u64> {
+    /// Returns the ranks that can read the source's files, in ascending order.
+    pub fn readers(&self) -> impl Iterator<Item = usize> {
+        self.readers.ones()
+    }
+
+    pub fn held_count(&self) -> u64 {
+        self.held.count_ones(..) as u64
+    }
+
+    /// Returns the ordinals from the first missing batch to the last. The end is `u64::MAX` if it is not known yet.
+    pub fn missing_range(&self) -> Range<u64> {
+        let first = (0..).find(|&ordinal| !self.holds(ordinal)).expect("only so many are held");
+        first..self.missing().last().map_or(u64::MAX, |last| last + 1)
+    }
+
+    /// Returns the ordinals of the missing batches. It returns none as long as the number of batches is not known.
+    pub fn missing(&self) -> impl Iterator<Item = u64> {
         (0..self.known_batches().unwrap_or(0)).filter(|&ordinal| !self.holds(ordinal))
     }
 
-    /// Says what is missing that the team cannot make, and what to do. An open stream lacks nothing yet.
+    /// Returns a message that says which batches the team lacks and cannot make, and what the user can do about it. A
+    /// stream that is still open does not count as lacking any.
     pub fn shortfall(&self, source: &Source) -> Option<String> {
         if self.is_complete() || !self.readers.is_clear() || source.is_stream() && self.closed.is_none() {
             return None;
@@ -119,40 +126,4 @@ impl BatchInventory {
             "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"
         ))
     }
-}
-
-/// Shares the reading of missing batches among the ranks that can do it, by their loads in bytes.
-pub(super) fn assign_tasks(
-    sources: &[Source],
-    inventories: &[BatchInventory],
-    ranks: usize,
-    suppliers: &[usize],
-) -> Vec<Vec<ReadTask>> {
-    let mut tasks = vec![Vec::new(); ranks];
-    // A supplier counts as overloaded from the start, so it reads only what no other rank can.
-    let mut loads: Vec<u64> = (0..ranks).map(|rank| if suppliers.contains(&rank) { u64::MAX / 2 } else { 0 }).collect();
-    let readable = inventories
-        .iter()
-        .enumerate()
-        .filter(|(_, inventory)| !inventory.is_complete() && !inventory.readers.is_clear());
-    let mut files: Vec<_> =
-        readable.filter_map(|(index, inventory)| Some((index, inventory, sources[index].facts()?))).collect();
-    // What cannot be divided is placed first, the largest first.
-    files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), std::cmp::Reverse(facts.size)));
-    for (source, inventory, facts) in files {
-        let mut readers: BTreeSet<(u64, usize)> = inventory.readers.ones().map(|rank| (loads[rank], rank)).collect();
-        let mut assign = |task, bytes| {
-            let (_, rank) = readers.pop_first().expect("it has readers");
-            tasks[rank].push(task);
-            loads[rank] += bytes;
-            readers.insert((loads[rank], rank));
-        };
-        match facts.batches {
-            Some(batches) => inventory
-                .missing()
-                .for_each(|ordinal| assign(ReadTask::Batch { source, ordinal }, 1 + facts.size / batches)),
-            None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes),
-        }
-    }
-    tasks
 }

@@ -6,6 +6,7 @@
 //! A batch from a client is synced before it is acknowledged. A batch from a file can be made again, so the job goes on
 //! while it is being synced, and only publishing waits for the sync.
 
+mod assign;
 mod files;
 mod inventory;
 
@@ -16,7 +17,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_reads::Summary;
+use thresh_slices::AccessPoints;
 
+use self::assign::Assignment;
+use self::files::FileReader;
 use self::inventory::BatchInventory;
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
@@ -47,12 +51,20 @@ pub(super) struct Reads {
 
 /// Files that were touched during the job, read again, and found unchanged. Each comes with its new time of modification
 /// and the digest of the saved batches that it matched, so that a later epoch need not read it once more.
-pub(super) type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
+type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
+
+/// What a node remembers of the files from one epoch to the next, so that it need not read them again.
+#[derive(Default)]
+pub(super) struct FileCache {
+    unchanged: Unchanged,
+    access_points: AccessPoints,
+}
 
 /// Returns once every source is complete, however long that takes. The whole team must call this.
-pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Result<Reads> {
+pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Reads> {
     context.enter(0, Phase::INGEST);
     let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
+    let mut unsliceable = BTreeSet::new();
     loop {
         let sources = context.node.sources();
         let (replicas, inventories) = take_inventory(context, &sources, &mut files)?;
@@ -76,16 +88,19 @@ pub(super) fn ingest(context: &EpochContext, unchanged: &mut Unchanged) -> Resul
                 // The inventory counted replicas that have since been dropped.
                 continue;
             }
-            check_touched_files(context, &sources, &inventories, &reconciled, unchanged)?;
+            check_touched_files(context, &sources, &inventories, &reconciled, &mut cache.unchanged)?;
             is_checked = true;
             if is_complete && ambiguity.is_none() {
                 return number_batches(context, &replicas, reconciled);
             }
         }
-        let tasks = inventory::assign_tasks(&sources, &inventories, context.team.size(), &context.suppliers());
-        if tasks.iter().any(|tasks| !tasks.is_empty()) {
+        let assignment = Assignment::new(&sources, &inventories, &unsliceable, context.team.size());
+        if !assignment.is_empty() {
             context.reporter.set_state(State::Working);
-            files::read(context, &sources, &files, &inventories, &tasks[context.team.rank()])?;
+            let reader = FileReader::new(context, &sources, &inventories, &files);
+            unsliceable.extend(reader.read_together(&assignment.sliced, &mut cache.access_points)?);
+            reader.read_alone(&assignment.tasks[context.team.rank()])?;
+            reader.finish()?;
         } else {
             await_rest(context, &sources, &inventories, ambiguity)?;
         }
