@@ -12,7 +12,7 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 pub struct InputSize {
     sample: Batch,
     scale: f64,
-    /// Several nodes can share the reading of a file, unless it is compressed.
+    /// Several nodes can share the reading of a file, unless it is compressed with zstd.
     pub is_divisible: bool,
 }
 
@@ -31,7 +31,7 @@ impl From<InputError> for Stop {
 impl InputSize {
     pub fn of(path: &Path) -> Result<Self> {
         let input = Input::open(path)?;
-        let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.batches(SAMPLE_BYTES).is_some());
+        let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.is_gzip() || !input.is_compressed());
         let first = Mutex::new(None);
         let keep = |_, batch| {
             *first.lock() = Some(batch);

@@ -1,10 +1,10 @@
 //! Turns the paths on the command line into the inputs that a node declares to its job.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
-use thresh_reads::Lane;
+use thresh_reads::{Lane, ReadFiles};
 
 use crate::args::Job;
 
@@ -12,7 +12,8 @@ use crate::args::Job;
 #[derive(Clone)]
 pub struct Pipe {
     pub stream: String,
-    pub path: PathBuf,
+    /// One pipe, or two of mates. If one of two is a regular file, it is read like a pipe too.
+    pub files: ReadFiles,
     pub batch_size: u64,
 }
 
@@ -22,58 +23,79 @@ pub struct Pipe {
 /// `reader`, since `/dev/stdin` is a different pipe on each host.
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
-    declare_all(job, earlier, reader, host, job.cluster.peers.is_some())
+    let lanes = lanes_of(job, earlier)?;
+    crate::lanes::log(&lanes);
+    declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some())
 }
 
 /// Gives the inputs as they are now, including those that are gone.
 pub fn declare_as_found(job: &Job) -> Result<Vec<Declared>> {
-    declare_all(job, &[], "", "", true).map(|(inputs, _)| inputs)
+    declare_all(job, job.assembly.lanes()?, &[], "", "", true).map(|(inputs, _)| inputs)
+}
+
+/// Groups the files into lanes. Pairing makes no difference to unitigs, so those can use batches of pairs that an
+/// earlier run has saved.
+fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
+    let mut lanes = job.assembly.lanes()?;
+    for saved in earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream) {
+        let saved = saved.files().map(PathBuf::from);
+        if saved.has_pairs() && saved.files().all(|path| lanes.contains(&Lane::Single(path.clone()))) {
+            lanes.retain(|lane| saved.files().all(|path| path != lane.first()));
+            lanes.push(saved);
+        }
+    }
+    Ok(lanes)
 }
 
 fn declare_all(
     job: &Job,
+    lanes: Vec<ReadFiles>,
     earlier: &[Declared],
     reader: &str,
     host: &str,
     may_be_absent: bool,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream = |name| Declared {
-        name,
-        pairing: Pairing::Single,
-        kind: SourceKind::Stream,
-        batch_size,
-        identities: Vec::new(),
-    };
+    let stream = |name, pairing| Declared { name, pairing, kind: SourceKind::Stream, batch_size, identities: Vec::new() };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
-    let (mut inputs, mut pipes) = (Vec::from_iter(job.cluster.stream.iter().cloned().map(stream)), Vec::new());
-    for path in job.assembly.paths()? {
-        let name =
-            path.to_str().with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))?.to_owned();
-        let pipe = Pipe { stream: format!("{name}{reader}"), path: path.clone(), batch_size };
-        let is_descriptor = path == *"/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self");
-        let kind = match path.metadata() {
-            Ok(metadata) if metadata.is_dir() => bail!("{name} is a folder; name the files in it"),
-            Ok(metadata) if metadata.is_file() && !is_descriptor => {
-                let known = if let Some(&SourceKind::File(facts)) = kind_of(&name) { Some(facts) } else { None };
-                SourceKind::File(FileFacts::of(&Lane::Single(&path), batch_size, known)?)
+    let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
+    let mut pipes = Vec::new();
+    for files in lanes {
+        let names = files.as_ref().try_map(|path| {
+            path.to_str().map(str::to_owned).with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
+        })?;
+        let (name, pairing) = (names.first().clone(), Pairing::of(&names));
+        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size };
+        let (mut has_pipe, mut has_absent) = (false, false);
+        for path in pipe.files.files() {
+            match path.metadata() {
+                Ok(metadata) if metadata.is_dir() => bail!("{} is a folder; name the files in it", path.display()),
+                Ok(metadata) => has_pipe |= !metadata.is_file() || is_descriptor(path),
+                Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => has_pipe = true,
+                Err(_) if kind_of(&name).is_some() || may_be_absent => has_absent = true,
+                Err(error) => bail!("cannot read {}: {error}; check the path", path.display()),
             }
-            Ok(_) => SourceKind::Stream,
-            Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => SourceKind::Stream,
-            Err(_) if kind_of(&name).is_some() || may_be_absent => SourceKind::AbsentFile,
-            Err(error) => bail!("cannot read {name}: {error}; check the path"),
-        };
-        if kind == SourceKind::Stream {
-            inputs.push(stream(pipe.stream.clone()));
+        }
+        if has_pipe {
+            inputs.push(stream(pipe.stream.clone(), pairing));
             pipes.push(pipe);
+        } else if has_absent {
+            inputs.push(Declared { name, pairing, kind: SourceKind::AbsentFile, batch_size, identities: Vec::new() });
         } else {
-            let identities =
-                if matches!(kind, SourceKind::File(_)) { FileIdentity::of_all([&*name], host) } else { Vec::new() };
-            inputs.push(Declared { name, pairing: Pairing::Single, kind, batch_size, identities });
+            let is_same_lane = earlier.iter().any(|it| it.name == name && it.pairing == pairing);
+            let known = if let Some(&SourceKind::File(facts)) = kind_of(&name) { Some(facts) } else { None };
+            let kind = SourceKind::File(FileFacts::of(&names, batch_size, known.filter(|_| is_same_lane))?);
+            let identities = FileIdentity::of_all(names.files().map(String::as_str), host);
+            inputs.push(Declared { name, pairing, kind, batch_size, identities });
         }
     }
     Ok((inputs, pipes))
+}
+
+/// Whether a path means something only to this process, even if it leads to a regular file.
+fn is_descriptor(path: &Path) -> bool {
+    path == "/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self")
 }
 
 /// Refuses a job that names nothing to read.
@@ -93,7 +115,7 @@ pub fn are_same(earlier: &[Declared], inputs: &[Declared]) -> bool {
         && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && is_same(old, new)))
 }
 
-/// Whether both name the same files and streams, whatever those hold.
+/// Whether both name the same files and streams and pair them alike, whatever those hold.
 pub fn have_same_names(earlier: &[Declared], inputs: &[Declared]) -> bool {
-    earlier.len() == inputs.len() && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name))
+    earlier.len() == inputs.len() && inputs.iter().all(|new| earlier.iter().any(|old| old.files() == new.files()))
 }

@@ -5,12 +5,15 @@
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, IsTerminal};
+use std::io::IsTerminal;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::{BatchDigests, Client, Outcome, SourceChecksum};
+use thresh_reads::{Lane, Stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -27,7 +30,7 @@ struct Feeder {
     folder: NodeDir,
     use_saved: bool,
     /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
-    opened: Option<BufReader<File>>,
+    opened: Option<Lane<Stream<'static>>>,
     is_resuming: bool,
     /// What the note says, if an earlier attempt has saved the whole pipe.
     saved: Option<BatchDigests>,
@@ -104,23 +107,24 @@ impl Pipes {
 
 impl Feeder {
     fn name(&self) -> String {
-        self.pipe.path.display().to_string()
+        self.pipe.files.to_string()
     }
 
     fn note(&self) -> String {
         format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(self.pipe.stream.as_bytes()))
     }
 
-    fn open(&mut self) -> Result<BufReader<File>> {
-        let reads = self.opened.take().map_or_else(|| File::open(&self.pipe.path).map(BufReader::new), Ok);
-        reads.with_context(|| format!("cannot read {}", self.name()))
+    fn open(&mut self) -> Result<Lane<Stream<'static>>> {
+        Ok(self.opened.take().map_or_else(|| self.pipe.files.open(self.pipe.batch_size), Ok)?)
     }
 
     /// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.
     fn has_reads(&mut self) -> bool {
         self.opened = self.open().ok();
-        let pipe = self.opened.as_mut().filter(|reads| !reads.get_ref().is_terminal());
-        pipe.is_some_and(|reads| reads.fill_buf().is_ok_and(|start| !start.is_empty()))
+        let Some(Lane::Single(first) | Lane::Interleaved(first) | Lane::Paired(first, _)) = &mut self.opened else {
+            return false;
+        };
+        !is_terminal(self.pipe.files.first()) && first.is_empty().is_ok_and(|is_empty| !is_empty)
     }
 
     fn check(&mut self, folder: Option<&NodeDir>) -> Result<()> {
@@ -133,17 +137,15 @@ impl Feeder {
         let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
             tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
-            let checksum = |reads: Box<dyn BufRead + Send>| {
-                measure(batch_size, &name, reads, |_, _| Ok(())).map(|it| it.checksum())
-            };
+            let checksum = |reads| measure(batch_size, reads, |_, _| Ok(())).map(|it| it.checksum());
             if self.has_reads() {
                 ensure!(
-                    checksum(Box::new(self.open()?))? == saved,
+                    checksum(self.open()?)? == saved,
                     "{name} brings other reads than when this job began; remove its state folder to start afresh"
                 );
             } else {
                 ensure!(
-                    checksum(Box::new(std::io::empty()))? == saved,
+                    checksum(self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty())))? == saved,
                     "{name} brings no reads, but the state folder holds reads that it brought before; supply those \
                      again, or add --use-saved-pipes to assemble them as they were saved"
                 );
@@ -165,9 +167,14 @@ impl Feeder {
             !self.is_resuming || self.has_reads(),
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
-        let digests = submit_all(runtime, &stream, &name, self.open()?, |_, _| Ok(()))?;
+        let digests = submit_all(runtime, &stream, self.open()?, |_, _| Ok(()))?;
         self.folder.write_json(&self.note(), &digests)?;
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
     }
+}
+
+/// Only a device is opened to find this out, because opening a named pipe once more would disturb its writer.
+fn is_terminal(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.file_type().is_char_device()) && File::open(path).is_ok_and(|it| it.is_terminal())
 }
