@@ -37,7 +37,9 @@ pub fn declare_as_found(job: &Job) -> Result<Vec<Declared>> {
 /// earlier run has saved.
 fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
     let mut lanes = job.assembly.lanes()?;
-    for saved in earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream) {
+    for saved in
+        earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream)
+    {
         let saved = saved.files().map(PathBuf::from);
         if saved.has_pairs() && saved.files().all(|path| lanes.contains(&Lane::Single(path.clone()))) {
             lanes.retain(|lane| saved.files().all(|path| path != lane.first()));
@@ -56,14 +58,17 @@ fn declare_all(
     may_be_absent: bool,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream = |name, pairing| Declared { name, pairing, kind: SourceKind::Stream, batch_size, identities: Vec::new() };
+    let stream =
+        |name, pairing| Declared { name, pairing, kind: SourceKind::Stream, batch_size, identities: Vec::new() };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
     let mut pipes = Vec::new();
     for files in lanes {
         let names = files.as_ref().try_map(|path| {
-            path.to_str().map(str::to_owned).with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
+            path.to_str()
+                .map(str::to_owned)
+                .with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
         })?;
         let (name, pairing) = (names.first().clone(), Pairing::of(&names));
         let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size };

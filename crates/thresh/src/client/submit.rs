@@ -1,13 +1,13 @@
 //! `thresh submit`, which cuts reads into batches and streams them into a running job.
 
-use std::io::{Read, Write, stdout};
-use std::path::PathBuf;
+use std::io::{BufReader, Write, stdout};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use thresh_cluster::{BatchDigests, Submission};
-use thresh_reads::Batch;
+use thresh_reads::{Batch, Lane, Stream};
 use tokio::runtime::Handle;
 
 use super::Contact;
@@ -22,10 +22,23 @@ It prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCH
 run it again with the same reads from their start: what is already saved counts only once.";
 
 #[derive(clap::Args)]
-#[command(after_help = DETAILS)]
+#[command(after_help = DETAILS, group = clap::ArgGroup::new("lane").required(true))]
 pub struct Args {
-    /// One FASTQ or FASTA file, plain or compressed; `-` is standard input
-    reads: PathBuf,
+    /// One FASTQ or FASTA file of single reads, plain or compressed; `-` is standard input
+    #[arg(group = "lane")]
+    reads: Option<PathBuf>,
+
+    /// First mates, in place of READS
+    #[arg(short = '1', value_name = "FILE", group = "lane", requires = "second_mates")]
+    first_mates: Option<PathBuf>,
+
+    /// Second mates
+    #[arg(short = '2', value_name = "FILE", requires = "first_mates", conflicts_with_all = ["reads", "interleaved"])]
+    second_mates: Option<PathBuf>,
+
+    /// A file in which each first mate is followed by its second, in place of READS
+    #[arg(long, value_name = "FILE", group = "lane")]
+    interleaved: Option<PathBuf>,
 
     /// The name that the job was given with its own --stream
     #[arg(long, value_name = "NAME")]
@@ -39,17 +52,35 @@ pub struct Args {
     contact: Contact,
 }
 
+impl Args {
+    fn files(&self) -> Lane<&Path> {
+        match [&self.reads, &self.interleaved, &self.first_mates, &self.second_mates].map(Option::as_deref) {
+            [Some(file), ..] => Lane::Single(file),
+            [_, Some(file), ..] => Lane::Interleaved(file),
+            [.., Some(first), Some(second)] => Lane::Paired(first, second),
+            _ => unreachable!("the parser of the command line demands one of these"),
+        }
+    }
+
+    fn open(&self, batch_size: u64) -> Result<Lane<Stream<'static>>> {
+        let files = self.files();
+        if files.second().is_none() && *files.first() == "-" {
+            return Ok(files.map(|_| Stream::new("-", BufReader::new(std::io::stdin()))));
+        }
+        Ok(files.map(|path| if path == "-" { Path::new("/dev/stdin") } else { path }).open(batch_size)?)
+    }
+}
+
 pub fn run(args: &Args) -> Result<()> {
-    let name = args.reads.display().to_string();
-    let reads: Box<dyn Read + Send> = match name.as_str() {
-        "-" => Box::new(std::io::stdin()),
-        _ => Box::new(std::fs::File::open(&args.reads).with_context(|| format!("cannot read {name}; check the path"))?),
-    };
+    for path in args.files().into_files().filter(|&path| path != "-") {
+        path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
+    }
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
+        let reads = args.open(stream.source().declared.batch_size)?;
         let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
-        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, &name, reads, saved))?;
+        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {
             stream.close(&digests).await?;
             writeln!(stdout(), "closed {}", digests.batches())?;
@@ -92,14 +123,13 @@ impl Throughput {
 pub fn submit_all(
     runtime: &Handle,
     stream: &Submission,
-    name: &str,
-    reads: impl Read + Send,
+    reads: Lane<Stream>,
     saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<BatchDigests> {
     let (source, began) = (stream.source(), Instant::now());
     let (label, throughput) = (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
     let throughput = Mutex::new(throughput);
-    let digests = measure(source.declared.batch_size, name, reads, |ordinal, batch| {
+    let digests = measure(source.declared.batch_size, reads, |ordinal, batch| {
         runtime.block_on(stream.submit(ordinal, batch))?;
         throughput.lock().add(&label, batch);
         saved(ordinal, batch)
@@ -111,12 +141,11 @@ pub fn submit_all(
 /// Cuts reads into batches, visits each, and returns their digests.
 pub fn measure(
     batch_size: u64,
-    name: &str,
-    reads: impl Read + Send,
+    reads: Lane<Stream>,
     visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<BatchDigests> {
     let digests = Mutex::new(BatchDigests::default());
-    thresh_reads::for_each_batch_of(name, reads, batch_size, IN_FLIGHT, |ordinal, batch| {
+    reads.cut(batch_size, IN_FLIGHT, |ordinal, batch| {
         digests.lock().insert(ordinal, batch.digest());
         visit(ordinal, &batch)
     })?;
