@@ -31,8 +31,19 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Frame>, &[u8])| {
         far[0].write_all(tail).await.unwrap();
     });
     let (scheduler, gauges) = (Arc::new(Threads), Arc::default());
-    let team =
-        Team::new(Setup { rank, grid, threads: 1, send_budget: 4096, link_timeout: PATIENCE, scheduler, pool: thresh_pool::Pool::unlimited(), gauges }, near);
+    let team = Team::new(
+        Setup {
+            rank,
+            grid,
+            threads: 1,
+            send_budget: 4096,
+            link_timeout: PATIENCE,
+            scheduler,
+            pool: thresh_pool::Pool::unlimited(),
+            gauges,
+        },
+        near,
+    );
     // Links that wait for a later step no longer watch for silence.
     let interrupter = team.interrupter();
     team.spawn(async move {

@@ -133,6 +133,8 @@ pub struct NodeLoad {
     pub peak_rss_bytes: u64,
     /// The most that its send buffers held.
     pub peak_send_buffer_bytes: u64,
+    /// The bytes of the batches of reads that it holds on its disk, first and second copies together.
+    pub saved_bytes: u64,
     /// What it moved to disk to stay within its memory.
     pub spilled_bytes: u64,
     /// User and system time.

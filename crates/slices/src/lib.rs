@@ -57,9 +57,12 @@ pub trait Node: Sync {
     /// Whether the team still lacks a batch. All nodes must answer alike.
     fn is_missing(&self, lane: usize, ordinal: u64) -> bool;
 
-    /// Is called after this node has read a slice, and before anything of it is used. It must fail if the files have
-    /// been modified since the task was made.
-    fn slice_was_read(&self, lane: usize) -> Result<()>;
+    /// Fails if a lane's files have been modified since its task was made. It is called after anything has been read
+    /// from them, and before that is used.
+    fn ensure_unmodified(&self, lane: usize) -> Result<()>;
+
+    /// Is called whenever this node has read a slice.
+    fn note_progress(&self) {}
 
     /// Saves a batch that this node owns.
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()>;

@@ -77,7 +77,7 @@ impl<'a> Reading<'a> {
                 let input = local[lane][file].input(path)?;
                 described.push(((lane, file), (input.size(), input.is_gzip(), input.is_compressed())));
             }
-            node.slice_was_read(lane)?;
+            node.ensure_unmodified(lane)?;
         }
         let gathered = team.all_gather((team.threads(), memory / team.threads() as u64, described))?;
         let threads: Vec<_> = gathered.iter().map(|&(threads, ..)| threads).collect();
@@ -178,19 +178,14 @@ impl<'a> Reading<'a> {
 
         let to_parse = own.iter().zip(&mut readers).zip(befores);
         let parsed = self.team.map(to_parse.collect(), |((&slice, reader), before)| {
-            let before = match before {
-                Ok(before) => before,
-                Err(failure) => {
-                    return self
-                        .node
-                        .slice_was_read(slice.lane)
-                        .map(|()| Parsed { before: None, outcome: Err(failure) });
-                }
-            };
             let packing = self.lanes[slice.lane].packing(slice.file);
-            let outcome = reader.parse(self.input(slice)?, slice.range.clone(), before.as_ref(), packing);
-            self.node.slice_was_read(slice.lane)?;
-            Ok(Parsed { before, outcome: outcome.map_err(|error| unreadable(slice, error))? })
+            let outcome = match &before {
+                Ok(before) => reader.parse(self.input(slice)?, slice.range.clone(), before.as_ref(), packing),
+                Err(failure) => Ok(Err(*failure)),
+            };
+            self.node.note_progress();
+            self.node.ensure_unmodified(slice.lane)?;
+            Ok(Parsed { before: before.ok().flatten(), outcome: outcome.map_err(|error| unreadable(slice, error))? })
         })?;
         self.readers = readers;
         for ((lane, file), after) in afters {

@@ -78,7 +78,7 @@ impl Node for Recorder<'_> {
         !self.held.contains_key(&(lane, ordinal))
     }
 
-    fn slice_was_read(&self, _: usize) -> Result<()> {
+    fn ensure_unmodified(&self, _: usize) -> Result<()> {
         if self.slices.fetch_add(1, Relaxed) < self.dies_after_slices { Ok(()) } else { Err(Interrupted::Dissolved) }
     }
 

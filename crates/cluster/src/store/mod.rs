@@ -52,6 +52,8 @@ pub(crate) struct Replica {
     /// Whether the source ends with this batch.
     pub is_last: bool,
     pub summary: Arc<Summary>,
+    /// The size of the encoded batch.
+    pub bytes: u64,
     file: Arc<dyn File>,
     offset: u64,
 }
@@ -61,7 +63,8 @@ type Key = (BatchId, u64);
 
 impl Replica {
     fn new(version: BatchVersion, is_first: bool, batch: &Batch, (file, offset): (Arc<dyn File>, u64)) -> Self {
-        Self { version, is_first, is_last: batch.is_last(), summary: batch.summary().into(), file, offset }
+        let bytes = batch.bytes().len() as u64;
+        Self { version, is_first, is_last: batch.is_last(), summary: batch.summary().into(), bytes, file, offset }
     }
 
     fn key(&self) -> Key {

@@ -11,7 +11,7 @@
 //! | Promise | Tests |
 //! |---|---|
 //! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
-//! | 2. Each read counts once | [`clients`], [`messages`] |
+//! | 2. Each read counts once | [`clients`], [`messages`], [`slices`] |
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
@@ -38,6 +38,7 @@ mod rejoining;
 mod resuming;
 mod saving;
 mod sick_hosts;
+mod slices;
 mod slurm;
 mod stalls;
 mod unreachable;

@@ -153,11 +153,14 @@ impl thresh_slices::Node for SliceNode<'_> {
         !self.reader.inventories[self.sliced[lane]].holds(ordinal)
     }
 
-    fn slice_was_read(&self, lane: usize) -> Result<()> {
-        // A member may read for long without saving anything, and must show progress all the same.
+    fn ensure_unmodified(&self, lane: usize) -> Result<()> {
+        self.reader.ensure_unmodified(self.sliced[lane])
+    }
+
+    /// A member may read for long without saving anything, and must show progress all the same.
+    fn note_progress(&self) {
         self.reader.context.reporter.expect(1);
         self.reader.context.reporter.advance();
-        self.reader.ensure_unmodified(self.sliced[lane])
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {

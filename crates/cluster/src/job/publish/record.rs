@@ -78,6 +78,8 @@ fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
         let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
         tracing::warn!("node {node} took {peak} of memory, though it was given {memory}; try a smaller --batch-size");
     }
+    let sources = node_context.sources();
+    let replicas = sources.iter().flat_map(|source| node_context.store.replicas(source.id));
     NodeLoad {
         node,
         host: context.config().location.host.clone(),
@@ -87,6 +89,7 @@ fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
         barrier_seconds: barrier.as_secs_f64(),
         peak_rss_bytes,
         peak_send_buffer_bytes: team.gauges().peak_buffered(),
+        saved_bytes: replicas.map(|replica| replica.bytes).sum(),
         spilled_bytes: node_context.pool.spilled_bytes(),
         cpu_seconds: cpu.as_secs_f64(),
         ..run_stats.load.clone()

@@ -21,16 +21,19 @@ const RESULTS: [&str; 3] = ["contigs.fa", "graph.gfa", "spectrum.tsv"];
 /// The kind of assembly that a job is asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Assembly {
-    /// Several rounds, with cleaning.
+    /// Several rounds, with cleaning. The two files are separate sources of single reads.
     #[default]
     Contigs,
     Unitigs,
+    /// The default assembly, with [`FILE`] and [`STREAM`] as the two files of one lane of pairs.
+    Pairs,
 }
 
 impl Assembly {
     pub fn args(self) -> &'static [&'static str] {
         match self {
-            Self::Contigs => &["--gfa"],
+            Self::Contigs => &["--gfa", "--single"],
+            Self::Pairs => &["--gfa"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
         }
     }
@@ -51,7 +54,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     };
     run("simulate", &["-o", ".", "--genome-size", "30k", "--seed", "3"]);
     let mut answers = BTreeMap::new();
-    for assembly in [Assembly::Contigs, Assembly::Unitigs] {
+    for assembly in [Assembly::Contigs, Assembly::Unitigs, Assembly::Pairs] {
         run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
         answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
     }

@@ -1,0 +1,99 @@
+//! Promises 2 and 4 while all nodes read the same two gzip files of mates, in slices.
+//!
+//! Each node here has two threads, and so reads one slice of each file in a superstep. Its steps in ingest are those two
+//! slices and then the two or three batches that it saves. Five consecutive steps therefore find it holding slices that
+//! no other node knows of yet, the histories that others wait for, and reads whose mates are elsewhere.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use thresh_cluster::Phase;
+
+use crate::harness::{Assembly, FILE, Job, SAMPLE, STREAM, Setup};
+use crate::rig::Spot;
+
+/// About two thirds of the way through the files.
+const LATE: Spot = Spot::new(Phase::INGEST, 24);
+
+fn start_on_gzip_files() -> Job {
+    let mut job = Setup { threads: 2, assembly: Assembly::Pairs, ..Setup::nodes(4) }.without_stream().prepare();
+    for name in [FILE, STREAM] {
+        let mut file = GzEncoder::new(File::create(job.path(name)).unwrap(), Compression::default());
+        // Flushing ends a deflate block, so that even these small files have one in every slice.
+        SAMPLE.text(name).chunks(8000).for_each(|text| file.write_all(text).and_then(|()| file.flush()).unwrap());
+        file.finish().unwrap();
+    }
+    job.start_all();
+    job.await_first_team();
+    job
+}
+
+#[test]
+fn a_node_dies_at_any_step_of_a_superstep() {
+    // Node 0 has the true history for the next superstep only when node 3 has sent it.
+    for (victim, steps) in [(0, 10), (3, 11), (1, 12), (0, 13), (3, 14)] {
+        let mut job = start_on_gzip_files();
+        job.run_until([victim], Spot::new(Phase::INGEST, steps));
+        job.destroy(victim);
+        let run = job.survives_losing(&[victim]);
+        assert_eq!((2 * run.pairs, run.reads), (SAMPLE.reads().count() as u64, 2 * run.pairs));
+    }
+}
+
+/// The job could not finish if it read the part that is overwritten here.
+#[test]
+fn slices_that_are_saved_are_not_read_again() {
+    let mut job = start_on_gzip_files();
+    job.run_until([2], LATE);
+    for name in [FILE, STREAM] {
+        let (file, before) =
+            (File::options().write(true).open(job.path(name)).unwrap(), fs::metadata(job.path(name)).unwrap());
+        file.write_all_at(&vec![0xff; before.len() as usize / 8], before.len() / 8).unwrap();
+        file.set_modified(before.modified().unwrap()).unwrap();
+    }
+    job.destroy(2);
+    job.survives_losing(&[2]);
+}
+
+#[test]
+fn a_second_node_dies_while_the_reading_resumes() {
+    let mut job = start_on_gzip_files();
+    let [first, second, ..] = job.followers()[..] else { unreachable!() };
+    let epoch = job.run_until([first], Spot::new(Phase::INGEST, 12));
+    job.hold(second, Spot::new(Phase::INGEST, 6).after_epoch(epoch));
+    job.destroy(first);
+    job.await_hold(second);
+    job.start_node(first);
+    job.kill([second]);
+    job.release_all();
+    job.start_node(second);
+    job.succeeds();
+}
+
+#[test]
+fn all_nodes_die_and_the_job_resumes_without_access_points() {
+    let mut job = start_on_gzip_files();
+    job.run_until([1], LATE);
+    job.kill(job.all());
+    job.release_all();
+    job.start_all();
+    assert_eq!(job.succeeds().reads, SAMPLE.reads().count() as u64);
+}
+
+#[test]
+fn a_file_of_mates_that_is_replaced_while_it_is_read_is_not_mixed_with_its_former_self() {
+    let mut job = start_on_gzip_files();
+    job.run_until([1], Spot::new(Phase::INGEST, 12));
+    let (original, mut other) = (fs::read(job.path(STREAM)).unwrap(), SAMPLE.text(STREAM).to_vec());
+    other.iter_mut().filter(|letter| **letter == b'T').for_each(|letter| *letter = b'G');
+    fs::write(job.path(STREAM), other).unwrap();
+    job.release_all();
+    job.await_pause(STREAM);
+    fs::write(job.path("restored"), original)
+        .and_then(|()| fs::rename(job.path("restored"), job.path(STREAM)))
+        .unwrap();
+    job.succeeds();
+}
