@@ -1,7 +1,7 @@
 //! Chooses the node that saves each batch, and puts a batch together from the chunks that hold its records.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -43,31 +43,30 @@ impl NumberedChunk {
     }
 }
 
-/// Chooses owners so that all ranks save about equally many reads. `saved` has each rank's reads so far.
+/// Chooses owners so that all ranks save about equally many reads. `saved` has the eligible ranks and their reads.
 ///
 /// A batch stays with the rank that read it as long as that rank has no more than its share, since most of its chunks
 /// then need not travel. The others go to the ranks that have the least, which need not be able to see the file.
 pub(crate) fn choose_owners(
     batches: &mut [CompleteBatch],
-    saved: &mut [u64],
+    saved: &mut BTreeMap<usize, u64>,
     reads_in: impl Fn(&CompleteBatch) -> u64,
 ) {
-    let share = (saved.iter().sum::<u64>() + batches.iter().map(&reads_in).sum::<u64>()) / saved.len() as u64;
+    let share = (saved.values().sum::<u64>() + batches.iter().map(&reads_in).sum::<u64>()) / saved.len() as u64;
     let mut moved = Vec::new();
     for batch in batches {
         let reads = reads_in(batch);
-        if saved[batch.owner] + reads / 2 <= share {
-            saved[batch.owner] += reads;
-        } else {
-            moved.push((batch, reads));
+        match saved.get_mut(&batch.owner) {
+            Some(so_far) if *so_far + reads / 2 <= share => *so_far += reads,
+            _ => moved.push((batch, reads)),
         }
     }
-    let mut least: BinaryHeap<_> = saved.iter().enumerate().map(|(rank, &reads)| Reverse((reads, rank))).collect();
+    let mut least: BinaryHeap<_> = saved.iter().map(|(&rank, &reads)| Reverse((reads, rank))).collect();
     for (batch, reads) in moved {
-        let Reverse((_, rank)) = least.pop().expect("a team has a node");
+        let Reverse((so_far, rank)) = least.pop().expect("some rank is eligible");
         batch.owner = rank;
-        saved[rank] += reads;
-        least.push(Reverse((saved[rank], rank)));
+        saved.insert(rank, so_far + reads);
+        least.push(Reverse((so_far + reads, rank)));
     }
 }
 

@@ -57,6 +57,11 @@ pub trait Node: Sync {
     /// Whether the team still lacks a batch. All nodes must answer alike.
     fn is_missing(&self, lane: usize, ordinal: u64) -> bool;
 
+    /// Whether a rank should be given batches to save. All nodes must answer alike. If none should, all are.
+    fn should_save(&self, _rank: usize) -> bool {
+        true
+    }
+
     /// Fails if a lane's files have been modified since its task was made. It is called after anything has been read
     /// from them, and before that is used.
     fn ensure_unmodified(&self, lane: usize) -> Result<()>;

@@ -52,8 +52,8 @@ pub(crate) struct Reading<'a> {
     threads: Vec<usize>,
     unit_bytes: u64,
     readers: Vec<SliceReader>,
-    /// The reads that each rank has been given to save.
-    saved: Vec<u64>,
+    /// The ranks that save batches, each with the number of reads that it has been given so far.
+    saved: BTreeMap<usize, u64>,
     /// The lanes in which this node could not make a batch, each with the record at which the names differ, if that was
     /// the reason. The team hears of them in the next superstep.
     refusals: Vec<(usize, Option<u64>)>,
@@ -105,7 +105,10 @@ impl<'a> Reading<'a> {
         // Tests choose tiny batches, and get many supersteps in small files that way.
         let unit_bytes = aimed.max(4 * LEAST_UNIT_BYTES).min(memory_per_thread / UNITS_IN_MEMORY);
         let unit_bytes = unit_bytes.clamp(LEAST_UNIT_BYTES, MOST_UNIT_BYTES).min(batch_bytes.saturating_mul(2));
-        let (saved, (carry_holders, readers, refusals)) = (vec![0; team.size()], Default::default());
+        let is_anyone_fit = (0..team.size()).any(|rank| node.should_save(rank));
+        let saved =
+            (0..team.size()).filter(|&rank| !is_anyone_fit || node.should_save(rank)).map(|rank| (rank, 0)).collect();
+        let (carry_holders, readers, refusals) = Default::default();
         Ok(Self {
             team,
             node,

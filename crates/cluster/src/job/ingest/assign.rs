@@ -26,8 +26,8 @@ pub(super) enum ReadTask {
 
 /// Who reads what.
 pub(super) struct Assignment {
-    /// The indices of the sources that the team reads together.
-    pub sliced: Vec<usize>,
+    /// The sources that the team reads together: the index of each, and the ranks that read it.
+    pub sliced: Vec<(usize, Vec<usize>)>,
     /// For each rank, what it reads alone.
     pub tasks: Vec<Vec<ReadTask>>,
 }
@@ -36,11 +36,14 @@ type Readable<'a> = (usize, &'a BatchInventory, &'a FileFacts);
 
 impl Assignment {
     /// Assigns all missing batches that some member can read. The sources in `unsliceable` have failed in slices.
+    ///
+    /// `suppliers` are sick members that are in the team only for their reads. They read only what nobody else can.
     pub fn new(
         sources: &[Source],
         inventories: &[BatchInventory],
         unsliceable: &BTreeSet<SourceId>,
         ranks: usize,
+        suppliers: &[usize],
     ) -> Self {
         let readable =
             inventories.iter().enumerate().filter(|(_, it)| !it.is_complete() && it.readers().next().is_some());
@@ -55,15 +58,19 @@ impl Assignment {
         let (mut sliced, mut alone): (Vec<_>, Vec<_>) =
             readable.partition(|it| can_be_sliced(it) && gains_by_slices(it));
 
-        let (mut tasks, loads) = share_out(&mut alone, ranks);
+        let (mut tasks, loads) = share_out(&mut alone, ranks, suppliers);
         let spare =
             SPARE_BATCHES * alone.iter().map(|&(index, ..)| sources[index].declared.batch_size).max().unwrap_or(0);
-        let most = loads.iter().sum::<u64>() / ranks as u64 * MOST_LOAD_PERCENT / 100 + spare;
+        let most =
+            loads.iter().sum::<u64>() / (ranks - suppliers.len()).max(1) as u64 * MOST_LOAD_PERCENT / 100 + spare;
         if loads.iter().any(|&load| load > most) {
             sliced.extend(alone.extract_if(.., |it| can_be_sliced(it)));
-            (tasks, _) = share_out(&mut alone, ranks);
+            (tasks, _) = share_out(&mut alone, ranks, suppliers);
         }
-        Self { sliced: sliced.into_iter().map(|(index, ..)| index).collect(), tasks }
+        Self {
+            sliced: sliced.into_iter().map(|(index, inventory, _)| (index, readers(inventory, suppliers))).collect(),
+            tasks,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,13 +78,19 @@ impl Assignment {
     }
 }
 
+fn readers(inventory: &BatchInventory, suppliers: &[usize]) -> Vec<usize> {
+    let (sick, fit): (Vec<_>, Vec<_>) = inventory.readers().partition(|rank| suppliers.contains(rank));
+    if fit.is_empty() { sick } else { fit }
+}
+
 /// Gives each task to the least loaded rank that can read its file. Returns each rank's tasks and bytes of text.
-fn share_out(files: &mut [Readable], ranks: usize) -> (Vec<Vec<ReadTask>>, Vec<u64>) {
+fn share_out(files: &mut [Readable], ranks: usize, suppliers: &[usize]) -> (Vec<Vec<ReadTask>>, Vec<u64>) {
     let (mut tasks, mut loads) = (vec![Vec::new(); ranks], vec![0; ranks]);
     // Files that cannot be divided are placed first, from the largest down.
     files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), Reverse(facts.size)));
     for &(source, inventory, facts) in &*files {
-        let mut readers: BTreeSet<(u64, usize)> = inventory.readers().map(|rank| (loads[rank], rank)).collect();
+        let mut readers: BTreeSet<_> =
+            readers(inventory, suppliers).into_iter().map(|rank| (loads[rank], rank)).collect();
         let mut assign = |task, bytes| {
             let (_, rank) = readers.pop_first().expect("the file has readers");
             tasks[rank].push(task);

@@ -38,20 +38,25 @@ impl<'a> FileReader<'a> {
         Self { context, sources, inventories, files, writer: BatchWriter::new(context) }
     }
 
-    /// Reads some sources in slices. The whole team must call this. Returns those that one member must read instead.
-    pub fn read_together(&self, sliced: &[usize], access_points: &mut AccessPoints) -> Result<BTreeSet<SourceId>> {
+    /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one member must read instead.
+    pub fn read_together(
+        &self,
+        sliced: &[(usize, Vec<usize>)],
+        access_points: &mut AccessPoints,
+    ) -> Result<BTreeSet<SourceId>> {
         if sliced.is_empty() {
             return Ok(BTreeSet::new());
         }
         let (context, config) = (self.context, self.context.config());
-        let task = |&index: &usize| thresh_slices::Task {
+        let task = |&(index, ref readers): &(usize, Vec<usize>)| thresh_slices::Task {
             id: self.sources[index].id,
             files: self.sources[index].declared.files(),
             batch_bytes: self.sources[index].declared.batch_size,
-            readers: self.inventories[index].readers().collect(),
+            readers: readers.clone(),
             missing: self.inventories[index].missing_range(),
         };
         let tasks: Vec<_> = sliced.iter().map(task).collect();
+        let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
         let likely_missing =
             |&index: &usize| guess_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
         context.reporter.expect(sliced.iter().map(likely_missing).sum::<u64>() as usize / context.team.size());
@@ -151,6 +156,10 @@ struct SliceNode<'a> {
 impl thresh_slices::Node for SliceNode<'_> {
     fn is_missing(&self, lane: usize, ordinal: u64) -> bool {
         !self.reader.inventories[self.sliced[lane]].holds(ordinal)
+    }
+
+    fn should_save(&self, rank: usize) -> bool {
+        !self.reader.context.suppliers().contains(&rank)
     }
 
     fn ensure_unmodified(&self, lane: usize) -> Result<()> {

@@ -94,7 +94,8 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Re
                 return number_batches(context, &replicas, reconciled);
             }
         }
-        let assignment = Assignment::new(&sources, &inventories, &unsliceable, context.team.size());
+        let assignment =
+            Assignment::new(&sources, &inventories, &unsliceable, context.team.size(), &context.suppliers());
         if !assignment.is_empty() {
             context.reporter.set_state(State::Working);
             let reader = FileReader::new(context, &sources, &inventories, &files);
