@@ -37,6 +37,8 @@ pub enum Run {
     /// The same, but with one thread for each node and no partial faults, which are drawn last. So a seed that failed
     /// before those were added keeps its job and its faults.
     Basic,
+    /// Like `Random`, but with lanes of pairs in place of single reads.
+    Paired,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -116,7 +118,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         return Verdict { digest: 0, tally: BTreeMap::new() };
     }
     let (mut workload, mut schedule) = (Workload::draw(), schedule::draw());
-    if let Run::Random = how {
+    if let Run::Paired = how {
+        crate::lanes::pair_up(&mut workload);
+    }
+    if let Run::Random | Run::Paired = how {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }

@@ -19,6 +19,7 @@ mod disk;
 mod entropy;
 mod faults;
 mod judge;
+mod lanes;
 mod network;
 mod process;
 mod scenarios;
@@ -54,6 +55,13 @@ fn seeds_keep_every_promise() {
             assert!(tally.get(what).is_some_and(|&times| times > 0), "no {what}");
         }
     }
+}
+
+#[test]
+fn seeds_with_pairs_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..150);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Paired);
+    assert!(seeds.count() < 150 || tally.get("faults in phase ingest").is_some_and(|&times| times > 0));
 }
 
 /// A seed keeps its job and its faults as the code changes, though not their exact timing.

@@ -215,11 +215,11 @@ fn draw_reads() -> Vec<Vec<u8>> {
     (0..genome.len() * fastrand::usize(6..20) / length).map(read).collect()
 }
 
-fn bases(length: usize) -> Vec<u8> {
+pub fn bases(length: usize) -> Vec<u8> {
     (0..length).map(|_| pick(b"ACGT")).collect()
 }
 
-fn reverse_complement(letters: &[u8]) -> Vec<u8> {
+pub fn reverse_complement(letters: &[u8]) -> Vec<u8> {
     let complement = |letter| b"ACGT".iter().position(|it| it == letter).map_or(b'N', |base| b"TGCA"[base]);
     letters.iter().rev().map(complement).collect()
 }
