@@ -163,6 +163,7 @@ impl JobManifest {
         }
         inputs.iter().find_map(|new| match named.iter().find(|old| old.declared.name == new.name) {
             None => Some(format!("`{}` was not among them", new.name)),
+            Some(old) if new.pairing != old.declared.pairing => Some(format!("{old} is now paired differently")),
             Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
                 Some(format!("{old} has changed"))
             }
