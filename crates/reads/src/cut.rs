@@ -17,7 +17,7 @@ use crate::window::Text;
 /// The texts of a lane, and how far they have been cut.
 pub(crate) struct Cutter<'a, T> {
     names: Lane<&'a str>,
-    batch_bytes: u64,
+    batch_span: u64,
     first: Mutex<Cursor<'a, T>>,
     second: Option<Mutex<Cursor<'a, T>>>,
 }
@@ -40,12 +40,12 @@ pub(crate) struct CutBuffers {
 impl<'a, T: Text> Cutter<'a, T> {
     /// Takes each text's name and a parser at its start.
     pub fn new(texts: Lane<(&'a str, Parser<'a, T>)>, batch_bytes: u64) -> Self {
-        let mut cursors = Vec::new();
+        let (mut cursors, batch_span) = (Vec::new(), texts.batch_span(batch_bytes));
         let names = texts.map(|(name, parser)| {
             cursors.insert(0, Mutex::new(Cursor { parser, next: Some(0), records: 0 }));
             name
         });
-        Self { names, batch_bytes, first: cursors.pop().expect("a lane has a text"), second: cursors.pop() }
+        Self { names, batch_span, first: cursors.pop().expect("a lane has a text"), second: cursors.pop() }
     }
 
     /// Returns the next batch with its ordinal, or `None` if the last has been made or any has failed.
@@ -91,7 +91,7 @@ impl<'a, T: Text> Cutter<'a, T> {
     /// Packs a batch's records from the first text, and returns whether the text ends with them.
     fn pack_first(&self, cursor: &mut Cursor<T>, ordinal: u64, buffers: &mut CutBuffers) -> Result<bool, Cause> {
         let (CutBuffers { builder, names }, parser) = (buffers, &mut cursor.parser);
-        let end = (ordinal + 1) * self.batch_bytes;
+        let end = (ordinal + 1) * self.batch_span;
         names.clear();
         let mut note_name = |header: &[u8]| {
             names.extend_from_slice(name_in(header));

@@ -58,6 +58,12 @@ impl<T> Lane<T> {
         !matches!(self, Self::Single(_))
     }
 
+    /// Returns how much of the first file's text a batch spans. With a second file it is half of `batch_bytes`, so that
+    /// a batch takes about the same memory in any kind of lane.
+    pub fn batch_span(&self, batch_bytes: u64) -> u64 {
+        batch_bytes.div_ceil(self.files().count() as u64)
+    }
+
     /// Borrows the files.
     pub fn as_ref(&self) -> Lane<&T> {
         match self {

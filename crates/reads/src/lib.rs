@@ -7,7 +7,8 @@
 //! A [`Lane`] is one file of single reads, one file of interleaved pairs, or two files of mates. For a batch size `B`
 //! that the job records, batch `i` of a lane holds the records that *start* in bytes `i * B .. (i + 1) * B` of its
 //! first file's decompressed text. With pairs, it holds those whose first mate starts there. A text of `n` bytes has
-//! `max(1, ceil(n / B))` batches. Some may be empty, and the last one is marked.
+//! `max(1, ceil(n / B))` batches. Some may be empty, and the last one is marked. For two files of mates, `B` is half
+//! the batch size, since the second file adds as much text again.
 //!
 //! Batches therefore depend only on the text and on `B`, and not on compression, on threads, or on who reads them.
 //! [`Lane::for_each_batch`] makes all batches of any lane in one process. [`Input::read_batch`] makes any one batch of

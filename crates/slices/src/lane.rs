@@ -48,7 +48,7 @@ pub(crate) struct LaneState<'a> {
 
 impl<'a> LaneState<'a> {
     pub fn new(task: &'a Task<'a>, files: Vec<FileState>) -> Self {
-        let next_ordinal = files[0].position.parsed_to.div_ceil(task.batch_bytes);
+        let next_ordinal = files[0].position.parsed_to.div_ceil(task.batch_span());
         Self { task, files, outcome: None, next_ordinal, starts: VecDeque::new() }
     }
 
@@ -57,10 +57,10 @@ impl<'a> LaneState<'a> {
     }
 
     pub fn packing(&self, file: usize) -> Packing {
-        let Task { batch_bytes, ref files, .. } = *self.task;
+        let (batch_span, files) = (self.task.batch_span(), &self.task.files);
         let is_aligned = file == 0 && !matches!(files, Lane::Interleaved(_));
-        let chunk_bytes = if is_aligned { batch_bytes } else { batch_bytes.div_ceil(CHUNKS_PER_BATCH) };
-        Packing { batch_bytes, chunk_bytes, hashes_names: files.has_pairs() }
+        let chunk_bytes = if is_aligned { batch_span } else { batch_span.div_ceil(CHUNKS_PER_BATCH) };
+        Packing { batch_span, chunk_bytes, hashes_names: files.has_pairs() }
     }
 
     /// Takes in the next slice of a file, which `rank` has read. A failure ends the lane.

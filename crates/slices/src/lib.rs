@@ -52,6 +52,12 @@ pub struct Task<'a> {
     pub missing: Range<u64>,
 }
 
+impl Task<'_> {
+    fn batch_span(&self) -> u64 {
+        self.files.batch_span(self.batch_bytes)
+    }
+}
+
 /// The rest of the node, as the reading sees it. Lanes are given by their index among the tasks.
 pub trait Node: Sync {
     /// Whether the team still lacks a batch. All nodes must answer alike.
@@ -66,7 +72,7 @@ pub trait Node: Sync {
     /// from them, and before that is used.
     fn ensure_unmodified(&self, lane: usize) -> Result<()>;
 
-    /// Is called whenever this node has read a slice.
+    /// Is called whenever this node has read a slice, and whenever the team has passed a batch that it holds already.
     fn note_progress(&self) {}
 
     /// Saves a batch that this node owns.

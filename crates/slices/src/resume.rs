@@ -41,7 +41,7 @@ impl AccessPoints {
         if tasks.iter().all(|task| task.missing.start == 0) {
             return Ok(vec![Default::default(); tasks.len()]);
         }
-        let missing_from = |lane: usize| tasks[lane].missing.start * tasks[lane].batch_bytes;
+        let missing_from = |lane: usize| tasks[lane].missing.start * tasks[lane].batch_span();
         let firsts = self.furthest(team, tasks, 0, |lane, position| position.parsed_to <= missing_from(lane))?;
         let seconds =
             self.furthest(team, tasks, 1, |lane, position| position.records <= firsts[lane].position.records)?;

@@ -270,7 +270,9 @@ impl<'a> Reading<'a> {
 
         let active = self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.is_active());
         let mut batches: Vec<_> = active.flat_map(|(index, lane)| lane.take_complete(index)).collect();
-        batches.retain(|batch| self.node.is_missing(batch.lane, batch.ordinal));
+        batches
+            .extract_if(.., |batch| !self.node.is_missing(batch.lane, batch.ordinal))
+            .for_each(|_| self.node.note_progress());
         let reads_in = |batch: &CompleteBatch| {
             (batch.records.end - batch.records.start) * self.lanes[batch.lane].files.len() as u64
         };

@@ -55,8 +55,8 @@ pub type SliceResult<T> = io::Result<Result<T, SliceFailure>>;
 /// How a file's records are to be packed. It must be the same for all slices of the file.
 #[derive(Clone, Copy)]
 pub struct Packing {
-    /// The size of the lane's batches. No chunk crosses a multiple of this offset in the text.
-    pub batch_bytes: u64,
+    /// The lane's [`crate::Lane::batch_span`]. No chunk crosses a multiple of this offset in the text.
+    pub batch_span: u64,
     /// The most text in a chunk, apart from the end of its last record.
     pub chunk_bytes: u64,
     /// Whether chunks get hashes of their reads' names.
@@ -156,7 +156,7 @@ impl SliceReader {
         let (buffer, text_start) = (self.piece.with_history(), before.text_bytes());
         let text_end = text_start + (buffer.len() - HISTORY_BYTES) as u64;
         // Small batches get a small overlap, so that tests can have many slices in a small file.
-        let overlap = packing.batch_bytes.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
+        let overlap = packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
         let is_last = end == input.size();
         let range =
             text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
@@ -189,7 +189,7 @@ struct Packer {
 impl Packer {
     /// The slice ends at byte `file_end` of the file and at `text_end` of the text. Its records start within `range`.
     fn new(file_end: u64, text_end: u64, range: Range<u64>, packing: Packing) -> Self {
-        let batches = range.end.div_ceil(packing.batch_bytes) - range.start.div_ceil(packing.batch_bytes);
+        let batches = range.end.div_ceil(packing.batch_span) - range.start.div_ceil(packing.batch_span);
         let summary = SliceSummary {
             file_end,
             text_end,
@@ -204,15 +204,15 @@ impl Packer {
 
     /// Packs the slice's records, given a parser at the first of them.
     fn pack(&mut self, parser: &mut Parser<impl Text>, builder: &mut BatchBuilder) -> Result<(), Cause> {
-        let Packing { batch_bytes, chunk_bytes, hashes_names } = self.packing;
+        let Packing { batch_span, chunk_bytes, hashes_names } = self.packing;
         // Blank lines at the start of the text count as a part of its first record.
         let first = if self.range.start == 0 { 0 } else { parser.offset() };
         let (mut start, mut batch_starts) = (self.range.start, self.summary.batch_starts.iter_mut());
         while start < self.range.end {
-            if start.is_multiple_of(batch_bytes) {
+            if start.is_multiple_of(batch_span) {
                 *batch_starts.next().expect("there is one for each multiple") = self.summary.records;
             }
-            start = (start + chunk_bytes).min((start + 1).next_multiple_of(batch_bytes)).min(self.range.end);
+            start = (start + chunk_bytes).min((start + 1).next_multiple_of(batch_span)).min(self.range.end);
             let mut name_hashes = Vec::new();
             parser.pack(Limit::offset(start), builder, &mut |header| {
                 if hashes_names {

@@ -23,6 +23,7 @@ pub fn sample_lane(random: &mut Rng, records: usize, batch_bytes: u64) -> (Lane<
         1 => first.records.chunks(2).map(|pair| (&pair[0], &pair[1])).collect(),
         _ => first.records.iter().zip(&second.records).collect(),
     };
+    let batch_bytes = if kind == 1 { batch_bytes } else { batch_bytes.div_ceil(2) };
     let count = (first.text.len() as u64).div_ceil(batch_bytes).max(1);
     let batch = |ordinal| {
         let within = pairs.iter().filter(|((offset, _), _)| offset / batch_bytes == ordinal);

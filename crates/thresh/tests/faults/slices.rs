@@ -1,7 +1,7 @@
 //! Promises 2 and 4 while all nodes read the same two gzip files of mates, in slices.
 //!
 //! Each node here has two threads, and so reads one slice of each file in a superstep. Its steps in ingest are those two
-//! slices and then the two or three batches that it saves. Five consecutive steps therefore find it holding slices that
+//! slices and then the five batches that it saves. Seven consecutive steps therefore find it holding slices that
 //! no other node knows of yet, the histories that others wait for, and reads whose mates are elsewhere.
 
 use std::fs::{self, File};
@@ -16,7 +16,7 @@ use crate::harness::{Assembly, FILE, Job, SAMPLE, STREAM, Setup};
 use crate::rig::Spot;
 
 /// About two thirds of the way through the files.
-const LATE: Spot = Spot::new(Phase::INGEST, 24);
+const LATE: Spot = Spot::new(Phase::INGEST, 36);
 
 fn start_on_gzip_files() -> Job {
     let mut job = Setup { threads: 2, assembly: Assembly::Pairs, ..Setup::nodes(4) }.without_stream().prepare();
@@ -34,7 +34,7 @@ fn start_on_gzip_files() -> Job {
 #[test]
 fn a_node_dies_at_any_step_of_a_superstep() {
     // Node 0 has the true history for the next superstep only when node 3 has sent it.
-    for (victim, steps) in [(0, 10), (3, 11), (1, 12), (0, 13), (3, 14)] {
+    for (victim, steps) in [(0, 10), (3, 11), (1, 12), (0, 13), (3, 14), (2, 15), (3, 16)] {
         let mut job = start_on_gzip_files();
         job.run_until([victim], Spot::new(Phase::INGEST, steps));
         job.destroy(victim);

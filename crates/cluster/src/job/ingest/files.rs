@@ -196,15 +196,16 @@ fn read_whole(
 
 /// Guesses a source's number of batches from the size of its files. Only the progress bar uses this.
 fn guess_batches(source: &Source) -> u64 {
-    let text_bytes = source.facts().map_or(0, |facts| facts.likely_text_bytes);
-    (text_bytes / source.declared.files().files().count() as u64).div_ceil(source.declared.batch_size)
+    source.facts().map_or(0, |facts| facts.likely_text_bytes).div_ceil(source.declared.batch_size)
 }
 
 /// Improves on [`guess_batches`] for a large file, by measuring how well its start is compressed.
 fn estimate_batches(source: &Source) -> u64 {
     let (guess, batch_size) = (guess_batches(source), source.declared.batch_size);
     let sampled = (guess * batch_size >= SAMPLED_FROM_BYTES).then(|| Input::open(&source.declared.name).ok());
-    sampled.flatten().map_or(guess, |input| input.estimated_text_bytes().div_ceil(batch_size))
+    sampled
+        .flatten()
+        .map_or(guess, |input| input.estimated_text_bytes().div_ceil(source.declared.files().batch_span(batch_size)))
 }
 
 /// Why reading stopped.
