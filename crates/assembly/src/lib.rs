@@ -51,17 +51,17 @@ use crate::stage::Stage;
 /// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its contigs
 /// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
 pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
-    let ks = series::choose_ks(context, tables)?;
+    let rounds = series::choose_rounds(context)?;
     let options = round::options(context.options);
 
     let mut carried = Stage::first(context, Carried::default());
-    for (&k, &next_k) in ks.iter().zip(&ks[1..]) {
+    for (&spec, next) in rounds.iter().zip(&rounds[1..]) {
         carried = carried
-            .then("round", (k, next_k, options), move |carried| round::run(context, tables, carried, k))
-            .checkpoint(move |assembly, slot| carry::save(assembly, next_k, slot), carry::load);
+            .then("round", (spec, next.k, options), move |carried| round::run(context, tables, carried, spec))
+            .checkpoint(move |assembly, slot| carry::save(assembly, next.k, slot), carry::load);
     }
-    let last_k = *ks.last().expect("there is at least one round");
-    let graph = carried.then("last round", (last_k, options), |carried| round::run(context, tables, carried, last_k));
+    let last = *rounds.last().expect("there is at least one round");
+    let graph = carried.then("last round", (last, options), |carried| round::run(context, tables, carried, last));
     if context.options.unitigs {
         return graph.run();
     }
@@ -75,5 +75,5 @@ pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
 /// Counts the reads at the first k, and gives the shards from which this node answers lookups. The whole team must
 /// call this, each time that the team has changed. Only the shards that no member holds are counted again.
 pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
-    tables.serve(context, series::first_k(context))
+    tables.serve(context, series::choose_rounds(context)?[0])
 }

@@ -9,7 +9,7 @@ use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
 use thresh_graph::{Changes, KmerChecksum, KmerTable, UnitigGraph};
 use thresh_report::Round;
-use thresh_rules::{JunctionCounts, Options};
+use thresh_rules::{JunctionCounts, Options, RoundSpec};
 use thresh_table::{Place, Plan};
 
 use crate::carry::Carried;
@@ -18,20 +18,20 @@ use crate::contigs::Assembly;
 use crate::count::{Counted, Input, Table, Tables};
 use crate::progress::Phase;
 
-/// The options that the contigs of a round depend on, apart from k.
+/// The options that the contigs of a round depend on, apart from those in its [`RoundSpec`].
 pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
-    let Options { min_count, unitigs, min_contig_len, ks: _, gfa: _ } = *options;
-    (min_count, unitigs, min_contig_len)
+    let Options { min_count: _, unitigs, min_contig_len, ks: _, gfa: _ } = *options;
+    (unitigs, min_contig_len)
 }
 
 /// Assembles the reads and the carried contigs at one k. The whole team must call this.
 ///
 /// The graph that it returns still has its short unitigs and its likely errors, since later stages can make use of them.
-pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, k: usize) -> Result<Assembly> {
+pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, spec: RoundSpec) -> Result<Assembly> {
     let input = Input { context, carried: carried.contigs.as_ref() };
     let mut table = tables.for_input(&input);
-    let counted = table.count(&input, k)?;
-    let (graph, kmers, round) = with_width!(k, W => build_graph::<W>(context, &table, &counted))?;
+    let counted = table.count(&input, spec)?;
+    let (graph, kmers, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted))?;
 
     let mut statistics = carried.statistics;
     if statistics.rounds.is_empty() {

@@ -1,31 +1,90 @@
-//! The stage that chooses the k of each round.
+//! The stage that chooses the k and the solid threshold of each round, from a sample of the k-mers.
+//!
+//! The sample is defined by [`Sampling`], and the choice by [`Options::rounds`](thresh_rules::Options::rounds). One
+//! pass over the reads finds the occurrences of the sampled centres, and sends each to the node that owns its centre.
+//! Each node counts what it has received, and the team adds up the spectra.
+
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use thresh_exchange::Result;
+use thresh_pool::Buckets;
+use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, ReadFacts, RoundSpec, Sampling};
+use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::{load_value, save_value};
 use crate::context::Context;
-use crate::count::{Input, Tables};
+use crate::progress::Phase;
 use crate::stage::Stage;
 
-/// The k of the first round, which depends only on the options and on the lengths of the reads.
-pub(crate) fn first_k(context: &Context) -> usize {
-    context.options.first_k(|k| context.reads.summary.kmers(k))
+const SAMPLE: Phase = Phase::named("sample");
+/// A bucket of this many windows takes about a megabyte.
+const WINDOWS_PER_BUCKET: u64 = 20_000;
+
+/// Gives the rounds of the assembly, in order. The whole team must call this.
+pub(crate) fn choose_rounds(context: &Context) -> Result<Vec<RoundSpec>> {
+    let (options, summary) = (context.options, context.reads.summary);
+    let choose = |spectra: Spectra| {
+        options.rounds(&ReadFacts {
+            reads: summary.reads,
+            pairs: summary.pairs,
+            occurrences: &|k| summary.kmers(k),
+            sampled_spectrum: &|k| spectra.at(k).clone(),
+        })
+    };
+    if !options.needs_sample() {
+        return Ok(choose(Spectra::default()));
+    }
+    Stage::first(context, ())
+        .then("choose the rounds", (&options.ks, options.min_count), |()| sample(context).map(choose))
+        .checkpoint(save_value, load_value)
+        .run()
 }
 
-/// Gives the k of each round, ascending. The whole team must call this.
-///
-/// Unless the user has given them, the later ones follow from the spectrum at the first k. The table that is counted
-/// for that spectrum stays in `tables`, so the first round does not count again.
-pub(crate) fn choose_ks(context: &Context, tables: &Tables) -> Result<Vec<usize>> {
-    let (options, first_k) = (context.options, first_k(context));
-    if options.unitigs || !options.ks.is_empty() {
-        return Ok(std::iter::once(first_k).chain(options.ks.iter().skip(1).copied()).collect());
-    }
-    let choose = |()| {
-        let input = Input { context, carried: None };
-        let counted = tables.for_input(&input).count(&input, first_k)?;
-        let later_ks = options.later_ks(|k| context.reads.summary.kmers(k), &counted.tally.spectrum);
-        Ok([vec![first_k], later_ks].concat())
+fn sample(context: &Context) -> Result<Spectra> {
+    context.enter(0, SAMPLE);
+    let (team, occurrences) = (context.team, context.reads.summary.kmers(CENTRE_LENGTH));
+    let (sampling, nodes) = (Sampling::new(occurrences), team.size() as u64);
+    let expected_windows = occurrences / u64::from(u32::MAX / sampling.greatest_hash);
+    let buckets_per_node = 1 + expected_windows / nodes / WINDOWS_PER_BUCKET;
+
+    let buckets = Arc::new(Buckets::new(buckets_per_node as usize, team.pool()));
+    team.exchange_into(buckets.clone(), |post| {
+        context.scan_reads(
+            |_| true,
+            || (Vec::new(), CentreCounts::default()),
+            |(spans, sent), _, batch| {
+                Window::find_all(batch.stretches(spans), sampling, |window| {
+                    let place = thresh_dna::mix(window.centre().into()) % (nodes * buckets_per_node);
+                    let send = || post.send((place % nodes) as usize, place / nodes, &window.to_bytes());
+                    if sent.is_needed(&window) { send() } else { Ok(()) }
+                })
+            },
+        )
+    })?;
+
+    let count = |bucket| {
+        let (mut windows, mut kept) = (Vec::new(), CentreCounts::default());
+        buckets.drain(bucket, |bytes| {
+            windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes).filter(|window| kept.is_needed(window)));
+            Result::<()>::Ok(())
+        })?;
+        Ok(Spectra::of(windows))
     };
-    Stage::first(context, ()).then("choose k", (), choose).checkpoint(save_value, load_value).run()
+    let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Spectra::default(), Spectra::merge);
+    team.all_reduce(own, Spectra::merge)
+}
+
+/// Bounds the traffic and the memory that a very frequent centre takes.
+#[derive(Default)]
+struct CentreCounts(HashMap<u32, u32>);
+
+impl CentreCounts {
+    /// Counts a window. It is not needed if those before it already show that its centre is too frequent to be sampled.
+    fn is_needed(&mut self, window: &Window) -> bool {
+        let count = self.0.entry(window.centre()).or_default();
+        let is_needed = *count as usize <= MOST_CENTRE_OCCURRENCES;
+        *count += u32::from(is_needed);
+        is_needed
+    }
 }

@@ -17,11 +17,12 @@ mod junctions;
 mod output;
 mod reads;
 mod round;
+mod sample;
 mod unitig;
 mod walk;
 
 use thresh_dna::with_width;
-use thresh_rules::{Options, Rules};
+use thresh_rules::{Options, ReadFacts, RoundSpec, Rules};
 
 pub use crate::contigs::{Contig, fasta, sort_contigs};
 pub use crate::graph::{Flags, Links, UnitigGraph};
@@ -33,15 +34,20 @@ pub use crate::unitig::Unitig;
 
 /// Assembles reads. Every k of `options` must be odd and from 15 to 127.
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
-    let occurrences = |k| reads.summary.kmers(k);
-    let run = |k, previous: &[_]| with_width!(k, W => round::run::<W>(reads, options, k, previous));
+    let specs = options.rounds(&ReadFacts {
+        reads: reads.summary.reads,
+        pairs: reads.summary.pairs,
+        occurrences: &|k| reads.summary.kmers(k),
+        sampled_spectrum: &|k| sample::spectrum(reads, k),
+    });
+    let run = |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, &options.for_round(spec), spec.k, previous));
 
-    let mut outcome = run(options.first_k(occurrences), &[]);
+    let mut outcome = run(specs[0], &[]);
     let spectrum = outcome.spectrum.clone();
     let mut rounds = Vec::new();
-    for k in options.later_ks(occurrences, &spectrum) {
+    for &spec in &specs[1..] {
         rounds.push(figures(&outcome));
-        outcome = run(k, &outcome.graph.unitigs);
+        outcome = run(spec, &outcome.graph.unitigs);
     }
     let k = outcome.rules.k;
     if !options.unitigs {

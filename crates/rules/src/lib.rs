@@ -24,11 +24,10 @@
 //!
 //! # Contigs
 //!
-//! An assembly has one *round* for each k. The first k is [`Options::first_k`]. The others are [`Options::later_ks`],
-//! which depend on the spectrum of the first round. A round goes as follows. With [`Options::unitigs`], steps 4 to 6
-//! are left out.
+//! An assembly has one *round* for each k. [`Options::rounds`] chooses each k and its solid threshold, from a
+//! [sample](Sampling) of the k-mers. A round goes as follows. With [`Options::unitigs`], steps 4 to 6 are left out.
 //!
-//! 1. **Count** the k-mers of the reads. The thresholds in the round's [`Rules`] follow from their spectrum.
+//! 1. **Count** the k-mers of the reads. The round's other [`Rules`] follow from their spectrum.
 //! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.
 //!    Unitigs are read as they would be written, so no k-mer spans the place where a cycle is cut open. The mark
 //!    changes neither the count of a k-mer nor the spectrum.
@@ -55,6 +54,7 @@ mod clean;
 pub mod format;
 mod no_contigs;
 mod rescue;
+mod sample;
 mod series;
 mod thresholds;
 
@@ -64,6 +64,8 @@ use thresh_dna::Kmer;
 pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
 pub use crate::no_contigs::NoContigs;
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
+pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
+pub use crate::series::{ReadFacts, RoundSpec};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
 
 /// Everything that the result depends on, besides the reads.

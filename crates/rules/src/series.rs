@@ -1,4 +1,4 @@
-//! Chooses the k of each round when the user gives none.
+//! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. There are at most three rounds. The first
 //! has a k that is small enough for ample coverage, and it measures that coverage. The middle one has the greatest k
@@ -6,10 +6,11 @@
 //!
 //! In this file, `occurrences(k)` is the number of k-mers in the reads, counted with repetition.
 
+use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::Options;
 use crate::thresholds::SpectrumPeak;
+use crate::{Options, Rules};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -24,7 +25,59 @@ const LAST_COVERAGE_TENTHS: u64 = 40;
 /// A round that raises k by less than this gains too little to be worth its time.
 const LEAST_RISE: usize = 12;
 
+/// What is known of the reads before their k-mers are counted.
+pub struct ReadFacts<'a> {
+    /// The number of reads.
+    pub reads: u64,
+    /// The number of pairs among them. Each is two reads.
+    pub pairs: u64,
+    /// The exact number of k-mer occurrences in the reads, at a given k.
+    pub occurrences: &'a dyn Fn(usize) -> u64,
+    /// The spectrum of the [sampled](crate::Sampling) k-mers, at a given k. Its counts are exact, so it has the shape of
+    /// the whole spectrum, with fewer k-mers. It may be called only if [`Options::needs_sample`].
+    pub sampled_spectrum: &'a dyn Fn(usize) -> Spectrum,
+}
+
+/// What is decided about a round before it begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundSpec {
+    /// The length of its k-mers.
+    pub k: usize,
+    /// The least count of a solid k-mer. It is `None` only for unitigs without a given threshold, which then follows
+    /// from the spectrum of all k-mers.
+    pub min_count: Option<u64>,
+}
+
 impl Options {
+    /// Whether [`Options::rounds`] looks at the sampled spectra.
+    pub fn needs_sample(&self) -> bool {
+        !self.unitigs && (self.ks.is_empty() || self.min_count.is_none())
+    }
+
+    /// The rounds of the assembly, in order. There is at least one.
+    pub fn rounds(&self, facts: &ReadFacts) -> Vec<RoundSpec> {
+        let sampled_min_count =
+            |k| (!self.unitigs).then(|| Rules::new(self, k, &(facts.sampled_spectrum)(k)).min_count);
+        let round = |k| RoundSpec { k, min_count: self.min_count.or_else(|| sampled_min_count(k)) };
+        self.ks_of_rounds(facts).into_iter().map(round).collect()
+    }
+
+    /// These options with the threshold of one round, from which [`Rules::new`] makes the rules of that round.
+    pub fn for_round(&self, round: RoundSpec) -> Self {
+        Self { min_count: round.min_count, ..self.clone() }
+    }
+
+    fn ks_of_rounds(&self, facts: &ReadFacts) -> Vec<usize> {
+        if !self.ks.is_empty() {
+            return self.ks.clone();
+        }
+        let first = self.first_k(facts.occurrences);
+        if self.unitigs {
+            return vec![first];
+        }
+        [vec![first], later_ks(first, facts.occurrences, &(facts.sampled_spectrum)(first))].concat()
+    }
+
     /// Chooses the k of the first round. By default it is the greatest k up to 63 at which the reads have more than
     /// five eighths as many k-mers as they have at the least k.
     pub fn first_k(&self, occurrences: impl Fn(usize) -> u64) -> usize {
@@ -37,21 +90,17 @@ impl Options {
             }
         }
     }
+}
 
-    /// Chooses the k of each further round, given the spectrum of the first.
-    pub fn later_ks(&self, occurrences: impl Fn(usize) -> u64, first_spectrum: &Spectrum) -> Vec<usize> {
-        if self.unitigs || !self.ks.is_empty() {
-            return self.ks.iter().skip(1).copied().collect();
-        }
-        let Some(peak) = SpectrumPeak::of(first_spectrum) else { return Vec::new() };
-        let first = self.first_k(&occurrences);
-        let coverage_at = |k| expected_coverage(peak, (first, occurrences(first)), (k, occurrences(k)));
-        let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
-        let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return Vec::new() };
-        let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
-        let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
-        middle.into_iter().chain([last]).collect()
-    }
+/// Chooses the k of each further round, given the k and the spectrum of the first.
+fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, first_spectrum: &Spectrum) -> Vec<usize> {
+    let Some(peak) = SpectrumPeak::of(first_spectrum) else { return Vec::new() };
+    let coverage_at = |k| expected_coverage(peak, (first, occurrences(first)), (k, occurrences(k)));
+    let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
+    let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return Vec::new() };
+    let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
+    let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
+    middle.into_iter().chain([last]).collect()
 }
 
 fn greatest_k(limit: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {

@@ -1,7 +1,7 @@
 //! Tests each rule on spectra and neighbourhoods for which the right answer is known.
 
 use thresh_dna::Spectrum;
-use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, RescueStep, Rules};
+use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules};
 
 const DEFAULTS: Options = Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false };
 
@@ -30,9 +30,10 @@ fn sequenced(read_length: usize, depth: f64, k: usize) -> (impl Fn(usize) -> u64
 }
 
 fn series(options: &Options, read_length: usize, depth: f64) -> Vec<usize> {
-    let first = options.first_k(sequenced(read_length, depth, 15).0);
-    let (occurrences, spectrum) = sequenced(read_length, depth, first);
-    [vec![first], options.later_ks(occurrences, &spectrum)].concat()
+    let (occurrences, sampled_spectrum) =
+        (&sequenced(read_length, depth, 15).0, &|k| sequenced(read_length, depth, k).1);
+    let facts = ReadFacts { reads: (1e6 * depth) as u64 / read_length as u64, pairs: 0, occurrences, sampled_spectrum };
+    options.rounds(&facts).iter().map(|round| round.k).collect()
 }
 
 fn rules(min_count: u64) -> Rules {

@@ -46,6 +46,7 @@ mod sample;
 mod scan;
 mod seed_index;
 mod shard;
+mod spectra;
 mod split;
 mod tally;
 
@@ -55,4 +56,5 @@ pub use cut::{Cutter, Origin, Routes};
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};
+pub use spectra::{Spectra, Window};
 pub use tally::Tally;

@@ -27,7 +27,7 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_pool::{Pool, Priority, SpillCell};
-use thresh_rules::Rules;
+use thresh_rules::{RoundSpec, Rules};
 use thresh_table::{Counter, Plan, Shard, Tally};
 
 pub(crate) use self::input::Input;
@@ -63,22 +63,22 @@ pub(crate) struct Counted {
 impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
-    pub fn count(&mut self, input: &Input, k: usize) -> Result<Counted> {
+    pub fn count(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
         // The table of the round before goes first, so that its memory is free when the scatter begins.
-        let subject = (input.digest(), k);
+        let subject = (input.digest(), spec.k);
         if self.subject != subject {
             *self = Self { subject, ..Self::default() };
         }
-        with_width!(k, W => self.count_with::<W>(input, k))
+        with_width!(spec.k, W => self.count_with::<W>(input, spec))
     }
 
-    fn count_with<const W: usize>(&mut self, input: &Input, k: usize) -> Result<Counted> {
-        let (context, options) = (input.context, input.context.options);
+    fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
+        let (context, options, k) = (input.context, &input.context.options.for_round(spec), spec.k);
         context.enter(k, Phase::SCATTER);
         let (plan, owners) = self.fill::<W>(input, k)?;
 
         context.enter(k, Phase::COUNT);
-        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served(), input.carried.is_some());
+        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
         self.seal::<W>(context, &plan, &sealer)?;
         if context.tuning.replicate_shards && sealer.keeps_nothing() {
             self.send_replicas(context)?;

@@ -1,10 +1,10 @@
-//! Counts one shard, and compacts it while its partitions are in the cache if the threshold can be told by then.
+//! Counts one shard, and compacts its solid k-mers into pieces of unitigs while they are still in the cache.
 //!
-//! A threshold that is not given follows from the spectrum of all shards. Until then a shard's solid k-mers have to be
-//! kept, and at low coverage they outweigh everything else. But just there the threshold is the least, as the first few
-//! shards show, so the others are compacted on that guess. A wrong guess costs a second count, from the kept records.
-//! The first few are the heaviest, and would keep the team waiting at the end. So in later rounds, whose coverage is mostly
-//! low, they are compacted at once as well as kept.
+//! That needs the solid threshold, which is nearly always known before counting. The exception is `--unitigs` without
+//! `--min-count`, whose threshold follows from the spectrum of all shards. A shard is then *settled* only after the
+//! whole team has counted, and its solid k-mers have to be kept until then. At low coverage they would take more memory
+//! than everything else. But the threshold is then the least possible, as the first few shards show, so the other shards
+//! are compacted on that guess. If the guess is wrong, they are counted again from their super-k-mers.
 
 use std::io;
 use std::sync::Arc;
@@ -36,19 +36,18 @@ pub(super) struct Sealer<'a> {
     pool: &'a Arc<Pool>,
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
-    is_later_round: bool,
     /// Of the shards sealed so far, if there are any.
     seen: Mutex<Option<Spectrum>>,
 }
 
 impl<'a> Sealer<'a> {
-    pub fn new(options: &'a Options, k: usize, pool: &'a Arc<Pool>, is_served: bool, is_later_round: bool) -> Self {
+    pub fn new(options: &'a Options, k: usize, pool: &'a Arc<Pool>, is_served: bool) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
             (false, false) => Keep::Records,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, pool, keep, is_later_round, seen: Mutex::default() }
+        Self { options, k, pool, keep, seen: Mutex::default() }
     }
 
     /// Whether a sealed shard is no more than its tally and its fragments.
@@ -66,8 +65,7 @@ impl<'a> Sealer<'a> {
         let (keep, compacts) = match self.expects_least_threshold() {
             _ if is_settled => (self.keep, true),
             Some(true) => (self.keep.max(Keep::Records), true),
-            Some(false) => (Keep::RecordsAndSolids, false),
-            None => (Keep::RecordsAndSolids, self.is_later_round),
+            Some(false) | None => (Keep::RecordsAndSolids, false),
         };
         let mut fragments = compacts.then(|| Fragments::new(self.pool));
         let compact = |solids: &[Solid<W>]| fragments.iter_mut().try_for_each(|out| compactor.compact(solids, out));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use thresh_exchange::Result;
+use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
 
 use super::{Input, Table};
@@ -50,9 +51,9 @@ impl Tables {
     }
 
     /// Counts whatever the team lacks of the served table. The whole team must call this.
-    pub(crate) fn serve(&self, context: &Context, k: usize) -> Result<ServedShards> {
+    pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { context, carried: None }, k)?;
+        let counted = table.count(&Input { context, carried: None }, spec)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),

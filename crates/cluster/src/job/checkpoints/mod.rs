@@ -49,7 +49,7 @@ struct Holding {
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
     context: &'a EpochContext,
-    /// The keys under which some node had a file when the epoch began. No other key needs a search.
+    /// The keys under which some node had a file when the epoch began.
     keys_on_disk: BTreeSet<u64>,
     /// The keys of the checkpoints without parts that this job has used. All others are of earlier jobs.
     summaries_in_use: Mutex<BTreeSet<u64>>,
@@ -144,7 +144,7 @@ impl<'a> DiskCheckpoints<'a> {
 impl Checkpoints for DiskCheckpoints<'_> {
     fn find(&self, key: u64) -> Result<Option<Checkpoint>> {
         let key = of_this_build(key);
-        if !self.keys_on_disk.contains(&key) {
+        if !self.keys_on_disk.contains(&key) && !self.summaries_in_use.lock().contains(&key) {
             return Ok(None);
         }
         let mut holdings = self.holdings(key)?;
