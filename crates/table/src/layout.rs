@@ -36,6 +36,9 @@ const PARTITION_BITS_MAX: u32 = 7;
 /// would lose because grading needs an even minimizer length.
 const GRADED_K_MAX: usize = 31;
 
+/// The number of m-mers that are hashed at a time. Their first bases fill 32 bits.
+pub const LANES: usize = 16;
+
 pub const MMER_HASH_SALT: u32 = 0x5bd1_e995;
 pub const MMER_HASH_FACTOR: u32 = 0x2c1b_3c6d << 1;
 /// The number of high bits of an m-mer's hash that hold its grade.
@@ -132,40 +135,34 @@ impl Layout {
         ))
     }
 
-    /// The least of [`Layout::mmer_hashes`] for one junction. It takes sixteen m-mers at a time in a loop that the
-    /// compiler vectorises, because bridging gaps in coverage calls it at every step.
+    /// The least hash among the m-mers of a junction. Bridging gaps in coverage calls this at every step.
     #[inline(always)]
     fn least_hash<const W: usize>(&self, junction: Kmer<W>) -> u32 {
-        let half = |at: usize| junction.0.get(at / 2).map_or(0, |word| (word >> (at % 2 * 32)) as u32);
-        let mut least = u32::MAX;
-        for first in (0..self.window()).step_by(16) {
-            let (low, high) = (half(first / 16), half(first / 16 + 1));
-            let other = reverse_complement_word(u64::from(low) | u64::from(high) << 32);
-            let (other_low, other_high) = (other as u32, (other >> 32) as u32);
-            let hash_at = |at: u32| {
-                let forward = (low >> (2 * at) | high << 1 << (31 - 2 * at)) & self.mmer_mask();
-                let reverse = (other_high << (2 * at) | other_low >> 1 >> (31 - 2 * at)) >> (32 - 2 * self.m);
-                if at < (self.window() - first) as u32 { self.mmer_hash(forward, reverse) } else { u32::MAX }
-            };
-            least = (0..16).map(hash_at).fold(least, u32::min);
+        let mut least = [u32::MAX; LANES];
+        for first in (0..self.window()).step_by(LANES) {
+            let (hashes, left) = (self.mmer_hashes(&junction.0, first), (self.window() - first) as u32);
+            for lane in 0..LANES {
+                least[lane] = least[lane].min(if (lane as u32) < left { hashes[lane] } else { u32::MAX });
+            }
         }
-        least
+        least_of(least)
     }
 
-    /// The hashes of the first `mmers` m-mers of a sequence, with the bit that depends on the strand always set.
+    /// The hashes of the m-mers at [`LANES`] consecutive positions of some packed bases, with the bit that depends on
+    /// the strand always set. `first` is a multiple of [`LANES`]. The compiler vectorises this.
     #[inline(always)]
-    pub fn mmer_hashes(self, base_at: impl Fn(usize) -> u8, mmers: usize) -> impl Iterator<Item = u32> {
-        let push = move |(forward, reverse): (u32, u32), base: u8| {
-            (
-                forward >> 2 | u32::from(base) << (2 * self.m - 2),
-                (reverse << 2 | u32::from(base) ^ 3) & self.mmer_mask(),
-            )
-        };
-        let mut strands = (0..self.m - 1).map(&base_at).fold((0, 0), push);
-        (0..mmers).map(move |at| {
-            strands = push(strands, base_at(at + self.m - 1));
-            self.mmer_hash(strands.0, strands.1) | 1
-        })
+    pub fn mmer_hashes(&self, words: &[u64], first: usize) -> [u32; LANES] {
+        let half = |at: usize| words.get(at / 2).map_or(0, |word| (word >> (at % 2 * 32)) as u32);
+        let (low, high) = (half(first / LANES), half(first / LANES + 1));
+        let other = reverse_complement_word(u64::from(low) | u64::from(high) << 32);
+        let (other_low, other_high) = (other as u32, (other >> 32) as u32);
+        let mut hashes = [0; LANES];
+        for (at, hash) in hashes.iter_mut().enumerate() {
+            let forward = (low >> (2 * at) | high << 1 << (31 - 2 * at)) & self.mmer_mask();
+            let reverse = (other_high << (2 * at) | other_low >> 1 >> (31 - 2 * at)) >> (32 - 2 * self.m);
+            *hash = self.mmer_hash(forward, reverse) | 1;
+        }
+        hashes
     }
 
     /// The hash by which m-mers are ordered, given both strands of one. The m-mer with the least hash in a junction is
@@ -201,6 +198,16 @@ impl Layout {
     pub fn home_of_hash(&self, hash: u32) -> u32 {
         (hash | 1).wrapping_mul(HOME_FACTOR) >> (32 - self.home_bits())
     }
+}
+
+/// The least of some numbers, in a form that is sure to be inlined.
+#[inline(always)]
+pub fn least_of(lanes: [u32; LANES]) -> u32 {
+    let mut least = u32::MAX;
+    for lane in lanes {
+        least = least.min(lane);
+    }
+    least
 }
 
 /// An estimate of the size of all records, if reads have 150 bases.

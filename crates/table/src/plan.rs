@@ -36,8 +36,12 @@ pub(crate) enum Heat {
     Cold,
     /// Each distinct super-k-mer of a batch is sent once, with the number of its occurrences.
     Combined,
-    /// The junctions are spread over all shards, in groups of so many consecutive ones. The number is odd.
-    Split(u8),
+    /// The junctions are spread over all shards, in groups of `run` consecutive ones. That number is odd.
+    Split {
+        run: u8,
+        /// Whether equal super-k-mers, and equal pieces of them, are combined too.
+        combine: bool,
+    },
 }
 
 /// The partitioning of one round of one job.

@@ -147,6 +147,11 @@ impl<const W: usize> Record<W> {
     }
 
     #[inline(always)]
+    pub fn words(&self) -> &[u64] {
+        self.0.as_flattened()
+    }
+
+    #[inline(always)]
     pub fn header(&self) -> Header {
         Header(self.0[0][0] as u16)
     }

@@ -1,6 +1,6 @@
 //! Estimates from a sample of the reads which minimizers are hot, and how much work each shard will be.
 //!
-//! Minimizers are judged in groups called *slots*. A sample holds four sums for each slot, so samples merge by addition
+//! Minimizers are judged in groups called *slots*. A sample holds five sums for each slot, so samples merge by addition
 //! and their size does not grow with the input.
 //!
 //! The sums tell how many records (super-k-mers) a slot has, and how many would be left if senders combined the equal
@@ -23,8 +23,9 @@ use crate::hash_table::hash;
 use crate::instructions::Instructions;
 use crate::layout::{Layout, wire_bytes};
 use crate::plan::{Heat, Plan};
-use crate::record::kmers_max;
+use crate::record::{HEADER_BASES, bases_at, kmers_max};
 use crate::scan::Block;
+use crate::split::core_hash;
 
 /// The usual number of bases in a batch. Senders combine equal records only within one batch.
 const BATCH_BASES: u64 = 4_000_000;
@@ -60,6 +61,16 @@ const DISTINCT_SHARE_MIN: f64 = 0.9;
 /// Once a split slot has this share of the job, the bytes that it costs matter more than how evenly it is spread.
 const BULKY_SHARE: f64 = 0.01;
 
+/// With a long run, the sampled share of one core may be at most this part of a node's fair load. The sample looks at
+/// only one of the two or three cores of each record.
+const CORE_SHARE_MAX: f64 = 0.25;
+
+/// The run with which a slot is split if its cores are light. A core must stay long enough for the copies of a repeat to
+/// differ in it, so there is no long run for a small k.
+fn long_run(k: usize) -> Option<u8> {
+    Some((k.saturating_sub(22) * 3 / 8) as u8 | 1).filter(|&run| run > 5)
+}
+
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remedies {
@@ -87,6 +98,8 @@ struct SlotCounts {
     second: u32,
     /// An estimate of distinct sequence: the k-mers of the lone records, less those that repeats explain.
     novelty: i64,
+    /// The pairs of records in one window that would have the same core under a long run.
+    pairs_with_one_core: u64,
 }
 
 /// Statistics of some of the reads, from which the [`Plan`] for all of them is made.
@@ -98,6 +111,9 @@ pub struct Sample {
     slots: Vec<SlotCounts>,
     bases: u64,
     windows: u64,
+    records: u64,
+    /// The pairs of records that were sampled in the same window.
+    pairs: u64,
     #[serde(skip)]
     window: Window,
 }
@@ -106,6 +122,9 @@ pub struct Sample {
 #[derive(Clone, Default)]
 struct Window {
     seen: HashMap<u64, u8>,
+    /// How many records have had each core.
+    cores: HashMap<u64, u32>,
+    records: u64,
     bases: u64,
 }
 
@@ -114,7 +133,17 @@ impl Sample {
     pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
         let layout = Layout::new(k, total_kmers, nodes);
         let slots = vec![SlotCounts::default(); layout.slots()];
-        Self { layout, total_kmers, nodes, slots, bases: 0, windows: 0, window: Window::default() }
+        Self {
+            layout,
+            total_kmers,
+            nodes,
+            slots,
+            bases: 0,
+            windows: 0,
+            records: 0,
+            pairs: 0,
+            window: Window::default(),
+        }
     }
 
     /// How many bases the whole job should sample. A small job may have fewer.
@@ -144,7 +173,23 @@ impl Sample {
             let record = block.record::<W>(run).trimmed(layout.k);
             let seen = self.window.seen.entry(hash(&record)).or_default();
             let before = std::mem::replace(seen, seen.saturating_add(1));
-            self.slots[layout.slot_of(run.home)].add(SlotCounts::of(run.kmers, before));
+            let mut counts = SlotCounts::of(run.kmers, before);
+            if let Some(long_run) = long_run(layout.k) {
+                let middle = bases_at::<W>(&record.bytes(), HEADER_BASES + run.kmers / 2, layout.k - 1);
+                let core = self
+                    .window
+                    .cores
+                    .entry(block.instructions.run(
+                        #[inline(always)]
+                        || core_hash(layout, middle, long_run),
+                    ))
+                    .or_default();
+                counts.pairs_with_one_core = std::mem::replace(core, *core + 1).into();
+            }
+            self.slots[layout.slot_of(run.home)].add(counts);
+            self.pairs += self.window.records;
+            self.window.records += 1;
+            self.records += 1;
         }
     }
 
@@ -153,7 +198,8 @@ impl Sample {
         assert_eq!(self.layout, other.layout, "samples of one job have one layout");
         self.slots.iter_mut().zip(other.slots).for_each(|(slot, other)| slot.add(other));
         let (bases, windows) = (self.bases + other.bases, self.windows + other.windows);
-        Self { bases, windows, window: Window::default(), ..self }
+        let (records, pairs) = (self.records + other.records, self.pairs + other.pairs);
+        Self { bases, windows, records, pairs, window: Window::default(), ..self }
     }
 
     /// The share of the records that senders save by combining equal ones. A saving counts only as far as `other` shows
@@ -180,8 +226,10 @@ impl Sample {
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
             if to_split[slot] {
-                let run = self.slots[slot].split_run(usual_lone_share, total, is_mostly_spared);
-                heat[slot] = Heat::Split(run);
+                let long_run = long_run(layout.k).filter(|_| self.are_cores_light(&self.slots[slot], total));
+                let short_run = || self.slots[slot].short_run(usual_lone_share, total, is_mostly_spared);
+                let run = long_run.unwrap_or_else(short_run);
+                heat[slot] = Heat::Split { run, combine: long_run.is_none() || heat[slot] == Heat::Combined };
                 // A record has about half a window of junctions, and is cut into one more piece than there are
                 // boundaries between its groups of `run` junctions.
                 split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
@@ -200,6 +248,18 @@ impl Sample {
             split_partitions: split_partitions.ceil() as u32,
             shard_bytes: wire_bytes(layout.k, self.total_kmers) / layout.shards() as u64,
         }
+    }
+
+    /// Whether a slot may be split with a long run, because the copies of its repeat differ enough for no core to get
+    /// much of the job. `total_load` is the number of sampled records that are left after combining.
+    ///
+    /// The chance that two records share a core of this slot is the sum of the squares of those cores' shares, so its
+    /// root bounds the greatest share. A core that other slots have too shows in the mean share instead.
+    fn are_cores_light(&self, slot: &SlotCounts, total_load: f64) -> bool {
+        let squares = slot.pairs_with_one_core as f64 / self.pairs.max(1) as f64;
+        let mean_share = squares * self.records as f64 / f64::from(slot.all.max(1));
+        let heaviest = squares.sqrt().max(mean_share) * self.records as f64 / total_load;
+        heaviest <= (CORE_SHARE_MAX / self.nodes as f64).min(self.giant_share())
     }
 
     /// Says for each slot whether it is to be split, because it is too heavy for one owner or is among the likeliest
@@ -257,17 +317,17 @@ impl SlotCounts {
         // Only the second occurrence lowers the novelty. If later ones did too, adapter dimers would hide the reads
         // that run into the adapter.
         let novelty = kmers as i64 * [1, -1 - VARIANTS_PER_REPEAT, 0][usize::from(before.min(2))];
-        Self { all: 1, first: u32::from(before == 0), second: u32::from(before == 1), novelty }
+        Self { all: 1, first: u32::from(before == 0), second: u32::from(before == 1), novelty, pairs_with_one_core: 0 }
     }
 
     fn lone(&self) -> f64 {
         f64::from(self.first) - f64::from(self.second)
     }
 
-    /// How many consecutive junctions stay together if the slot is split. Larger groups cost fewer bytes, but send all
+    /// How many consecutive junctions stay together if the slot is split, and a long run will not do. Larger groups cost fewer bytes, but send all
     /// variants of a repeat to the same place. Even the variants of an adapter then overload an owner if combining has
     /// removed most other records, as it does with sorted reads.
-    fn split_run(&self, usual_lone_share: f64, total_load: f64, is_mostly_spared: bool) -> u8 {
+    fn short_run(&self, usual_lone_share: f64, total_load: f64, is_mostly_spared: bool) -> u8 {
         match self.lone() {
             lone if lone < DISTINCT_SHARE_MIN * usual_lone_share * f64::from(self.all) => 1,
             lone if lone < BULKY_SHARE * total_load => {
@@ -286,6 +346,7 @@ impl SlotCounts {
         self.first = self.first.saturating_add(other.first);
         self.second = self.second.saturating_add(other.second);
         self.novelty += other.novelty;
+        self.pairs_with_one_core += other.pairs_with_one_core;
     }
 }
 
@@ -305,7 +366,7 @@ mod tests {
         sample.slots.fill(occurrences(100, 1));
         sample.slots.iter_mut().zip(extras).for_each(|(slot, extra)| slot.add(extra));
         let heat = sample.into_plan(Remedies::default()).heat;
-        (0..heat.len()).filter(|&slot| matches!(heat[slot], Heat::Split(_))).collect()
+        (0..heat.len()).filter(|&slot| matches!(heat[slot], Heat::Split { .. })).collect()
     }
 
     #[test]

@@ -1,13 +1,20 @@
 //! Finds the partition of a junction, including those whose minimizer is so frequent that the plan splits it.
 //!
 //! The junctions of a split minimizer are spread over all shards by the hash of their *core*, which is the junction
-//! less a few bases at its ends. The plan gives a small odd number, the *run*, and the core starts at the minimizer's
+//! less some bases at its ends. The plan gives an odd number, the *run*, and the core starts at the minimizer's
 //! position modulo that number. The core therefore stays at the same place in a read while that many consecutive
 //! junctions slide over it, and these junctions travel in one record. Positions are measured from the middle of the
 //! junction, and between the first and the last of equal minimizers, so that both strands choose the same core.
+//!
+//! A long run costs few bytes and little time. It spreads a repeat well if the core is still long enough for the copies
+//! to differ in it, so runs are long only when k is.
+
+use std::ops::Range;
 
 use thresh_dna::{Kmer, mix};
 
+use crate::instructions::Instructions;
+use crate::layout::{LANES, Layout, least_of};
 use crate::plan::{Heat, Place, Plan};
 use crate::record::keep_bases;
 
@@ -22,16 +29,29 @@ impl Plan {
         let home = self.layout.home(junction);
         match self.heat[self.layout.slot_of(home)] {
             Heat::Cold | Heat::Combined => self.place_of(home),
-            Heat::Split(_) => {
-                let hashes: Vec<_> = self.layout.mmer_hashes(|at| junction.base(at), self.layout.window()).collect();
-                locate_each(self, &hashes, |_| junction).next().expect("there is one junction").1
+            Heat::Split { .. } => {
+                let mut found = Place::default();
+                Instructions::best().run(
+                    #[inline(always)]
+                    || {
+                        locate_groups(
+                            self,
+                            &mut MmerHashes::default(),
+                            &junction.0,
+                            0,
+                            1,
+                            |_| junction,
+                            |_, _, place| found = place,
+                        )
+                    },
+                );
+                found
             }
         }
     }
 }
 
 /// The least hash among the m-mers of a junction, and the positions of the first and the last m-mer that have it.
-#[derive(Clone, Copy, Default)]
 struct Minimizer {
     hash: u32,
     first: usize,
@@ -39,43 +59,73 @@ struct Minimizer {
 }
 
 impl Minimizer {
+    /// Of the `window` hashes from `start` on. At least [`LANES`] more must follow them.
     #[inline(always)]
-    fn of(hashes: &[u32], start: usize) -> Self {
-        let hash = hashes.iter().copied().fold(u32::MAX, u32::min);
-        let is_least = |&other: &u32| other == hash;
-        let [first, last] = [hashes.iter().position(is_least), hashes.iter().rposition(is_least)];
-        Self { hash, first: start + first.expect("it is there"), last: start + last.expect("it is there") }
+    fn of(hashes: &[u32], start: usize, window: usize) -> Self {
+        let (chunks, _) = hashes[start..][..window.next_multiple_of(LANES)].as_chunks::<LANES>();
+        let hash = least_in(chunks, window, |_, hash| hash);
+        let first = least_in(chunks, window, |at, other| if other == hash { at } else { u32::MAX });
+        let last = !least_in(chunks, window, |at, other| if other == hash { !at } else { u32::MAX });
+        Self { hash, first: start + first as usize, last: start + last as usize }
     }
 }
 
-/// Gives for each junction of a sequence its home, which follows from its minimizer alone, and its actual place.
-/// `hashes` are those of the sequence's m-mers.
+/// The least `key(position, hash)` among the first `len` hashes, in a form that the compiler vectorises.
 #[inline(always)]
-pub fn locate_each<const W: usize>(
+fn least_in(chunks: &[[u32; LANES]], len: usize, key: impl Fn(u32, u32) -> u32) -> u32 {
+    let mut least = [u32::MAX; LANES];
+    for (chunk, hashes) in chunks.iter().enumerate() {
+        for lane in 0..LANES {
+            let at = (chunk * LANES + lane) as u32;
+            least[lane] = least[lane].min(key(at, hashes[lane]) | u32::from(at < len as u32).wrapping_sub(1));
+        }
+    }
+    least_of(least)
+}
+
+/// Room for the hashes of the m-mers of one record.
+pub type MmerHashes = [[u32; LANES]; 14];
+
+/// Locates the first `junctions` junctions of a sequence, which are at most 64. The sequence begins at base `offset` of
+/// `words`, which is below [`LANES`].
+///
+/// It calls `visit` with groups of consecutive junctions that lie together, in order. Each group comes with its home,
+/// which follows from its minimizer alone, and its actual place.
+#[inline(always)]
+pub fn locate_groups<const W: usize>(
     plan: &Plan,
-    hashes: &[u32],
+    hashes: &mut MmerHashes,
+    words: &[u64],
+    offset: usize,
+    junctions: usize,
     junction: impl Fn(usize) -> Kmer<W>,
-) -> impl Iterator<Item = (u32, Place)> {
+    mut visit: impl FnMut(Range<usize>, u32, Place),
+) {
     let (layout, window) = (plan.layout, plan.layout.window());
-    let (mut minimizer, mut heat, mut located, mut valid_before) =
-        (Minimizer::default(), Heat::Cold, Default::default(), 0);
-    hashes.windows(window).enumerate().map(
-        #[inline(always)]
-        move |(at, hashes)| {
-            if at == 0 || at > minimizer.first || hashes[window - 1] <= minimizer.hash {
-                (minimizer, valid_before) = (Minimizer::of(hashes, at), at);
-                let home = layout.home_of_hash(minimizer.hash);
-                (heat, located) = (plan.heat[layout.slot_of(home)], (home, plan.place_of(home)));
-            }
-            if let Heat::Split(run) = heat
-                && at >= valid_before
-            {
-                let skipped = skipped(minimizer.first - at, at + window - 1 - minimizer.last, run.into());
-                (located.1, valid_before) = (place_by_core(plan, junction(at), skipped, run.into()), at + skipped + 1);
-            }
-            located
-        },
-    )
+    for (chunk, hashes) in hashes[..(offset + junctions + window - 1).div_ceil(LANES)].iter_mut().enumerate() {
+        *hashes = layout.mmer_hashes(words, chunk * LANES);
+    }
+    let (hashes, mut at) = (&hashes.as_flattened()[offset..], 0);
+    while at < junctions {
+        // The minimizer stays until it leaves the window, or until an m-mer enters that is no greater.
+        let minimizer = Minimizer::of(hashes, at, window);
+        let mut end = at + 1;
+        while end < junctions.min(minimizer.first + 1) && hashes[end + window - 1] > minimizer.hash {
+            end += 1;
+        }
+        let home = layout.home_of_hash(minimizer.hash);
+        let Heat::Split { run, .. } = plan.heat[layout.slot_of(home)] else {
+            visit(at..end, home, plan.place_of(home));
+            at = end;
+            continue;
+        };
+        let mut skipped = skipped(minimizer.first - at, at + window - 1 - minimizer.last, run.into());
+        while at < end {
+            let next = end.min(at + skipped + 1);
+            visit(at..next, home, place_of_core(plan, hash_core(layout.k, junction(at), skipped, run.into())));
+            (at, skipped) = (next, usize::from(run) - 1);
+        }
+    }
 }
 
 /// The number of bases before the core, if so many m-mers lie before and after the minimizer. It is `(before - after -
@@ -87,14 +137,25 @@ fn skipped(before: usize, after: usize, run: u32) -> usize {
 }
 
 #[inline(always)]
-fn place_by_core<const W: usize>(plan: &Plan, junction: Kmer<W>, skipped: usize, run: usize) -> Place {
-    let core = |strand: Kmer<W>, skipped| {
-        let mut core = (0..skipped).fold(strand, |rest, _| rest.suffix());
-        keep_bases(&mut core.0, plan.k() - run);
-        core
-    };
-    let reverse = junction.reverse_complement(plan.k() - 1);
-    let hash = mix(core(junction, skipped).min(core(reverse, run - 1 - skipped)).digest());
+fn hash_core<const W: usize>(k: usize, junction: Kmer<W>, skipped: usize, run: usize) -> u64 {
+    let reverse = junction.reverse_complement(k - 1);
+    let cores = [core_of(junction, skipped, k - run), core_of(reverse, run - 1 - skipped, k - run)];
+    mix(cores[0].digest().wrapping_add(cores[1].digest()))
+}
+
+/// The hash of the core that a junction would have if its minimizer were split with this run.
+#[inline(always)]
+pub fn core_hash<const W: usize>(layout: Layout, junction: Kmer<W>, run: u8) -> u64 {
+    let (mut hashes, window) = (MmerHashes::default(), layout.window());
+    for (chunk, hashes) in hashes[..window.div_ceil(LANES)].iter_mut().enumerate() {
+        *hashes = layout.mmer_hashes(&junction.0, chunk * LANES);
+    }
+    let minimizer = Minimizer::of(hashes.as_flattened(), 0, window);
+    hash_core(layout.k, junction, skipped(minimizer.first, window - 1 - minimizer.last, run.into()), run.into())
+}
+
+#[inline(always)]
+fn place_of_core(plan: &Plan, hash: u64) -> Place {
     let partition = ((hash & 0xffff) as u32 * plan.split_partitions) >> 16;
     Place {
         shard: (hash >> (64 - plan.layout.shard_bits)) as u32,
@@ -102,22 +163,45 @@ fn place_by_core<const W: usize>(plan: &Plan, junction: Kmer<W>, skipped: usize,
     }
 }
 
+/// The `len` bases that follow the first `skipped`, which are fewer than 64.
+#[inline(always)]
+fn core_of<const W: usize>(strand: Kmer<W>, skipped: usize, len: usize) -> Kmer<W> {
+    let word = |at: usize| strand.0.get(at).copied().unwrap_or(0);
+    let mut core = [0; W];
+    for (at, core) in core.iter_mut().enumerate() {
+        let (low, high) = if skipped < 32 { (word(at), word(at + 1)) } else { (word(at + 1), word(at + 2)) };
+        *core = ((u128::from(low) | u128::from(high) << 64) >> (skipped % 32 * 2)) as u64;
+    }
+    keep_bases(&mut core, len);
+    Kmer(core)
+}
+
 #[cfg(test)]
 mod tests {
     use thresh_dna::with_width;
 
     use super::*;
-    use crate::layout::Layout;
 
     /// Returns the number of junctions whose place is not that of the one before.
     fn check<const W: usize>(k: usize, run: u8, letters: &[u8]) -> usize {
         let layout = Layout::new(k, 1 << 30, 64);
-        let heat = vec![Heat::Split(run); layout.slots()];
+        let heat = vec![Heat::Split { run, combine: true }; layout.slots()];
         let plan = Plan { layout, heat, weights: Vec::new(), combine: true, split_partitions: 9, shard_bytes: 0 };
         let junctions: Vec<_> = letters.windows(k - 1).map(|bases| Kmer::<W>::from_letters(bases).unwrap()).collect();
-        let base_at = |at| thresh_dna::base_of(letters[at]).unwrap();
-        let hashes: Vec<_> = layout.mmer_hashes(base_at, letters.len() + 1 - layout.m).collect();
-        let places: Vec<_> = locate_each(&plan, &hashes, |at| junctions[at]).map(|(_, place)| place).collect();
+        let mut places = Vec::new();
+        for (chunk, some) in junctions.chunks(64).enumerate() {
+            let words: Vec<u64> =
+                letters[64 * chunk..].chunks(32).map(|it| Kmer::<1>::from_letters(it).unwrap().0[0]).collect();
+            locate_groups(
+                &plan,
+                &mut MmerHashes::default(),
+                &words,
+                0,
+                some.len(),
+                |at| some[at],
+                |group, _, place| places.extend(group.map(|_| place)),
+            );
+        }
         assert_eq!(places.len(), junctions.len());
         for (junction, &place) in junctions.into_iter().zip(&places) {
             assert_eq!([junction, junction.reverse_complement(k - 1)].map(|it| plan.locate_junction(it)), [place; 2]);
@@ -131,10 +215,13 @@ mod tests {
         let mut draw = |alphabet: &[u8], len| (0..len).map(|_| *rng.choice(alphabet).unwrap()).collect::<Vec<_>>();
         let (plain, tied) = (draw(b"ACGT", 600), [draw(b"AAAT", 300), b"ACG".repeat(60), b"AT".repeat(80)].concat());
         for k in (15..=127).step_by(2) {
-            for run in [1, 3, 5] {
+            for run in [1, 3, 5, (k / 3) as u8 | 1] {
                 with_width!(k, W => check::<W>(k, run, &tied));
                 let runs = with_width!(k, W => check::<W>(k, run, &plain));
-                assert!(k < 31 || runs * usize::from(run) < 3 * (plain.len() - k) / 2, "{runs} runs at k={k}");
+                assert!(
+                    k < 31 || run > 5 || runs * usize::from(run) < 3 * (plain.len() - k) / 2,
+                    "{runs} runs at k={k}"
+                );
             }
         }
     }

@@ -52,6 +52,21 @@ fn sorted_reads_are_spread_over_a_thousand_owners() {
     assert!(imbalance <= 2.0, "{imbalance}");
 }
 
+/// With a long k, a split minimizer can be cut into a few long pieces. But the reads that run into an adapter would then
+/// all send one piece to the same owner.
+#[test]
+fn long_runs_save_bytes_and_are_not_used_where_they_would_overload_an_owner() {
+    let scatter = |profile, owners, split| {
+        let batches = job::batches(&Recipe::new(profile, 2_000_000, 1));
+        let plan = job::plan(&batches, 111, owners, Remedies { split, ..Remedies::default() });
+        let all_bins = job::scatter(&plan, &batches, &job::place(&plan, owners), Bins::add).unwrap();
+        (all_bins.iter().map(Bins::bytes).sum::<u64>() as f64, job::imbalance(all_bins.iter().map(Bins::bytes)))
+    };
+    let growth = scatter(Profile::Motif, OWNERS, true).0 / scatter(Profile::Motif, OWNERS, false).0;
+    let imbalance = scatter(Profile::Wheat, 500, true).1;
+    assert!(growth != 1.0 && growth < 1.5 && imbalance <= 2.0, "{growth} {imbalance}");
+}
+
 #[test]
 fn a_split_minimizer_adds_little_to_the_bytes_sent() {
     let batches = job::batches(&Recipe::new(Profile::Motif, 500_000, 1));

@@ -2,14 +2,18 @@
 //!
 //! It *combines* the equal records of a batch into one with a weight. If the plan says so, it also *splits* each record
 //! into pieces that go to different shards. Records are combined first, so that only distinct ones have to be split.
-//! The pieces are then combined again, since the variants of a repeat share most of their junctions.
+//! The pieces are then combined again, since the variants of a repeat share most of their junctions. If the
+//! sample shows few equal records, and the pieces are long, both steps of combining are left out.
+
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::hash_table::{Counts, FLAG_BITS};
-use crate::plan::{Heat, Plan};
+use crate::instructions::Instructions;
+use crate::plan::{Heat, Place, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
-use crate::split::locate_each;
+use crate::split::{MmerHashes, locate_groups};
 
 /// The most distinct records that are held back. This bounds a sender's memory for any batch.
 const HELD_MAX: usize = 30_000;
@@ -27,6 +31,7 @@ unsafe impl<const W: usize> Pod for Addressed<W> {}
 pub struct Combiner<const W: usize> {
     by_home: Counts<Addressed<W>>,
     pieces_by_shard: Counts<Addressed<W>>,
+    pub splitter: Splitter,
 }
 
 impl<const W: usize> Combiner<W> {
@@ -47,15 +52,20 @@ impl<const W: usize> Combiner<W> {
     /// otherwise send the commonest pieces of an adapter to the same owner again.
     #[inline(never)]
     pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, u64)) {
-        let (pieces, mut hashes) = (&mut self.pieces_by_shard, Vec::new());
+        let pieces = &mut self.pieces_by_shard;
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
-            let Heat::Split(usual_run) = plan.heat[plan.layout.slot_of(home)] else {
+            let Heat::Split { run, .. } = plan.heat[plan.layout.slot_of(home)] else {
                 return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
             };
-            split(plan, (home, usual_run.into()), &mut hashes, record, |shard, piece| {
-                pieces.add(Addressed(piece, shard.into()), state)
-            });
+            Instructions::best().run(
+                #[inline(always)]
+                || {
+                    self.splitter.split(plan, home, run.into(), record, |shard, piece| {
+                        pieces.add(Addressed(piece.trimmed(plan.k()), shard.into()), state)
+                    })
+                },
+            );
             if pieces.len_bound() > held_max(plan) {
                 pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
             }
@@ -70,53 +80,70 @@ fn held_max(plan: &Plan) -> usize {
     if plan.combine { HELD_MAX } else { 0 }
 }
 
-/// Cuts a record of a split minimizer wherever the next junction belongs to another partition, and visits each piece
-/// with its shard.
-fn split<const W: usize>(
-    plan: &Plan,
-    (home, usual_run): (u32, usize),
-    hashes: &mut Vec<u32>,
-    record: Record<W>,
-    mut visit: impl FnMut(u32, Record<W>),
-) {
-    let (bytes, header) = (record.bytes(), record.header());
-    let junction = |at: usize| bases_at::<W>(&bytes, HEADER_BASES + at, plan.k() - 1);
-    let base_at = |at: usize| bytes[(HEADER_BASES + at) / 4] >> (at % 4 * 2) & 3;
-    hashes.clear();
-    hashes.extend(plan.layout.mmer_hashes(base_at, header.kmers() + plan.layout.window()));
-    // A place of `None` marks a junction that is sent with the neighbouring super-k-mer of the read.
-    let (mut homes, mut places) = ([0; 64], [None; 64]);
-    for (at, (home, place)) in locate_each(plan, hashes, junction).enumerate() {
-        (homes[at], places[at]) = (home, Some(place));
-    }
-    let (mut first, mut last) = (0, header.kmers());
-    for (side, (flank, inner)) in [(first, first + 1), (last, last - 1)].into_iter().enumerate() {
-        if !header.foreign()[side] {
-            continue;
+/// One thread's buffers for splitting records.
+#[derive(Default)]
+pub struct Splitter {
+    hashes: MmerHashes,
+    /// The consecutive junctions of the present record that have the same place.
+    groups: Vec<(Range<usize>, Place)>,
+}
+
+impl Splitter {
+    /// Cuts a record of a split minimizer wherever the next junction belongs to another partition, and visits each
+    /// piece with its shard. The pieces are not trimmed.
+    #[inline(always)]
+    pub fn split<const W: usize>(
+        &mut self,
+        plan: &Plan,
+        home: u32,
+        usual_run: usize,
+        record: Record<W>,
+        mut visit: impl FnMut(u32, Record<W>),
+    ) {
+        let (bytes, header, Self { hashes, groups }) = (record.bytes(), record.header(), self);
+        let (junctions, mut flank_homes) = (header.kmers() + 1, [0; 2]);
+        groups.clear();
+        locate_groups(
+            plan,
+            hashes,
+            record.words(),
+            HEADER_BASES,
+            junctions,
+            #[inline(always)]
+            |at| bases_at::<W>(&bytes, HEADER_BASES + at, plan.k() - 1),
+            #[inline(always)]
+            |group, home, place| {
+                flank_homes = [if group.start == 0 { home } else { flank_homes[0] }, home];
+                match groups.last_mut() {
+                    Some((last, last_place)) if *last_place == place => last.end = group.end,
+                    _ => groups.push((group, place)),
+                }
+            },
+        );
+        // A foreign junction at either end is sent with the neighbouring super-k-mer of the read. If that is split too,
+        // both junctions of the k-mer that the two share may land in one partition. The k-mer must arrive there only
+        // once, so it is then left to the super-k-mer with the lesser home.
+        let is_alone = [&groups[0], &groups[groups.len() - 1]].map(|(group, _)| group.len() == 1);
+        let is_elsewhere = [0, 1].map(|side| usize::from(header.foreign()[side] & is_alone[side]));
+        let is_left = [0, 1].map(|side| header.foreign()[side] & !is_alone[side] & (flank_homes[side] < home));
+        let kept = usize::from(is_left[0])..junctions - usize::from(is_left[1]);
+
+        for (group, place) in &groups[is_elsewhere[0]..groups.len() - is_elsewhere[1]] {
+            let group = group.start.max(kept.start)..group.end.min(kept.end);
+            let foreign = [group.start > kept.start, group.end < kept.end];
+            let (first, kmers) = (
+                group.start - usize::from(foreign[0]),
+                group.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]),
+            );
+            // More junctions than usual in one place mean a tandem repeat. It is cut into short pieces, or its few
+            // junctions would receive a distinct record of every length.
+            let (step, mut done) = (if group.len() > usual_run { 2 } else { usual_run + 1 }, 0);
+            while done < kmers {
+                let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + step >= kmers];
+                let header = Header::new((kmers - done).min(step), foreign_ends, place.partition);
+                visit(place.shard, Record::untrimmed(&bytes, HEADER_BASES + first + done, header));
+                done += step;
+            }
         }
-        if places[flank] != places[inner] {
-            places[flank] = None;
-        } else if homes[flank] < home {
-            // The neighbouring super-k-mer is split too, and both junctions of the k-mer that the two share have landed
-            // in the same partition. That k-mer must arrive there only once, so it is left to the super-k-mer with the
-            // lesser home.
-            (first, last) = if side == 0 { (inner, last) } else { (first, inner) };
-        }
-    }
-    let mut start = first;
-    for run in places[first..=last].chunk_by(|a, b| a == b) {
-        let foreign = [start > first, start + run.len() <= last];
-        let kmers = run.len() - 1 + usize::from(foreign[0]) + usize::from(foreign[1]);
-        // More junctions than usual in one place mean a tandem repeat. It is cut into short pieces, or its few
-        // junctions would receive a distinct record of every length.
-        let step = if run.len() > usual_run { 2 } else { usual_run + 1 };
-        for done in (0..kmers).step_by(step) {
-            let Some(place) = run[0] else { break };
-            let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + step >= kmers];
-            let header = Header::new((kmers - done).min(step), foreign_ends, place.partition);
-            let piece = Record::untrimmed(&bytes, HEADER_BASES + start - usize::from(foreign[0]) + done, header);
-            visit(place.shard, piece.trimmed(plan.k()));
-        }
-        start += run.len();
     }
 }

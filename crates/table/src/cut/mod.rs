@@ -63,7 +63,7 @@ impl Routes {
         let routed: Vec<bool> = destination_of_shard.iter().map(Option::is_some).collect();
         let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
             (Heat::Cold, true) => COLD,
-            (Heat::Combined, true) | (Heat::Split(_), _) => HOT,
+            (Heat::Combined, true) | (Heat::Split { .. }, _) => HOT,
             (_, false) => SKIPPED,
         };
         let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
@@ -213,6 +213,21 @@ impl<const W: usize> ShardBuffers<W> {
         let k = block.layout.k;
         let runs = numbers.iter().flat_map(|&number| block.run(number.into()).chopped(kmers_max(k)));
         for run in runs {
+            if let Heat::Split { run: together, combine: false } = self.plan.heat[block.layout.slot_of(run.home)] {
+                self.combiner.splitter.split(
+                    &self.plan,
+                    run.home,
+                    together.into(),
+                    block.record::<W>(run),
+                    #[inline(always)]
+                    |shard, piece| {
+                        if routes.routed[shard as usize] {
+                            piece.encode(weight, k, &mut self.buffers[shard as usize]);
+                        }
+                    },
+                );
+                continue;
+            }
             self.combiner.add(run.home, block.record(run).trimmed(k));
             if self.combiner.is_full(&self.plan) {
                 self.flush(weight, routes, false);
