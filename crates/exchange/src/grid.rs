@@ -85,12 +85,28 @@ impl Grid {
         (rank + 1..self.size).filter(move |&child| self.parent(child) == Some(rank))
     }
 
-    /// The next node on the way through the tree. It is the child of `from` that has `to` beneath it, or else the
-    /// parent of `from`.
-    pub(crate) fn next_in_tree(&self, from: usize, to: usize) -> usize {
-        let mut lineage = std::iter::successors(Some(to), |&node| self.parent(node));
-        let child = lineage.find(|&node| self.parent(node) == Some(from));
-        child.or(self.parent(from)).expect("every other node is beneath the root")
+    /// The first node of the row that `rank` is in.
+    pub(crate) fn head(&self, rank: usize) -> usize {
+        rank - rank % self.columns
+    }
+
+    /// The first node of each row. They are all linked to each other, since they make up a column.
+    pub(crate) fn heads(&self) -> impl ExactSizeIterator<Item = usize> {
+        (0..self.size).step_by(self.columns)
+    }
+
+    /// The other nodes in the row of a head.
+    pub(crate) fn rest_of_row(&self, head: usize) -> std::ops::Range<usize> {
+        head + 1..self.size.min(head + self.columns)
+    }
+
+    /// The node to which `from` hands a message for `to` in a light exchange.
+    pub(crate) fn next_through_heads(&self, from: usize, to: usize) -> usize {
+        match (self.head(from), self.head(to)) {
+            (own, _) if own != from => own,
+            (own, other) if own != other => other,
+            _ => to,
+        }
     }
 
     /// Roughly the number of frames that a full exchange takes even if it carries no message.

@@ -120,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    fn a_light_exchange_delivers_every_message_in_two_frames_a_node() {
+    fn a_light_exchange_delivers_every_message_in_three_frames_a_node() {
         let content = |from: usize, to: usize| vec![(from * 16 + to) as u8; (from + 2 * to) % 5];
         for grid in grids() {
             let ranks = || 0..grid.size();
@@ -134,7 +134,7 @@ mod tests {
                 assert_eq!(bytes, posted as u64);
                 team.gauges().sent().0
             });
-            assert!(frames.into_iter().sum::<u64>() < 2 * grid.size() as u64);
+            assert!(frames.into_iter().sum::<u64>() < 3 * grid.size() as u64);
         }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier.
 //! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
-//! - A [light exchange](Team::exchange_light) sends a few small messages along that same tree, which takes fewer
+//! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
 //!
 //! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and the
@@ -25,7 +25,7 @@
 //!
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
-//! frames that it reads. `termination` decides when a full exchange is over, and `tree` routes a light one.
+//! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -33,6 +33,7 @@ mod frame;
 mod gauges;
 mod grid;
 mod in_memory;
+mod light;
 mod link;
 mod outgoing;
 mod scan;
@@ -42,7 +43,6 @@ mod setup;
 mod switch;
 mod team;
 mod termination;
-mod tree;
 mod writer;
 
 pub use gauges::Gauges;

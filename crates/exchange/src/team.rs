@@ -15,11 +15,11 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::frame::{Envelope, Kind};
+use crate::light::LightRouter;
 use crate::link::Link;
 use crate::outgoing::Outgoing;
 use crate::switch::Switch;
 use crate::termination::Event;
-use crate::tree::TreeRouter;
 use crate::writer::Writer;
 use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Sink};
 
@@ -180,29 +180,39 @@ impl Team {
     }
 
     /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
+    /// The bytes must come from all nodes and go to all nodes about evenly, unless they are [`Team::is_light_for_one`].
     pub fn is_light(&self, bytes: u64) -> bool {
+        self.is_light_for_one(bytes.div_ceil(self.switch.grid.heads().len() as u64))
+    }
+
+    /// Whether one node can handle so many bytes in less time than a full exchange takes.
+    pub fn is_light_for_one(&self, bytes: u64) -> bool {
         bytes <= LIGHT_BYTES_PER_END_MARK * self.switch.grid.end_marks() as u64
     }
 
-    /// An all-to-all step that costs no more frames than a reduction, and is a barrier too. Each message is given with
-    /// the rank of its receiver. One node may have to hold the messages of the whole team, so they must be few.
+    /// An all-to-all step that costs hardly more frames than a reduction, and is a barrier too. Each message is given with
+    /// the rank of its receiver. One node holds the messages of a whole row of the grid, so they must be few.
     ///
     /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
     pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid, self.rank());
-        let receive = |router: &mut TreeRouter, peer| {
+        let receive = |router: &mut LightRouter, peer| {
             let unpacked = router.unpack(peer, &self.receive_value(peer)?);
             unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
         };
-        let mut router = TreeRouter::new(grid, rank);
+        let mut router = LightRouter::new(grid, rank);
         messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
-        grid.children(rank).try_for_each(|child| receive(&mut router, child))?;
-        if let Some(parent) = grid.parent(rank) {
-            self.send_value(parent, step, &router.pack(parent));
-            receive(&mut router, parent)?;
+        if grid.head(rank) == rank {
+            let other_heads = || grid.heads().filter(|&head| head != rank);
+            grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
+            other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
+            other_heads().try_for_each(|head| receive(&mut router, head))?;
+            grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
+        } else {
+            self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
+            receive(&mut router, grid.head(rank))?;
         }
-        grid.children(rank).for_each(|child| self.send_value(child, step, &router.pack(child)));
         Ok((router.arrived, router.posted_bytes))
     }
 

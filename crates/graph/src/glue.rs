@@ -99,7 +99,7 @@ impl Gluing {
                 return Ok((self.finished, rounds));
             }
             rounds += 1;
-            if layout.with_volume(team, (moving + at_rest) as u64).is_light {
+            if team.is_light_for_one(((moving + at_rest) * size_of::<Word>()) as u64) {
                 self.finish_on_one_node::<W>(team)?;
                 return Ok((self.finished, rounds));
             }

@@ -59,7 +59,7 @@ pub struct BucketLayout {
     nodes: usize,
     /// The number of buckets on each node, which is at least one.
     pub buckets_per_node: usize,
-    /// Whether the records are so few that the light exchange can carry them. It may pass them all through one node.
+    /// Whether the records are so few that the light exchange can carry them. It passes them all through a few nodes.
     pub(crate) is_light: bool,
 }
 

@@ -1,16 +1,19 @@
-//! Routes the messages of a *light* exchange. They climb the tree that reductions use as far as they must, and then
-//! descend to their receivers.
+//! Routes the messages of a *light* exchange, which takes three hops.
 //!
-//! A full exchange costs a frame on every link even if nothing is sent. A light one costs two frames for each node, but
-//! nearly all of its bytes pass through the root. All that crosses one edge of the tree in one direction is sent as one
-//! *bundle*:
+//! 1. Each node sends all its messages to the *head* of its row in the grid, which is the first node of that row.
+//! 2. Each head sends every other head the messages for that head's row.
+//! 3. Each head sends every node of its row the messages for that node.
+//!
+//! A full exchange costs a frame on every link even if nothing is sent, which makes 2√n frames for each of n nodes. A
+//! light one costs three frames for each node, but all of its bytes pass through the √n heads. A team that sends
+//! directly is a single row, and skips the second hop. All that crosses one link in one hop is sent as one *bundle*:
 //!
 //! ```text
 //! bundle = bytes posted: u64, messages
 //! ```
 //!
-//! On the way up, the number of bytes is the total of the sender's subtree. On the way down it is that of the whole
-//! team.
+//! The number of bytes is what the sender knows of: its own in the first hop, its row's in the second, and the whole
+//! team's in the third.
 
 use std::collections::BTreeMap;
 
@@ -18,17 +21,17 @@ use crate::frame::Envelope;
 use crate::{Grid, Message};
 
 /// Sorts the messages that pass through one node by where they go next.
-pub(crate) struct TreeRouter {
+pub(crate) struct LightRouter {
     grid: Grid,
     rank: usize,
     /// The bytes that the team has sent, as far as this node has heard.
     pub posted_bytes: u64,
     pub arrived: Vec<Message>,
-    /// The messages for each neighbour in the tree.
+    /// The messages for each neighbour.
     onward: BTreeMap<usize, Vec<u8>>,
 }
 
-impl TreeRouter {
+impl LightRouter {
     pub fn new(grid: Grid, rank: usize) -> Self {
         Self { grid, rank, posted_bytes: 0, arrived: Vec::new(), onward: BTreeMap::new() }
     }
@@ -43,7 +46,7 @@ impl TreeRouter {
     /// Takes the bundle from a neighbour. It returns `None` if the bundle is malformed.
     pub fn unpack(&mut self, neighbour: usize, bundle: &[u8]) -> Option<()> {
         let (posted, mut messages) = bundle.split_first_chunk()?;
-        let known = if self.grid.parent(self.rank) == Some(neighbour) { 0 } else { self.posted_bytes };
+        let known = if self.grid.head(self.rank) == neighbour { 0 } else { self.posted_bytes };
         self.posted_bytes = known.checked_add(u64::from_le_bytes(*posted))?;
         while !messages.is_empty() {
             self.sort(Envelope::read(&mut messages).filter(|message| message.from.max(message.to) < self.grid.size())?);
@@ -60,7 +63,7 @@ impl TreeRouter {
         if message.to == self.rank {
             self.arrived.push(Message { from: message.from, tag: message.tag, bytes: message.bytes.to_vec() });
         } else {
-            message.write(self.onward.entry(self.grid.next_in_tree(self.rank, message.to)).or_default());
+            message.write(self.onward.entry(self.grid.next_through_heads(self.rank, message.to)).or_default());
         }
     }
 }
