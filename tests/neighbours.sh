@@ -75,7 +75,7 @@ trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 "$thresh" simulate --profile haploid --genome-size 300k -o reads
-"$thresh" assemble --nodes 3 --threads 1 -k 31 --min-count 2 --unitigs --gfa -o out reads/*.fq
+"$thresh" assemble --nodes 3 --threads 3 -k 31 --min-count 2 --unitigs --gfa -o out reads/*.fq
 check_seqkit
 check_bandage
 check_multiqc

@@ -26,8 +26,9 @@ FINE_STEPS = [0, 2, 5, 10, 20]
 COARSE_FACTOR = 1.5
 
 
-def figure(words, refusal):
-    return int(re.findall(rf"{words} (\d+)M", refusal)[-1])
+def figure(words, refusal, nodes):
+    """The MiB for each node that a refusal names."""
+    return int(re.findall(rf"{words} (\d+)M", refusal)[-1]) // nodes
 
 
 def limits(bench):
@@ -61,7 +62,7 @@ class Sweep:
         victims = self.random.sample(range(self.size["nodes"]), kills)
         moment = self.random.uniform(0.1, 0.8) * self.wall
         how = dict(self.size, may_refuse=True, meanwhile=lambda job: kill_in_turn(job, victims, moment))
-        run = self.bench.assemble(self.reads, self.assembly, "--memory", f"{limit}M", **how)
+        run = self.bench.assemble(self.reads, self.assembly, memory=limit, **how)
         peak = run.peak_rss / MIB
         if "would like" not in (run.refusal or ""):
             self.peaks.append((peak / limit, f"{peak:.0f}/{limit}"))
@@ -76,14 +77,14 @@ class Sweep:
             if not (refusal := self.run(limit, kills)):
                 return
             self.refusals += 1
-            refused, limit = limit, figure("needs at least", refusal)
+            refused, limit = limit, figure("needs at least", refusal, self.size["nodes"])
         self.breach(refused, kills, "was asked for, and then refused")
 
     def least(self, guess):
         """Finds the least limit that is accepted, to within two mebibytes."""
         refused, accepted = guess // 2, guess
         while refusal := self.run(accepted):
-            refused, accepted = accepted, figure("needs at least", refusal)
+            refused, accepted = accepted, figure("needs at least", refusal, self.size["nodes"])
         while accepted - refused > 2:
             middle = (refused + accepted) // 2
             refused, accepted = (middle, accepted) if self.run(middle) else (refused, middle)
@@ -91,7 +92,7 @@ class Sweep:
 
     def sweep(self):
         refusal = self.run(1)
-        least, liked = self.least(figure("needs at least", refusal)), figure("would like", refusal)
+        least, liked = self.least(figure("needs at least", refusal, self.size["nodes"])), figure("would like", refusal, self.size["nodes"])
         limits = [least - 3, *(least + step for step in FINE_STEPS)]
         while limits[-1] < liked:
             limits.append(int(limits[-1] * COARSE_FACTOR))
@@ -112,7 +113,8 @@ def plan(bench):
     for profile, nodes in itertools.product(args.profiles or ["wheat"], args.nodes or [8]):
         files, options, disk = bench.inputs.plain(profile).files, ["--nodes", str(nodes), *args.options], [0]
         plan = json.loads(subprocess.check_output([args.thresh, "plan", "--json", *options, *files]))
-        options += [] if "--memory" in options else ["--memory", plan["memory_bytes"]]
+        options += [] if "--memory" in options else ["--memory", nodes * plan["memory_bytes"]]
+        options += [] if "--threads" in options else ["--threads", nodes * plan["threads"]]
 
         def watch_disks(job):
             while not job.ended.wait(0.02):

@@ -120,11 +120,15 @@ class Bench:
         with tempfile.TemporaryDirectory(dir=self._scratch) as folder:
             yield Job(self.args.thresh, Path(folder))
 
-    def assemble(self, reads, assembly, *more, nodes=8, threads=None, job=None, **how):
-        """Exits unless the results are the reference's. `assembly` holds the options that decide them."""
+    def assemble(self, reads, assembly, *more, nodes=8, threads=None, memory=None, job=None, **how):
+        """Exits unless the results are the reference's. `assembly` holds the options that decide them.
+
+        `threads` and `memory`, which is in MiB, are for each node.
+        """
         answer = self.inputs.answer(reads, assembly)
         with contextlib.nullcontext(job) if job else self.job() as job:
-            size = ["--nodes", nodes, "--threads", threads or max(1, CORES // nodes)]
+            size = ["--nodes", nodes, "--threads", nodes * (threads or max(1, CORES // nodes))]
+            size += ["--memory", f"{nodes * memory}M"] if memory else []
             run = job.assemble(reads.files, *assembly, *size, *more, **how)
             if run.report and digest_of(job.out) != answer:
                 sys.exit(f"WRONG ANSWER for {reads.title} with {[*assembly, *size, *more]}")

@@ -70,8 +70,7 @@ def balance(bench, profiles, choices):
     for profile in bench.args.profiles or profiles:
         for nodes in bench.args.nodes or [64, 1000]:
             for without in choices:
-                # Without a remedy, the busiest node may not fit in its share of the machine.
-                options = ["--without", without, "--memory", "2G"] if without else []
+                options = ["--without", without] if without else []
                 run = assemble(bench, nodes, *options, profile=profile)
                 loads = {"bytes": run.each("received_bytes"), "work": run.each("inserts")}
                 row = {"input": profile, "nodes": nodes} | {name: max(it) / mean(it) for name, it in loads.items()}
@@ -82,7 +81,7 @@ def routing(bench):
     """direct sending against two hops"""
     for nodes in bench.args.nodes or [16, 32, 64, 128, 256, 1000]:
         for hops, without in [(1, "relaying"), (2, "direct-sending")]:
-            run = assemble(bench, nodes, "--without", without, "--memory", "1G")
+            run = assemble(bench, nodes, "--without", without)
             yield {"nodes": nodes, "hops": hops, **costs(run), **inserts(run)}
 
 
@@ -90,7 +89,7 @@ def buffers(bench):
     """the send buffer, from far too small to as good as unbounded"""
     for nodes in bench.args.nodes or [1000]:
         for budget in ["256K", "1M", "4M", "16M", "1G"]:
-            run = assemble(bench, nodes, "--send-buffer", budget, "--memory", "2G")
+            run = assemble(bench, nodes, "--send-buffer", budget)
             yield {"nodes": nodes, "budget": budget, **costs(run), **inserts(run)}
 
 
@@ -105,9 +104,9 @@ def profiles(bench):
 def memory(bench):
     """nodes that have a share of the memory that they would like"""
     for nodes in bench.args.nodes or [8]:
-        liked = figure("would like", assemble(bench, nodes, "--memory", "1M", may_refuse=True).refusal)
+        liked = figure("would like", assemble(bench, nodes, memory=1, may_refuse=True).refusal, nodes)
         for limit in [4 * liked, liked, liked // 2, liked // 4]:
-            run = assemble(bench, nodes, "--memory", f"{limit}M")
+            run = assemble(bench, nodes, memory=limit)
             spilled = sum(run.each("spilled_bytes")) / 1e9
             yield {"nodes": nodes, "limit_MiB": limit, **resident(run), "spilled_GB": spilled, **costs(run)}
 

@@ -82,15 +82,15 @@ struct MinCount(Option<u64>);
 #[derive(Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Cluster {
-    /// Nodes to start on this machine [default: one for every 4 cores, from 3 to 8]
+    /// Nodes to start on this machine [default: one for every 4 threads, from 3 to 8, if threads and memory allow]
     #[arg(long, value_name = "N", conflicts_with = "peers", value_parser = clap::value_parser!(u16).range(1..=MOST_NODES as i64))]
     pub nodes: Option<u16>,
 
-    /// Threads of each node [default: its share of the cores]
+    /// Threads for this command, shared by the nodes that it starts [default: all cores]
     #[arg(short, long, value_name = "T")]
     pub threads: Option<NonZeroUsize>,
 
-    /// Memory of each node, as in 60G [default: its share of the allocation, the cgroup or the machine]
+    /// Memory for this command, as in 60G, shared likewise [default: 90% of the allocation, the cgroup or the machine]
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 

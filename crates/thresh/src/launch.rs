@@ -27,6 +27,7 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::progress;
 use crate::lock::FolderLock;
+use crate::resources::Resources;
 use crate::resume::{self, Attempt, FirstAttempt};
 use crate::state::{LAUNCH, PEERS, StateDir, read_json};
 use crate::{PlatformHook, machine, memory, node, output, setup};
@@ -43,6 +44,8 @@ const LONGEST_REASON: usize = 3000;
 #[derive(Serialize, Deserialize)]
 struct Launch {
     config: Config,
+    /// The threads of each node.
+    threads: Vec<usize>,
     secret_file: PathBuf,
     launcher: u32,
     mark: Mark,
@@ -70,10 +73,11 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
 }
 
 fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
-    let nodes = job.cluster.nodes.map_or((machine::cores() / 4).clamp(3, 8), usize::from);
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
     let mark = resume::identity(job, &[b"local", &setup::read_secret(&secret_file)?]);
+    let resources = Resources::of_local_job(job, resume::earlier_nodes(state, mark))?;
+    let nodes = resources.nodes();
     let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
     state.ensure_room(&attempt.inputs, nodes, nodes)?;
     if nodes == 1 {
@@ -84,13 +88,14 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let ports: Vec<_> = (0..nodes).map(|_| PortReservation::new()).collect::<Result<_, _>>()?;
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
-    let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, setup::Share::among(nodes))?;
+    let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
     memory::prepare_children(&config);
 
     let (first_attempt, pipes) = attempt.begin(state)?;
-    let launch = Launch { config, secret_file, launcher: std::process::id(), mark, first_attempt };
+    let threads = resources.threads_of_nodes(config.threads);
+    let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     state.write(PEERS, &peers.join("\n"))?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log)?;
@@ -105,8 +110,9 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
 /// Runs one of the nodes that [`run`] has started.
 pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let Launch { config, secret_file, launcher, mark, first_attempt } =
+    let Launch { mut config, threads, secret_file, launcher, mark, first_attempt } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
+    config.threads = threads[args.rank];
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let state = StateDir::create(&args.state_dir)?;
     first_attempt.create_folder(&state, args.rank, mark)?;

@@ -27,6 +27,7 @@ mod node;
 mod output;
 mod peers;
 mod plan;
+mod resources;
 mod resume;
 mod setup;
 mod slurm;

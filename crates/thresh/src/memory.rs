@@ -6,8 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Observer, Phase, mebibytes};
+use thresh_cluster::{Config, Observer, Phase};
 
 use crate::machine;
 
@@ -77,20 +76,6 @@ fn return_free_memory() {
 fn disable_huge_pages() {
     // If the kernel refuses, it has no huge pages to turn off.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
-}
-
-/// Fails if `--memory` is below the minimum for these reads. With that or more, the job never stops for lack of memory.
-pub fn check(config: &Config) -> Result<()> {
-    let workload = config.workload(config.inputs.iter().map(|input| input.likely_bases()).sum());
-    ensure!(
-        config.memory >= workload.minimum(),
-        "each node needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, or lower \
-         --threads",
-        mebibytes(workload.minimum()),
-        mebibytes(workload.liked()),
-        mebibytes(config.memory),
-    );
-    Ok(())
 }
 
 #[cfg(test)]

@@ -6,10 +6,11 @@ use anyhow::{Context, Result, ensure};
 
 use crate::args::{Job, peer_list};
 use crate::node::{self, StandaloneNode};
+use crate::resources::Resources;
 use crate::resume::{self, Attempt};
-use crate::setup::{self, Share};
 use crate::state::{PEERS, StateDir};
 use crate::{PlatformHook, output};
+use crate::{machine, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
@@ -28,7 +29,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let listener = listen_as_peer(&peers[node_id])?;
     let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
     state.ensure_room(&attempt.inputs, 1, peers.len())?;
-    let config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, Share::among(neighbours))?;
+    let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
+    let config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
 
     let (_, pipes) = attempt.begin(&state)?;
     state.write(PEERS, &config.spec.peers.join("\n"))?;

@@ -52,6 +52,12 @@ impl FirstAttempt {
     }
 }
 
+/// The number of nodes with which this job began, if it has state here.
+pub fn earlier_nodes(state: &StateDir, mark: Mark) -> Option<usize> {
+    let mut own = state.marked_nodes().into_iter().filter(|&(_, found)| found == mark);
+    own.find_map(|(id, _)| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT)).map(|first| first.nodes)
+}
+
 /// One run of the command, which has passed the checks of its inputs and its state.
 pub struct Attempt {
     pub inputs: Vec<Declared>,

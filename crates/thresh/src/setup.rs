@@ -9,7 +9,8 @@ use thresh_exchange::Routing;
 use thresh_table::Remedies;
 
 use crate::args::{Job, Mechanism};
-use crate::{machine, memory, output};
+use crate::resources::Resources;
+use crate::{machine, output};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
@@ -25,21 +26,15 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
     Ok(std::fs::read(path)?.trim_ascii().to_vec())
 }
 
-/// One node's share of its machine, which applies unless the user gives `--threads` or `--memory`.
-pub struct Share {
-    pub cores: usize,
-    pub memory: u64,
-}
-
-impl Share {
-    pub fn among(nodes: usize) -> Self {
-        Self { cores: (machine::cores() / nodes).max(1), memory: machine::memory() / 10 * 9 / nodes as u64 }
-    }
-}
-
 /// The configuration that all nodes on this machine have in common. Each fills in its own number, incarnation and
 /// folder. A node ignores whatever it finds on disk or hears that has another `job_id`.
-pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, job_id: u64, share: Share) -> Result<Config> {
+pub fn configure(
+    job: &Job,
+    peers: Vec<String>,
+    inputs: Vec<Declared>,
+    job_id: u64,
+    resources: &Resources,
+) -> Result<Config> {
     let cluster = &job.cluster;
     ensure!(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
@@ -56,14 +51,13 @@ pub fn configure(job: &Job, peers: Vec<String>, inputs: Vec<Declared>, job_id: u
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         spill_dir: PathBuf::new(),
-        threads: cluster.threads.map_or(share.cores, usize::from),
-        memory: cluster.memory.unwrap_or(share.memory),
+        threads: 0,
+        memory: 0,
         send_budget: 0,
         pause_limit: Duration::from_secs(cluster.pause_limit),
     };
-    config.send_budget =
-        cluster.send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
-    memory::check(&config).map(|()| config)
+    resources.assign(&mut config, cluster.send_buffer)?;
+    Ok(config)
 }
 
 fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {

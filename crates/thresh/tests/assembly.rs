@@ -11,9 +11,9 @@ fn nodes_threads_batches_routing_and_file_order_change_nothing() {
     let mut files = bench.simulate("--profile skew --genome-size 150k --files 6");
     let clusters = [
         "--nodes 1 --threads 3",
-        "--nodes 3 --threads 1 --batch-size 100K",
-        "--nodes 8 --threads 2 --batch-size 33K --send-buffer 64K",
-        "--nodes 11 --threads 1 --batch-size 200K --without direct-sending",
+        "--nodes 3 --threads 3 --batch-size 100K",
+        "--nodes 8 --threads 16 --batch-size 33K --send-buffer 64K",
+        "--nodes 11 --threads 11 --batch-size 200K --without direct-sending",
     ];
     for k in [31, 63, 127] {
         let options = format!("--unitigs --gfa --min-count 2 -k {k} --force");
@@ -37,7 +37,7 @@ fn guessing_the_threshold_changes_nothing_whether_right_or_wrong() {
         let files = bench.simulate(&format!("--profile noisy --genome-size 20k --coverage {coverage}")).join(" ");
         for options in ["-k 31", "-k 31 --unitigs --min-count auto"] {
             bench.run(&format!("reference {options} --force -o expected {files}"));
-            bench.run(&format!("assemble {options} --nodes 5 --threads 1 --force -o found {files}"));
+            bench.run(&format!("assemble {options} --nodes 5 --threads 5 --force -o found {files}"));
             bench.assert_same("found", "expected", &format!("{coverage}x {options}"));
             assert_eq!(bench.json("found/run.json")["rounds"][0]["min_count"] == 2, is_least);
         }
@@ -52,7 +52,7 @@ fn cold_files_give_the_same_contigs() {
     let (bench, on_disk) = (Bench::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     std::os::unix::fs::symlink(&on_disk, bench.path("reads")).unwrap();
     let reads = bench.simulate("--genome-size 50k --coverage 300");
-    let assembly = format!("--unitigs -k 31 --min-count 2 -t 2 {}", reads.join(" "));
+    let assembly = format!("--unitigs -k 31 --min-count 2 -t 4 {}", reads.join(" "));
     bench.run(&format!("reference {assembly} -o expected"));
     for name in &reads {
         let file = std::fs::File::open(bench.path(name)).unwrap();

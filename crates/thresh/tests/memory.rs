@@ -9,7 +9,7 @@ use common::Bench;
 use rustix::process::{Pid, Signal, kill_process};
 
 const UNITIGS: &str = "--unitigs -k 31 --min-count 2";
-const TEAM: &str = "--nodes 3 --threads 1";
+const TEAM: &str = "--nodes 3 --threads 3";
 
 /// The mebibytes that a refusal asks for.
 fn needed(complaint: &str) -> u64 {
@@ -17,7 +17,7 @@ fn needed(complaint: &str) -> u64 {
     rest.split_once('M').unwrap().0.parse().unwrap()
 }
 
-/// Runs a job with so many mebibytes a node, and gives the bytes that it spilled.
+/// Runs a job with so many mebibytes for its three nodes, and gives the bytes that it spilled.
 fn assert_fits(bench: &Bench, job: &str, mebibytes: u64) -> u64 {
     bench.run(&format!("assemble -o out {TEAM} --memory {mebibytes}M {job}"));
     bench.run(&format!("reference -o expected -t 2 {job}"));
@@ -25,7 +25,7 @@ fn assert_fits(bench: &Bench, job: &str, mebibytes: u64) -> u64 {
     let run = bench.json("out/run.json");
     let figures = |name| run["per_node"].as_array().unwrap().iter().map(move |node| node[name].as_u64().unwrap());
     let peak = figures("peak_rss_bytes").max().unwrap();
-    assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+    assert!(3 * peak <= mebibytes << 20, "{peak} bytes were resident in one node, of a total of {mebibytes}M");
     figures("spilled_bytes").sum()
 }
 
@@ -39,6 +39,24 @@ fn too_little_is_refused_before_reading_and_what_is_asked_for_is_enough() {
         assert!(!bench.path("refused/state/launch.json").exists(), "no node was started");
         assert!(assert_fits(&bench, &job, needed(&complaint)) > 0, "nothing was spilled");
     }
+}
+
+#[test]
+fn threads_and_memory_are_totals_for_the_command() {
+    let bench = Bench::new();
+    bench.write_shares_of_reads(1);
+    let complaint = bench.fail(&format!("assemble -o refused --memory 1000T {UNITIGS} 0.fq"));
+    assert!(complaint.contains("lower --memory"), "{complaint}");
+    for (threads, expected) in [(1, vec![1]), (2, vec![1, 1]), (7, vec![2, 2, 3])] {
+        let out = format!("out{threads}");
+        bench.run(&format!("assemble -o {out} --keep-state -t {threads} --memory 900M {UNITIGS} 0.fq"));
+        let launch = bench.json(&format!("{out}/state/launch.json"));
+        assert_eq!(launch["threads"], serde_json::json!(expected));
+        assert_eq!(launch["config"]["memory"], (900 << 20) / expected.len());
+    }
+    // Other threads would mean another number of nodes, which could not use the saved state.
+    bench.run(&format!("assemble -o again --state-dir out7/state -t 1 {UNITIGS} 0.fq"));
+    assert_eq!(bench.json("again/run.json")["nodes"], 3);
 }
 
 #[test]
@@ -66,9 +84,9 @@ fn rescue_that_finds_more_than_the_graph_had_is_held_to_the_limit_too() {
 fn the_limit_is_kept_by_those_that_take_on_the_shards_of_a_killed_node() {
     let bench = Bench::new();
     let reads = bench.simulate("--profile skew --genome-size 2M");
-    let job = format!("assemble -o out --threads 1 {UNITIGS} --serve {}", reads.join(" "));
-    let mebibytes = needed(&bench.fail(&format!("{job} --nodes 2 --memory 8M")));
-    let mut job = bench.start(&format!("{job} --nodes 3 --memory {mebibytes}M"));
+    let job = format!("assemble -o out {UNITIGS} --serve {}", reads.join(" "));
+    let mebibytes = needed(&bench.fail(&format!("{job} --nodes 2 --threads 2 --memory 8M"))) / 2;
+    let mut job = bench.start(&format!("{job} {TEAM} --memory {}M", 3 * mebibytes));
     bench.wait_for("out/contigs.fa", &mut job);
     bench.write("probes.fq", bench.read(&reads[0]).split_inclusive('\n').take(400).collect::<String>());
     let look_up = || bench.run("query -o out --fasta probes.fq");

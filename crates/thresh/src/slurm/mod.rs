@@ -17,8 +17,8 @@ use self::rendezvous::{PeerList, Registration, Rendezvous};
 pub use self::step::Step;
 use crate::args::Job;
 use crate::node::{self, StandaloneNode};
+use crate::resources::Resources;
 use crate::resume::{self, Attempt};
-use crate::setup::Share;
 use crate::state::{PEERS, STATE, StateDir, read_json};
 use crate::{PlatformHook, machine, output, setup};
 
@@ -80,8 +80,8 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 /// The lineage is part of the job's identity, so that a job that starts afresh ignores the manifests of an earlier one.
 fn configure(job: &Job, step: &Step, list: PeerList, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
     let identity = xxhash_rust::xxh3::xxh3_64_with_seed(secret, list.lineage ^ step.tasks as u64);
-    let share = Share { cores: step.cores.min(machine::cores()), ..Share::among(step.tasks_here) };
-    let config = setup::configure(job, list.peers, inputs, identity, share)?;
+    let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
+    let config = setup::configure(job, list.peers, inputs, identity, &resources)?;
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
     Ok(config)
 }

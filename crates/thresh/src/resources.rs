@@ -1,0 +1,119 @@
+//! Divides `--threads` and `--memory` among the nodes that one command runs.
+//!
+//! Both options are totals for the command. A command that starts nodes on this machine shares them out. With `--peers`
+//! or under `srun` the command is a single node, which gets all of them.
+
+use anyhow::{Result, ensure};
+use thresh_cluster::{Config, mebibytes};
+
+use crate::args::Job;
+use crate::machine;
+
+/// By default a command starts one node for so many threads.
+const THREADS_PER_NODE: usize = 4;
+/// With fewer nodes than this, the loss of one pauses the job.
+const FEWEST_DEFAULT_NODES: usize = 3;
+const MOST_DEFAULT_NODES: usize = 8;
+/// No more nodes are started by default than can each have this much memory.
+const LEAST_DEFAULT_NODE_MEMORY: u64 = 256 << 20;
+
+/// What one command may use, and how many nodes share it.
+pub struct Resources {
+    threads: usize,
+    /// If the user gave no number of threads, fewer may be used to save memory.
+    are_threads_given: bool,
+    memory: u64,
+    nodes: usize,
+}
+
+impl Resources {
+    /// Those of a command that is one node. Unless the user says otherwise, it takes `cores` threads, and an equal part of
+    /// the memory with the other commands of its job on this machine, of which there are `commands_here` in all.
+    pub fn of_one_node(job: &Job, cores: usize, commands_here: usize) -> Result<Self> {
+        let available = machine::memory();
+        let memory = job.cluster.memory.unwrap_or(available / 10 * 9 / commands_here as u64);
+        ensure!(
+            memory <= available,
+            "--memory is {}, but this machine, its cgroup or the allocation allows only {}M; lower --memory, which is \
+             the total for this command",
+            mebibytes(memory),
+            available >> 20,
+        );
+        let threads = job.cluster.threads.map(usize::from);
+        Ok(Self { threads: threads.unwrap_or(cores).max(1), are_threads_given: threads.is_some(), memory, nodes: 1 })
+    }
+
+    /// Those of a command that starts its nodes on this machine. If `--nodes` is not given, a job that is being resumed
+    /// keeps the `earlier_nodes` that it had.
+    pub fn of_local_job(job: &Job, earlier_nodes: Option<usize>) -> Result<Self> {
+        let whole = Self::of_one_node(job, machine::cores(), 1)?;
+        let nodes = job.cluster.nodes.map(usize::from).or(earlier_nodes).unwrap_or_else(|| whole.default_nodes());
+        if whole.are_threads_given && whole.threads < nodes {
+            tracing::warn!("each node needs a thread, so {nodes} are used although --threads is {}", whole.threads);
+        }
+        Ok(Self { nodes, ..whole })
+    }
+
+    fn default_nodes(&self) -> usize {
+        let usual = (self.threads / THREADS_PER_NODE).clamp(FEWEST_DEFAULT_NODES, MOST_DEFAULT_NODES);
+        let for_threads = if self.are_threads_given { self.threads } else { usual };
+        usual.min(for_threads).min((self.memory / LEAST_DEFAULT_NODE_MEMORY).max(1) as usize)
+    }
+
+    /// The number of nodes that this command runs.
+    pub fn nodes(&self) -> usize {
+        self.nodes
+    }
+
+    /// Sets the threads, the memory and the send buffer of a node, and fails if that memory is below the minimum. If the
+    /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
+    pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>) -> Result<()> {
+        let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
+        (config.threads, config.memory) = (self.threads.div_ceil(self.nodes), self.memory / self.nodes as u64);
+        loop {
+            config.send_budget =
+                send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
+            let workload = config.workload(bases);
+            if config.memory >= workload.minimum() {
+                return Ok(());
+            }
+            // Whole mebibytes for each node keep the figures exact when they are divided again.
+            let total = |bytes: u64| mebibytes(bytes.next_multiple_of(1 << 20) * self.nodes as u64);
+            ensure!(
+                !self.are_threads_given && config.threads > 1,
+                "this command needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, \
+                 or lower --threads{}",
+                total(workload.minimum()),
+                total(workload.liked()),
+                mebibytes(self.memory),
+                if self.nodes > 1 { " or --nodes" } else { "" },
+            );
+            config.threads -= 1;
+        }
+    }
+
+    /// The threads of each node, none of which has more than `most`.
+    pub fn threads_of_nodes(&self, most: usize) -> Vec<usize> {
+        (0..self.nodes).map(|node| ((self.threads + node) / self.nodes).clamp(1, most)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn given(threads: usize, memory: u64) -> Resources {
+        Resources { threads, are_threads_given: true, memory, nodes: 1 }
+    }
+
+    #[test]
+    fn the_default_nodes_use_exactly_the_threads_that_are_given() {
+        for threads in 1..100 {
+            let whole = given(threads, u64::MAX);
+            let shares = Resources { nodes: whole.default_nodes(), ..whole }.threads_of_nodes(usize::MAX);
+            assert_eq!(shares.iter().sum::<usize>(), threads);
+            assert!(shares.len() >= threads.min(3));
+        }
+        assert_eq!([100 << 20, 1 << 30, 4 << 30].map(|memory| given(32, memory).default_nodes()), [1, 4, 8]);
+    }
+}
