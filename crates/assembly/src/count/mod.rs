@@ -80,15 +80,15 @@ impl Table {
         context.enter(k, Phase::COUNT);
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
         self.seal::<W>(context, &plan, &sealer)?;
-        if context.tuning.replicate_shards && sealer.keeps_nothing() {
-            self.send_replicas(context)?;
-        }
         let mut tally = self.add_up(context)?;
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         let rules = Rules::new(options, k, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
             tally = self.add_up(context)?;
+        }
+        if context.tuning.replicate_shards && sealer.keeps_nothing() {
+            self.send_replicas(context)?;
         }
         Ok(Counted { rules, tally, owners })
     }
@@ -248,7 +248,7 @@ impl Table {
                 let node = context.node.ids[partner];
                 sealed.replica_on = Some(node);
                 let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
-                let fragments = sealed.fragments.as_ref().expect("the threshold was given").to_bytes()?;
+                let fragments = sealed.fragments.as_ref().expect("the shard is settled").to_bytes()?;
                 post.send(partner, shard.into(), &[tally, fragments].concat())
             };
             context.team.map(work, send).map(drop)

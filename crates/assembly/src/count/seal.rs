@@ -50,9 +50,9 @@ impl<'a> Sealer<'a> {
         Self { options, k, pool, keep, seen: Mutex::default() }
     }
 
-    /// Whether a sealed shard is no more than its tally and its fragments.
+    /// Whether a settled shard is no more than its tally and its fragments.
     pub fn keeps_nothing(&self) -> bool {
-        self.keep == Keep::Nothing && self.options.min_count.is_some()
+        self.keep == Keep::Nothing
     }
 
     pub fn seal<const W: usize>(
