@@ -116,7 +116,7 @@ impl Route {
         mut chance: fastrand::Rng,
     ) {
         let mut in_flight = FuturesUnordered::new();
-        let (mut sent, mut latest, mut echo) = (0, 0, None);
+        let (mut sent, mut latest, mut echo, mut phase) = (0, 0, None, stepper::phase());
         loop {
             tokio::select! {
                 biased;
@@ -140,7 +140,9 @@ impl Route {
                     let script = RIG.script();
                     script.swaps.iter().for_each(|(right, wrong)| swap(&mut frame, right, wrong));
                     // The first frame is part of the handshake, and is left alone.
-                    let delays = if sent > 0 && script.is_garbling { garble(&mut chance) } else { vec![None] };
+                    let is_garbled = sent > 0 && script.is_garbling;
+                    let begins_phase = std::mem::replace(&mut phase, stepper::phase()) != phase;
+                    let delays = if is_garbled { garble(&mut chance, begins_phase) } else { vec![None] };
                     in_flight.extend(delays.into_iter().map(|delay| fly(delay, (sent, frame.clone()))));
                     sent += 1;
                 }
@@ -156,9 +158,10 @@ fn swap(frame: &mut Vec<u8>, right: &[u8], wrong: &[u8]) {
     }
 }
 
-/// Decides whether a frame is doubled, and gives the delay of each copy.
-fn garble(chance: &mut fastrand::Rng) -> Vec<Option<Duration>> {
-    let copies = 1 + usize::from(chance.u32(..ODDS) == 0);
+/// Decides whether a frame is doubled, and gives the delay of each copy. The first frame of a phase always is, since some
+/// phases send only a few.
+fn garble(chance: &mut fastrand::Rng, begins_phase: bool) -> Vec<Option<Duration>> {
+    let copies = 1 + usize::from(chance.u32(..ODDS) == 0 || begins_phase);
     if copies > 1 {
         RIG.record(Event::Doubled(stepper::phase()));
     }
