@@ -87,3 +87,32 @@ and `motif` 2.3 where it spent 3.3.
 Senders pay for combining and splitting even when they rescan for a few shards, since a split junction may go anywhere.
 
 The bar for bytes is at k=31. At k=63 `motif` costs 2.1 bytes a k-mer, since a run is no longer and a k-mer is.
+
+## Long runs for a large k
+
+The runs above were tuned at k=31. The default now counts at about k=111, where a piece of three junctions has 113 bases.
+On the yardstick's `deep`, whose transposons have thousands of copies, a fifth of the super-k-mers were split at 60 Mb.
+Each became about ten records, and left as many tiny fragments to be joined.
+
+With a large k, a core can lose a third of the junction and still have 78 bases, in which diverged copies differ. So a
+run can be 33. One round at k=111 on `deep` at 60 Mb, 8 nodes, on a busy machine, one run each:
+
+| | User CPU s | All nodes' peaks, MiB | Remarks |
+|---|---|---|---|
+| Runs of 3 | 34.8 | 3,350 | |
+| No splitting | 25.3 | 2,899 | Counting waits for the giant partitions, and it cannot serve many nodes |
+| Runs of 33 | 27.5 | 2,346 | |
+| The same, by groups of junctions, vectorised, and not combined | 25.7 | 2,361 | |
+| The same, splitting twice as much | 26.9 | 2,308 | Not kept |
+
+**I first chose the run from the slot's weight alone,** reasoning that a core gets at most its run's part of the slot. On
+1,000 owners the busiest then received 15.9 times the mean on `wheat`, against 1.4 before. A read has only 40 junctions
+at this k, so one core can get a piece of nearly every record, and a core need not contain its minimizer, so the slots
+of an adapter all share one. The sample now measures how often two records have the same core, and a slot gets a long run
+only if its cores are light. At k=111 and 30 Mb, with 1,000 owners, as bytes a k-mer and the busiest owner's bytes:
+
+| | `wheat` | `skew` | `hot` | `motif` | `sorted` |
+|---|---|---|---|---|---|
+| Short runs | 3.53, 1.42 | 3.80, 1.43 | 3.86, 1.76 | 4.27, 1.35 | 2.29, 1.24 |
+| Long runs by weight | 1.94, **15.9** | 2.47, **4.81** | 3.47, **2.78** | 2.85, **9.30** | 1.84, **3.44** |
+| Long runs where cores are light | 2.91, 1.38 | 3.20, 1.55 | 3.78, 1.73 | 3.61, 1.52 | 2.24, 1.27 |
