@@ -109,7 +109,14 @@ pub fn configure(folder: &Path) -> Config {
     Config {
         spec: JobSpec {
             job_name: None,
-            options: Options { ks: vec![K], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false },
+            options: Options {
+                ks: vec![K],
+                min_count: Some(2),
+                unitigs: true,
+                min_contig_len: 0,
+                gfa: false,
+                trim: false,
+            },
             peers: vec!["node:1".to_owned()],
             own_inputs: false,
             serve: true,

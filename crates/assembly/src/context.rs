@@ -17,7 +17,7 @@ pub struct Context<'a> {
     pub team: &'a Team,
     /// What is to be assembled. The result depends on these options and on the reads, and on nothing else.
     pub options: &'a Options,
-    /// The saved reads.
+    /// The saved reads. For the stages of [`assemble`](crate::assemble) they are already trimmed.
     pub reads: Reads<'a>,
     /// Where the outputs of stages are saved.
     pub checkpoints: &'a dyn Checkpoints,
@@ -30,6 +30,7 @@ pub struct Context<'a> {
 }
 
 /// One node's resources, and its place among the others.
+#[derive(Clone)]
 pub struct Node<'a> {
     /// The node number of each rank. A node keeps its number for the whole job, but its rank changes with the team.
     pub ids: &'a [usize],

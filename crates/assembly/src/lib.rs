@@ -33,6 +33,7 @@ mod reads;
 mod round;
 mod series;
 mod stage;
+mod trim;
 
 use thresh_exchange::Result;
 
@@ -45,6 +46,7 @@ pub use crate::memory::{Workload, mebibytes};
 pub use crate::progress::{Phase, Progress};
 pub use crate::reads::{BatchStore, Reads, WorkStealing};
 use crate::stage::Stage;
+pub use crate::trim::{TailCache, TrimmedReads};
 
 /// Assembles the reads, and gives this node's share of the graph whose unitigs are the contigs. The whole team must call this.
 ///

@@ -1,6 +1,6 @@
 //! A batch of packed reads: the unit that is saved, sent and counted.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use thresh_dna::Stretches;
@@ -14,7 +14,11 @@ use crate::summary::{Summary, SummaryBuilder};
 /// A batch holds either only single reads or only pairs. In a batch of pairs, reads `2i` and `2i + 1` are mates. Both
 /// are as they were sequenced: the second is not reverse-complemented.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Batch(Bytes);
+pub struct Batch {
+    bytes: Bytes,
+    /// The ends of reads that are left out, if this is a view made by [`Self::without_tails`].
+    tails: Arc<[Range<u32>]>,
+}
 
 /// Bytes that are not a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +37,9 @@ impl Batch {
     pub fn decode(bytes: Bytes) -> Result<Self, CorruptBatch> {
         match layout::verified_version(&bytes) {
             None => Err(CorruptBatch::Checksum),
-            Some(layout::VERSION) if Parts::split(&bytes).is_some_and(|parts| tables_fit(&parts)) => Ok(Self(bytes)),
+            Some(layout::VERSION) if Parts::split(&bytes).is_some_and(|parts| tables_fit(&parts)) => {
+                Ok(Self { bytes, tails: Arc::default() })
+            }
             Some(layout::VERSION) => Err(CorruptBatch::Structure),
             Some(other) => Err(CorruptBatch::Version(other)),
         }
@@ -41,17 +47,25 @@ impl Batch {
 
     pub(crate) fn from_parts(parts: &Parts) -> Self {
         debug_assert!(tables_fit(parts));
-        Self(parts.join().into())
+        Self { bytes: parts.join().into(), tails: Arc::default() }
+    }
+
+    /// Returns a view of the batch in which some reads are shorter. It shares the bytes, so [`Self::bytes`] and
+    /// [`Self::digest`] are still those of the whole reads. Everything else sees the shortened ones.
+    ///
+    /// `tails` must be ascending, and each must be a suffix of the [`PackedRead::span`] of a whole read and not empty.
+    pub fn without_tails(&self, tails: Arc<[Range<u32>]>) -> Self {
+        Self { bytes: self.bytes.clone(), tails }
     }
 
     /// Returns the encoded batch, as it is saved and sent.
     pub fn bytes(&self) -> &Bytes {
-        &self.0
+        &self.bytes
     }
 
     /// A hash of the reads and of [`Self::is_last`]. It guards against accidents, not against forgery.
     pub fn digest(&self) -> u64 {
-        layout::checksum(&self.0).expect("a batch has a header")
+        layout::checksum(&self.bytes).expect("a batch has a header")
     }
 
     /// Whether this is the last batch of its source.
@@ -62,9 +76,10 @@ impl Batch {
     /// Counts the batch's reads, pairs and letters. This takes a few nanoseconds for each read.
     pub fn summary(&self) -> Summary {
         let parts = self.parts();
+        let bases = parts.bases - self.tails.iter().map(|tail| tail.end - tail.start).sum::<u32>();
         let mut summary =
-            SummaryBuilder::new(parts.reads, if parts.paired { parts.reads / 2 } else { 0 }, parts.bases.into());
-        for_each_stretch(&parts, |span| summary.add_stretch(span.end - span.start));
+            SummaryBuilder::new(parts.reads, if parts.paired { parts.reads / 2 } else { 0 }, bases.into());
+        for_each_stretch(&parts, &self.tails, |span| summary.add_stretch(span.end - span.start));
         summary.finish()
     }
 
@@ -73,7 +88,7 @@ impl Batch {
     pub fn stretches<'a>(&'a self, spans: &'a mut Vec<Range<u32>>) -> Stretches<'a> {
         let parts = self.parts();
         spans.clear();
-        for_each_stretch(&parts, |span| spans.push(span));
+        for_each_stretch(&parts, &self.tails, |span| spans.push(span));
         Stretches { packed: parts.packed, spans }
     }
 
@@ -89,7 +104,7 @@ impl Batch {
 
     /// Returns every read in place, in order. Empty reads and reads of only N are included.
     pub fn packed_reads(&self) -> PackedReads<'_> {
-        PackedReads::new(&self.parts())
+        PackedReads::new(&self.parts(), &self.tails)
     }
 
     /// Returns every pair in place, in order. A batch of single reads has none.
@@ -104,7 +119,7 @@ impl Batch {
     }
 
     fn parts(&self) -> Parts<'_> {
-        Parts::split(&self.0).expect("a batch is well-formed")
+        Parts::split(&self.bytes).expect("a batch is well-formed")
     }
 }
 
@@ -131,8 +146,17 @@ fn tables_fit(parts: &Parts) -> bool {
 }
 
 /// Visits each run of ACGT, by merging the boundaries between reads with the runs of other letters (gaps). A gap may
-/// span several reads.
-fn for_each_stretch(parts: &Parts, mut visit: impl FnMut(Range<u32>)) {
+/// span several reads. Whatever lies in `tails` is left out.
+fn for_each_stretch(parts: &Parts, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
+    let mut visit = |span: Range<u32>| {
+        while tails.first().is_some_and(|tail| tail.end <= span.start) {
+            tails = &tails[1..];
+        }
+        let end = tails.first().map_or(span.end, |tail| tail.start.min(span.end));
+        if span.start < end {
+            visit(span.start..end);
+        }
+    };
     let mut gaps = Gaps::new(parts.gaps);
     let mut next_gap = || gaps.next().unwrap_or(u32::MAX..u32::MAX);
     let mut gap = next_gap();

@@ -127,18 +127,20 @@ impl Iterator for Gaps<'_> {
 
 /// The reads of a batch, in order.
 pub struct PackedReads<'a> {
-    /// The read that was returned last.
+    /// The read that was returned last, with its tail.
     read: PackedRead<'a>,
     runs: Entries<'a>,
     /// The length of the reads in the current run of equally long ones, and how many of them are left.
     length: u32,
     repeats: u64,
+    /// The tails that are to be left out of the reads still to come.
+    tails: &'a [Range<u32>],
 }
 
 impl<'a> PackedReads<'a> {
-    pub(crate) fn new(parts: &Parts<'a>) -> Self {
+    pub(crate) fn new(parts: &Parts<'a>, tails: &'a [Range<u32>]) -> Self {
         let read = PackedRead { packed: parts.packed, start: 0, end: 0, gaps: Gaps::new(parts.gaps) };
-        Self { read, runs: Entries(parts.runs), length: 0, repeats: 0 }
+        Self { read, runs: Entries(parts.runs), length: 0, repeats: 0, tails }
     }
 }
 
@@ -155,6 +157,12 @@ impl<'a> Iterator for PackedReads<'a> {
         let read = &mut self.read;
         (read.start, read.end) = (read.end, read.end + self.length);
         while read.gaps.end <= read.start && read.gaps.next().is_some() {}
+        if let [tail, later @ ..] = self.tails
+            && tail.end == read.end
+        {
+            self.tails = later;
+            return Some(PackedRead { end: tail.start, ..*read });
+        }
         Some(*read)
     }
 }

@@ -18,6 +18,7 @@ mod output;
 mod reads;
 mod round;
 mod sample;
+mod trim;
 mod unitig;
 mod walk;
 
@@ -30,10 +31,13 @@ pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
 pub use crate::reads::Reads;
 use crate::round::Outcome;
+pub use crate::trim::trim;
 pub use crate::unitig::Unitig;
 
 /// Assembles reads. Every k of `options` must be odd and from 15 to 127.
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
+    let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
+    let reads = trimmed.as_ref().unwrap_or(reads);
     let specs = options.rounds(&ReadFacts {
         reads: reads.summary.reads,
         pairs: reads.summary.pairs,
@@ -56,14 +60,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     rounds.push(figures(&outcome));
     let gfa = options.gfa.then(|| gfa::gfa(&outcome.graph));
     let contigs = sort_contigs(outcome.graph.unitigs.into_iter().map(Contig::from).collect(), k);
-    Assembly {
-        contigs: fasta(&contigs, k),
-        gfa,
-        spectrum,
-        reads: reads.summary.reads,
-        bases: reads.summary.bases,
-        rounds,
-    }
+    Assembly { contigs: fasta(&contigs, k), gfa, spectrum, reads: given.reads, bases: given.bases, rounds }
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

@@ -1,6 +1,7 @@
 //! All the reads of a job, packed in memory.
 
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary};
 
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
@@ -61,5 +62,9 @@ impl Reads {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
         Self { batches, summary }
+    }
+
+    pub(crate) fn trimmed(&self) -> Self {
+        Self::from_batches(self.batches.par_iter().map(crate::trim).collect())
     }
 }

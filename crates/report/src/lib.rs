@@ -12,6 +12,7 @@ mod page;
 mod plots;
 mod run;
 mod text;
+mod trimming;
 
 use std::path::Path;
 
@@ -19,6 +20,7 @@ use thresh_dna::Spectrum;
 
 pub use estimate::Estimate;
 pub use run::*;
+pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.
 pub const FILES: [&str; 3] = ["run.json", "report.html", "thresh_mqc.json"];

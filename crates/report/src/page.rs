@@ -16,7 +16,7 @@ pub fn page(sample: &str, run: &Run, spectrum: &Spectrum, estimate: Option<Estim
         ("K-mers", spectra(run, spectrum, estimate)),
         ("Assembly and time", [contigs(run), timeline(run), faults(run)].concat()),
         ("Load per node", loads(run)),
-        ("Details", [hottest(run), phases(run), totals(run), rounds(run), sources(run)].concat()),
+        ("Details", [hottest(run), phases(run), totals(run), trimming(run), rounds(run), sources(run)].concat()),
     ];
     let sections =
         sections.map(|(title, cards)| format!("<h2>{title}</h2><div class=\"cards\">{cards}</div>\n")).concat();
@@ -145,6 +145,17 @@ fn phases(run: &Run) -> String {
     });
     let table = table("", ["Phase", "Wall time", "Median node", "Slowest node"], rows);
     card("Phases", "A node's time leaves out its waiting at barriers.", &table)
+}
+
+fn trimming(run: &Run) -> String {
+    let Some(trimming) = run.trimming else { return card("Trimming", "The reads were not trimmed.", "") };
+    let rows = [
+        ["Adapters".into(), exact(trimming.adapter_reads), exact(trimming.adapter_bases)],
+        ["of which dimers".into(), exact(trimming.dimer_reads), "–".into()],
+        ["Poly-G tails".into(), exact(trimming.poly_g_reads), exact(trimming.poly_g_bases)],
+    ];
+    let note = format!("{:.2}% of the bases were trimmed.", 100.0 * trimming.bases() as f64 / run.bases.max(1) as f64);
+    card("Trimming", &note, &table("", ["Trimmed", "Reads", "Bases"], rows.into_iter()))
 }
 
 fn rounds(run: &Run) -> String {

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 
+use crate::Trimming;
+
 /// The options, totals, timings and faults of a finished job. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
@@ -24,6 +26,8 @@ pub struct Run {
     pub pairs: u64,
     /// Letters in those reads, N included.
     pub bases: u64,
+    /// What was trimmed from those reads, unless trimming was off.
+    pub trimming: Option<Trimming>,
     /// K-mer occurrences.
     pub kmers_total: u64,
     /// Distinct k-mers.

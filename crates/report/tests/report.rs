@@ -11,7 +11,7 @@ use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
 fn options() -> Options {
-    Options { ks: vec![31], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false }
+    Options { ks: vec![31], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false, trim: false }
 }
 
 fn spectrum_of(recipe: Recipe) -> Spectrum {
@@ -27,6 +27,7 @@ fn empty_run() -> Run {
         hosts: 1,
         copies: 1,
         reads: 0,
+        trimming: None,
         pairs: 0,
         bases: 0,
         kmers_total: 0,

@@ -57,6 +57,7 @@ mod rescue;
 mod sample;
 mod series;
 mod thresholds;
+pub mod trim;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
@@ -81,6 +82,8 @@ pub struct Options {
     pub min_contig_len: usize,
     /// Whether to write `graph.gfa` as well.
     pub gfa: bool,
+    /// Whether adapters and poly-G tails are [trimmed](trim) from the reads before anything else is done with them.
+    pub trim: bool,
 }
 
 /// The key by which k-mers are compared to choose the strand and the order of sequences. The two strands of a k-mer

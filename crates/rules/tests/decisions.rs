@@ -3,7 +3,8 @@
 use thresh_dna::Spectrum;
 use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules};
 
-const DEFAULTS: Options = Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false };
+const DEFAULTS: Options =
+    Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false, trim: false };
 
 /// Makes a spectrum from parts. Each part is a number of k-mers, and the mean of the Poisson distribution of their
 /// counts.

@@ -62,6 +62,10 @@ pub struct Assembly {
     #[arg(long)]
     unitigs: bool,
 
+    /// Do not trim adapters and poly-G tails from the reads. --unitigs and --serve imply this
+    #[arg(long)]
+    no_trim: bool,
+
     /// Leave out shorter contigs
     #[arg(long, value_name = "N", default_value_t = 200)]
     min_contig_len: usize,
@@ -202,11 +206,19 @@ pub struct Reference {
     pub threads: Option<NonZeroUsize>,
 }
 
+impl Job {
+    /// The assembly options. A job that serves lookups does not trim, so that its counts are those of the given reads.
+    pub fn options(&self) -> Result<Options> {
+        let options = self.assembly.options()?;
+        Ok(Options { trim: options.trim && !self.cluster.serve, ..options })
+    }
+}
+
 impl Assembly {
     pub fn options(&self) -> Result<Options> {
         ensure!(self.k.is_sorted_by(|a, b| a < b), "the values of k must ascend, as in -k 31,63,95");
         let Self { min_count: MinCount(min_count), unitigs, min_contig_len, gfa, .. } = *self;
-        Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa })
+        Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa, trim: !self.no_trim && !unitigs })
     }
 
     /// The reads as the command line names them, for comparing one command with another.

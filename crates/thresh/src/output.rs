@@ -47,7 +47,7 @@ pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
     };
     Ok(json!({
         "version": VERSION,
-        "options": job.assembly.options()?,
+        "options": job.options()?,
         "parts": job.cluster.parts,
         "inputs": job.assembly.describe_reads()?,
         "streams": job.cluster.stream,

@@ -75,7 +75,7 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     };
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),
-        options: job.assembly.options()?,
+        options: job.options()?,
         peers,
         own_inputs: cluster.peers.is_some(),
         serve: cluster.serve,

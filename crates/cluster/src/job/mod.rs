@@ -18,7 +18,7 @@ mod reconcile;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use thresh_assembly::{Assembly, Checkpoints, Context, Node, ServedShards, Tables, Tuning};
+use thresh_assembly::{Assembly, Checkpoints, Context, Node, ServedShards, Tables, TailCache, TrimmedReads, Tuning};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
 
@@ -38,6 +38,7 @@ const PUBLISHING_STAGE: u16 = u16::MAX;
 #[derive(Default)]
 pub(crate) struct Cache {
     files: FileCache,
+    tails: TailCache,
     tables: Tables,
 }
 
@@ -46,14 +47,16 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     preflight::check(context)?;
     let reads = ingest::ingest(context, &mut cache.files)?;
     let (saved_reads, checkpoints) = (SavedReads::new(context, &reads), DiskCheckpoints::open(context)?);
-    let stages = context_for_stages(context, &saved_reads, &checkpoints);
+    let untrimmed = context_for_stages(context, &saved_reads, &checkpoints);
+    let trimmed = TrimmedReads::new(&untrimmed, &cache.tails)?;
+    let stages = trimmed.context();
     if context.config().spec.serve {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
         let Assembly { graph, statistics, .. } = thresh_assembly::assemble(&stages, &cache.tables)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
-        publish::publish(context, &reads, &Contigs::of_unitigs(&graph), &graph, &statistics)
+        publish::publish(context, &reads, trimmed.trimming(), &Contigs::of_unitigs(&graph), &graph, &statistics)
     })
 }
 

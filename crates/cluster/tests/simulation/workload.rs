@@ -68,7 +68,7 @@ impl Workload {
     }
 
     fn on(hosts: Vec<usize>, is_one_stream: bool) -> Self {
-        let spec = JobSpec {
+        let mut spec = JobSpec {
             job_name: None,
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),
@@ -80,6 +80,7 @@ impl Workload {
             work_stealing_from: Some(0),
             replicate_shards: one_in(2),
         };
+        spec.options.trim &= !spec.serve;
         let reads = draw_reads();
         let shares = reads.chunks(reads.len().div_ceil(if is_one_stream { 1 } else { fastrand::usize(1..=3) }));
         let inputs =
@@ -199,16 +200,21 @@ fn draw_options() -> Options {
     let unitigs = one_in(3);
     let ks: &[usize] = if unitigs { pick(&[&[21], &[35]]) } else { pick(&[&[], &[21][..], &[15, 33], &[17, 25, 41]]) };
     let min_count = pick(&[None, Some(1), Some(2), Some(3)]);
-    Options { ks: ks.to_vec(), min_count, unitigs, min_contig_len: pick(&[1, 60]), gfa: one_in(3) }
+    Options { ks: ks.to_vec(), min_count, unitigs, min_contig_len: pick(&[1, 60]), gfa: one_in(3), trim: !unitigs }
 }
 
 /// From a genome with a repeat and a run of one letter, at a coverage that leaves gaps to rescue and errors to clean.
+/// Some reads end in an adapter or in poly-G.
 fn draw_reads() -> Vec<Vec<u8>> {
     let (repeat, stretch) = (bases(60), || bases(fastrand::usize(100..400)));
     let genome = [stretch(), repeat.clone(), stretch(), vec![b'A'; 50], stretch(), repeat].concat();
     let length = pick(&[60, 100]);
     let read = |_| {
         let mut read = genome[fastrand::usize(..=genome.len() - length)..][..length].to_vec();
+        if one_in(20) {
+            let tail = thresh_rules::trim::ADAPTERS[0][0].iter().chain(&[b'G'; 100]).skip(pick(&[0, 32]));
+            read[fastrand::usize(..length)..].iter_mut().zip(tail).for_each(|(letter, tail)| *letter = *tail);
+        }
         read.iter_mut().filter(|_| one_in(200)).for_each(|letter| *letter = pick(b"ACGTN"));
         if one_in(2) { reverse_complement(&read) } else { read }
     };

@@ -5,12 +5,12 @@ use std::fs;
 use rustix::process::Signal;
 use thresh_cluster::{CONTIGS, MANIFEST, Phase, Role};
 
-use crate::harness::{Job, SAMPLE, Setup};
+use crate::harness::{Assembly, Job, SAMPLE, Setup};
 use crate::rig::Event;
 
 /// Gives a job that has published on host 0, and serves lookups.
 fn serving(setup: Setup) -> Job {
-    let mut job = setup.with("--serve").run();
+    let mut job = Setup { assembly: Assembly::UntrimmedContigs, ..setup }.with("--serve").run();
     job.supply_stream();
     job.await_status("it has published", |status| status.published);
     job

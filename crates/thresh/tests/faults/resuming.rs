@@ -171,7 +171,10 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
     let mut job = interrupted(Spot::PUBLISH);
     for node in job.all() {
         let files = checkpoint_files(&job, node);
-        assert!(matches!(files.len(), 1 | 2), "only the choice of k and the last contigs are needed: {files:?}");
+        assert!(
+            matches!(files.len(), 2 | 3),
+            "only the totals of trimming, the choice of k and the last contigs are needed: {files:?}"
+        );
         for path in files {
             let mut bytes = fs::read(&path).unwrap();
             let half = bytes.len() / 2;

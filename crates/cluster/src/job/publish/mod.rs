@@ -33,6 +33,7 @@ use crate::source::Source;
 pub(super) fn publish(
     context: &EpochContext,
     reads: &Reads,
+    trimming: Option<thresh_report::Trimming>,
     contigs: &Contigs,
     graph: &UnitigGraph,
     statistics: &Statistics,
@@ -41,7 +42,7 @@ pub(super) fn publish(
     let drafts = folder::drafts(context);
     let manifest = write_drafts(context, &drafts, contigs, graph)?;
     context.team.wait_for_self(context.node.store.sync())??;
-    let run = record::describe(context, reads, statistics, contigs, manifest[CONTIGS].crc32)?;
+    let run = record::describe(context, reads, trimming, statistics, contigs, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
         return Err(fail_without_contigs(context, &run));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thresh_assembly::{Statistics, mebibytes};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
-use thresh_report::{NodeLoad, Run};
+use thresh_report::{NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
@@ -23,6 +23,7 @@ const COMMON_LENGTHS: usize = 1024;
 pub(super) fn describe(
     context: &EpochContext,
     reads: &Reads,
+    trimming: Option<Trimming>,
     statistics: &Statistics,
     contigs: &Contigs,
     contigs_crc32: u32,
@@ -52,6 +53,7 @@ pub(super) fn describe(
         reads: reads.summary.reads,
         pairs: reads.summary.pairs,
         bases: reads.summary.bases,
+        trimming,
         kmers_total: spectrum.occurrences(),
         kmers_distinct: spectrum.at_least(1),
         kmers_solid: statistics.rounds[0].kmers_solid,

@@ -24,6 +24,8 @@ pub enum Assembly {
     /// Several rounds, with cleaning. The two files are separate sources of single reads.
     #[default]
     Contigs,
+    /// The same from reads that are not trimmed, as in a job that serves lookups.
+    UntrimmedContigs,
     Unitigs,
     /// The default assembly, with [`FILE`] and [`STREAM`] as the two files of one lane of pairs.
     Pairs,
@@ -34,6 +36,7 @@ impl Assembly {
         match self {
             Self::Contigs => &["--gfa", "--single"],
             Self::Pairs => &["--gfa"],
+            Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
         }
     }
@@ -54,7 +57,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     };
     run("simulate", &["-o", ".", "--genome-size", "30k", "--seed", "3"]);
     let mut answers = BTreeMap::new();
-    for assembly in [Assembly::Contigs, Assembly::Unitigs, Assembly::Pairs] {
+    for assembly in [Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs] {
         run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
         answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
     }

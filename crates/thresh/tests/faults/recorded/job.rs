@@ -75,6 +75,8 @@ impl RecordedJob {
 
         let mut command = [vec![thresh.clone()], words("node --threads 1"), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
+        // The checks count the k-mers of the reads as given.
+        command.push("--no-trim".to_owned());
         command.extend(expected.serves.then(|| "--serve".to_owned()));
         let client = namespaces.iter().flat_map(|it| it.prefix(None)).chain([thresh]).collect();
         let clients = Clients::new(&job.path("history.jsonl"), expected, reads, [client, contact]);

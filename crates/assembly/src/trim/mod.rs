@@ -1,0 +1,138 @@
+//! Trims adapters and poly-G tails, so that the stages see only trimmed reads.
+//!
+//! Saved batches stay the reads as given. One pass over them finds the tails that are to go, and adds up what remains.
+//! Each node remembers the tails of the batches that it has seen, and hands the stages a view of each batch that shares
+//! its bytes and leaves the tails out. The tails depend only on the batch, so a node that takes over a batch from
+//! another, or has restarted, simply finds them again.
+
+mod kernel;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use thresh_exchange::Result;
+use thresh_reads::{Batch, Summary};
+use thresh_report::Trimming;
+
+use self::kernel::Tails;
+use crate::checkpoint::{Slot, save_value};
+use crate::context::Context;
+use crate::progress::Phase;
+use crate::reads::{BatchStore, Reads, WorkStealing};
+use crate::stage::digest;
+
+const TRIM: Phase = Phase::named("trim");
+
+/// Remembered tails take at most one part in this many of a node's memory. Any others are found again in each pass.
+const MEMORY_DIVISOR: u64 = 128;
+
+/// The tails that a node has found so far. It keeps them when the team changes.
+#[derive(Default)]
+pub struct TailCache(Mutex<Remembered>);
+
+#[derive(Default)]
+struct Remembered {
+    /// The key is the digest of the batch.
+    tails: HashMap<u64, Arc<[Range<u32>]>>,
+    bytes: u64,
+}
+
+/// The reads of a job after trimming. If the options ask for none, they are the reads as given.
+pub struct TrimmedReads<'a> {
+    given: &'a Context<'a>,
+    cache: &'a TailCache,
+    digest: u64,
+    totals: Option<Totals>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Totals {
+    remaining: Summary,
+    trimmed: Trimming,
+}
+
+impl<'a> TrimmedReads<'a> {
+    /// Trims the reads of `given`, unless a checkpoint already has the totals. The whole team must call this.
+    pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
+        let mut reads = Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None };
+        if given.options.trim {
+            reads.totals = Some(match given.checkpoints.find(reads.digest)? {
+                Some(checkpoint) => checkpoint.summary(),
+                None => save_value(reads.add_up()?, Slot { context: given, key: reads.digest })?,
+            });
+        }
+        Ok(reads)
+    }
+
+    /// The context in which stages read the trimmed reads.
+    pub fn context(&self) -> Context<'_> {
+        let mut reads = self.given.reads.clone();
+        if let Some(totals) = &self.totals {
+            reads = Reads { digest: self.digest, summary: &totals.remaining, store: self, ..reads };
+        }
+        Context { reads, node: self.given.node.clone(), ..*self.given }
+    }
+
+    /// How much was trimmed in the whole job, if trimming is on.
+    pub fn trimming(&self) -> Option<Trimming> {
+        self.totals.as_ref().map(|totals| totals.trimmed)
+    }
+
+    fn add_up(&self) -> Result<Totals> {
+        let context = self.given;
+        context.enter(0, TRIM);
+        let visit = |totals: &mut Totals, _, batch: &Batch| {
+            let (batch, trimmed) = self.trim(batch);
+            totals.remaining.merge(&batch.summary());
+            totals.trimmed += trimmed;
+            Ok(())
+        };
+        let own = context.scan_reads(|_| true, Totals::default, visit)?;
+        let totals = context.team.all_reduce(own.into_iter().fold(Totals::default(), Totals::merge), Totals::merge)?;
+        let (Totals { remaining, trimmed }, given) = (&totals, context.reads.summary.bases);
+        context.verify("the trimmed and the remaining bases", trimmed.bases() + remaining.bases, given)?;
+        if context.team.rank() == 0 {
+            tracing::info!("{}", trimmed.describe(given));
+        }
+        Ok(totals)
+    }
+
+    /// Finds the tails of a batch, and remembers them if there is room.
+    fn trim(&self, batch: &Batch) -> (Batch, Trimming) {
+        let Tails { spans, totals } = Tails::of(batch);
+        let (spans, mut cache) = (Arc::<[_]>::from(spans), self.cache.0.lock());
+        let bytes = cache.bytes + size_of_val(&*spans) as u64;
+        if bytes <= self.given.node.memory / MEMORY_DIVISOR
+            && cache.tails.insert(batch.digest(), spans.clone()).is_none()
+        {
+            cache.bytes = bytes;
+        }
+        (batch.without_tails(spans), totals)
+    }
+}
+
+impl BatchStore for TrimmedReads<'_> {
+    fn get(&self, number: usize) -> io::Result<Batch> {
+        let batch = self.given.reads.store.get(number)?;
+        let remembered = self.cache.0.lock().tails.get(&batch.digest()).cloned();
+        Ok(remembered.map_or_else(|| self.trim(&batch).0, |spans| batch.without_tails(spans)))
+    }
+
+    fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {
+        self.given.reads.store.begin_scan(is_wanted)
+    }
+}
+
+impl Totals {
+    fn merge(mut self, other: Self) -> Self {
+        self.remaining.merge(&other.remaining);
+        self.trimmed += other.trimmed;
+        self
+    }
+}
