@@ -11,7 +11,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use thresh_pool::Pool;
-use thresh_rules::Options;
 
 const MIB: u64 = 1 << 20;
 
@@ -21,10 +20,9 @@ const PROCESS_BYTES: u64 = 20 * MIB;
 const BYTES_PER_MEMBER: u64 = 8 << 10;
 /// What a link holds in TLS and in the frame being read, if it is busy.
 const BYTES_PER_LINK: u64 = 192 << 10;
-/// A batch of the default size, as text or as messages; or else the hash tables and lists that need no reservation.
-const BYTES_PER_THREAD: u64 = 10 * MIB;
-/// The same for each further word in a k-mer.
-const BYTES_PER_THREAD_AND_WORD: u64 = 4 * MIB;
+/// What a thread uses without asking the pool. That is a batch of the default size, as text or as messages; or its
+/// smallest hash tables; or one bucket of the graph and the block of records that it is about to send.
+const BYTES_PER_THREAD: u64 = 16 * MIB;
 /// What a thread needs besides to inflate a slice of a gzip file.
 const BYTES_PER_INFLATER: u64 = 16 * MIB;
 /// What the allocator wastes grows with what it is asked for, so there is a byte of slack for so many of the pool.
@@ -44,7 +42,6 @@ const PEAK_BYTES_PER_BASE: f64 = 0.85;
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
 const MOST_SEND_BYTES: usize = 16 << 20;
-const GREATEST_K: usize = 127;
 
 /// What the memory of a node depends on.
 #[derive(Clone, Debug)]
@@ -53,8 +50,6 @@ pub struct Workload {
     pub bases: u64,
     /// The share of their super-k-mers that senders spare by combining. Nodes do not count on any.
     pub share_spared: f64,
-    /// What is assembled.
-    pub options: Options,
     /// The size of the team.
     pub nodes: usize,
     /// The connections of each node.
@@ -108,9 +103,8 @@ impl Workload {
 
     fn overhead(&self) -> u64 {
         let (nodes, links, threads) = (self.nodes as u64, self.links as u64, self.threads as u64);
-        let per_thread = BYTES_PER_THREAD + (self.greatest_k() as u64 - 1) / 32 * BYTES_PER_THREAD_AND_WORD;
         let sending = self.send_budget as u64;
-        PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * per_thread
+        PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * BYTES_PER_THREAD
     }
 
     fn with_slack(&self, pool: u64) -> u64 {
@@ -122,11 +116,6 @@ impl Workload {
     fn without_slack(&self, memory: u64) -> u64 {
         let bytes = memory - memory / (POOL_PER_SLACK_BYTE + 1);
         bytes - (bytes / (POOL_PER_FAULT_SLACK_BYTE + 1)).min(self.threads as u64 * FAULT_SLACK_PER_THREAD)
-    }
-
-    /// The greatest k that the job may use. A k that is not given depends on the reads, which are not known yet.
-    fn greatest_k(&self) -> usize {
-        self.options.ks.last().copied().unwrap_or(GREATEST_K)
     }
 }
 

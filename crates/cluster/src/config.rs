@@ -119,15 +119,6 @@ impl Config {
     pub fn workload(&self, bases: u64) -> Workload {
         let nodes = self.spec.peers.len();
         let links = Grid::new(nodes, self.spec.routing).peers(0).len();
-        let options = self.spec.options.clone();
-        Workload {
-            bases,
-            share_spared: 0.0,
-            options,
-            nodes,
-            links,
-            threads: self.threads,
-            send_budget: self.send_budget,
-        }
+        Workload { bases, share_spared: 0.0, nodes, links, threads: self.threads, send_budget: self.send_budget }
     }
 }

@@ -86,8 +86,7 @@ impl Plan {
         let share_spared = share_spared(sizes, &options);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto).peers(0).len();
-            let workload =
-                Workload { bases, share_spared, options: options.clone(), nodes, links, threads, send_budget: 0 };
+            let workload = Workload { bases, share_spared, nodes, links, threads, send_budget: 0 };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
         let fewest = |need: fn(&Workload) -> u64| (1..=MOST_NODES).find(|&nodes| need(&workload(nodes)) <= memory);
