@@ -68,7 +68,7 @@ pub struct Ending {
 }
 
 impl Command {
-    /// After a kill, a user most often runs the same command again.
+    /// After a kill, a user most often runs the same command again. Otherwise it is often the last with other reads.
     pub fn random(rng: &mut Rng, previous: Option<&Self>) -> Self {
         let moment = match rng.bool() {
             true => Moment::After(Duration::from_millis(rng.u64(..150))),
@@ -86,7 +86,14 @@ impl Command {
             rng.choice([Files, Files, Files, Files, Files, Pipe, Pipe, Truncated, EmptyFile, EmptyPipe]).unwrap();
         let (sample, options) = (rng.choice(SAMPLES).unwrap(), rng.choice(OPTIONS).unwrap());
         let parts = start != Reference && rng.u8(..6) == 0;
-        Self { start, sample, options, input, force: rng.u8(..10) < 7, keep_state: rng.u8(..4) == 0, parts, kill }
+        let (force, keep_state) = (rng.u8(..10) < 7, rng.u8(..3) == 0);
+        match previous.filter(|_| rng.u8(..10) < 4) {
+            Some(&last) if last.input == Pipe => {
+                Self { sample, input: rng.choice([Pipe, EmptyPipe]).unwrap(), force: rng.bool(), kill, ..last }
+            }
+            Some(&last) => Self { sample, input, force, kill, ..last },
+            None => Self { start, sample, options, input, force, keep_state, parts, kill },
+        }
     }
 
     /// The names in OUT that the command needs for itself.
@@ -113,10 +120,9 @@ impl Command {
         let mut reads = [0, 1, 2].map(|file| format!("{}{file}.fq", self.sample));
         match self.input {
             Input::Files => {}
-            Input::Pipe => reads[0] = "-".to_owned(),
             Input::Truncated => reads[0] = "cut.fq".to_owned(),
             Input::EmptyFile => reads = ["empty.fq", "", ""].map(str::to_owned),
-            Input::EmptyPipe => reads = ["-", "", ""].map(str::to_owned),
+            Input::Pipe | Input::EmptyPipe => reads = ["-", "empty.fq", "void.fq"].map(str::to_owned),
         }
         let share = |process| reads.iter().skip(process).step_by(processes).cloned().collect::<Vec<_>>().join(" ");
         let parts = if self.parts { "--parts" } else { "" };
@@ -181,8 +187,9 @@ impl Command {
             let mut process = bench.spawn(command.process_group(0).stdin(Stdio::piped()));
             let mut pipe = process.0.stdin.take().unwrap();
             if rank == 0 && self.input == Input::Pipe {
-                // The reads fit in the pipe's buffer. The command may have been refused already.
-                let _ = pipe.write_all(bench.read(&format!("{}0.fq", self.sample)).as_bytes());
+                let reads = [0, 1, 2].map(|file| bench.read(&format!("{}{file}.fq", self.sample))).concat();
+                // This fails if the command is refused or killed first.
+                std::thread::spawn(move || pipe.write_all(reads.as_bytes()));
             }
             process
         };

@@ -78,7 +78,7 @@ fn bench_with_reads() -> Bench {
         (0..3).for_each(|file| bench.write(&format!("{sample}{file}.fq"), (0..150).map(&mut read).collect::<String>()));
     }
     bench.write("cut.fq", &bench.read("a0.fq")[..20_000]);
-    bench.write("empty.fq", "");
+    ["empty.fq", "void.fq"].iter().for_each(|name| bench.write(name, ""));
     bench
 }
 
@@ -105,6 +105,10 @@ impl Sequence {
             }
             let command = Command::random(&mut rng, sequence.commands.last());
             sequence.step(command, &format!("seed {seed}, step {step}"));
+            // The user may take the contigs out of OUT, which is then unfinished.
+            if rng.u8(..4) == 0 && sequence.result("contigs.fa").is_some() {
+                fs::remove_file(sequence.bench.path("out/contigs.fa")).unwrap();
+            }
             if rng.bool() {
                 sequence.move_away_files_in_the_way_of(&command);
             }
@@ -230,7 +234,7 @@ impl Sequence {
 
 #[test]
 fn no_sequence_of_commands_harms_a_file_or_reports_a_false_success() {
-    let seeds = std::env::var("THRESH_SEQUENCES").unwrap_or_else(|_| "0..24".to_owned());
+    let seeds = std::env::var("THRESH_SEQUENCES").unwrap_or_else(|_| "0..40".to_owned());
     let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
     let failed = Mutex::new(Vec::new());
