@@ -68,8 +68,12 @@ impl MarkedFolder {
         sync_folder(&self.0)
     }
 
-    /// Gives the folder a name that is free.
+    /// Gives a node's folder a name that is free. Fails if a file of the user's would move with it.
     pub fn move_to(&self, other: &Self) -> io::Result<()> {
+        let is_ours = |it: &String| NodeFiles::is_ours(it) || name::parse::<2>(JOB_MARK, it).is_some() || is_draft(it);
+        if let Some(foreign) = names_in(&self.0).into_iter().find(|name| !is_ours(name)) {
+            return Err(not_ours(&self.0.join(foreign), REMEDY));
+        }
         match (self.mark()?, other.mark()?) {
             (Some(_), None) => destructive::rename(&self.0, &other.0),
             _ => Err(io::Error::other(format!("cannot move {} to {}; {REMEDY}", self.0.display(), other.0.display()))),
@@ -86,7 +90,7 @@ impl MarkedFolder {
     pub fn remove(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let Ok(Some(mark)) = self.mark() else { return Ok(()) };
         let mut names = names_in(&self.0);
-        names.retain(|name| name::parse::<3>(crate::DRAFT_PREFIX, name).is_some() || is_ours(name));
+        names.retain(|name| is_draft(name) || is_ours(name));
         names.retain(|name| *name != job_mark(mark));
         // Deleting saved batches takes a while, since the system has to free all of their pages.
         std::thread::scope(|scope| {
@@ -207,6 +211,10 @@ impl SharedFolder {
     fn mark_of(&self, name: &str, content: &[u8]) -> PathBuf {
         self.0.join(name::checked(FILE_MARK, [xxh3_64(&[name.as_bytes(), b"/", content].concat())], "file"))
     }
+}
+
+fn is_draft(name: &str) -> bool {
+    name::parse::<3>(crate::DRAFT_PREFIX, name).is_some()
 }
 
 fn job_mark(Mark { build, job }: Mark) -> String {

@@ -58,6 +58,8 @@ fn a_file_that_the_user_has_put_in_a_nodes_folder_outlasts_the_state() {
     plant(&bench, "out/state/node-1/pipe-1.fq", &bench.read("1.fq"));
     assert!(bench.fail(&format!("{args} out/state/node-1/pipe-1.fq")).contains("move the reads out of it"));
     fs::rename(bench.path("out/state/node-1/pipe-1.fq"), bench.path("out/state/node-1/notes")).unwrap();
+    let other_job = format!("assemble {OPTIONS} --nodes 3 --job-name other --state-dir out/state -o other 0.fq");
+    assert!(bench.fail(&other_job).contains("notes was not made by thresh"), "it would be moved with its folder");
     bench.run(&format!("{args} 0.fq"));
     assert_eq!(bench.list("out/state/node-1"), ["notes"]);
 }
