@@ -81,6 +81,8 @@ all passed, which proved little, so five bugs were planted:
 
 The last needs two nearly equal commands in a row, which independent draws almost never give. Two commands in five now
 vary the one before. With that, seed 2393 found a real bug: setting another job's folder aside also moved a file that
-the user had put in it. That is now refused. FINAL
+the user had put in it. That is now refused. Seed 2327 found another, which depends on timing: under `--peers`, a node
+that had discarded its folder no longer knew what its pipe had brought, and the others published the old reads before it
+could compare them. The leader now refuses to resume in that case. Both have tests of their own. On the final code, seeds 2000 to 2499 pass.
 
 CI runs 40 sequences. They are all on one host, with nodes that share OUT; Slurm and separate OUTs have named tests only.

@@ -96,6 +96,8 @@ pub struct Config {
     pub location: Location,
     /// The files and streams that it names.
     pub inputs: Vec<Declared>,
+    /// The streams among those inputs that this process is to fill from pipes, and of whose content it has no record.
+    pub unread_pipes: Vec<String>,
     /// Where results go.
     pub out: PathBuf,
     /// Whether another job's results may be overwritten there.

@@ -30,9 +30,10 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
     state.ensure_room(&attempt.inputs, 1, peers.len())?;
     let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
-    let config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
+    let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
 
     let (_, pipes) = attempt.begin(&state)?;
+    config.unread_pipes = pipes.unread();
     state.write(PEERS, &config.spec.peers.join("\n"))?;
     let node = StandaloneNode { config, node_id, state, mark, listener, secret_file, shows_progress: node_id == 0 };
     node::into_result(node.run(job, pipes, hook)?)

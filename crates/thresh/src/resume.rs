@@ -77,7 +77,8 @@ impl Attempt {
         let (force, is_peer) = (job.assembly.force, job.cluster.peers.is_some());
         let is_local = !is_peer && own.len() == nodes;
         let folders = own.clone().map(|id| find_folder(state, id, mark, force)).collect::<Result<Vec<_>>>()?;
-        let earlier = folders.iter().flatten().find_map(|it| read_json::<FirstAttempt>(it.path(), FIRST_ATTEMPT));
+        let folders: Vec<_> = folders.into_iter().flatten().collect();
+        let earlier = folders.iter().find_map(|it| read_json::<FirstAttempt>(it.path(), FIRST_ATTEMPT));
 
         let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
         let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
@@ -85,7 +86,7 @@ impl Attempt {
         if !is_peer {
             inputs::ensure_any(&inputs)?;
         }
-        let mut pipes = Pipes::new(pipes, state.node(own.start), job.cluster.use_saved_pipes);
+        let mut pipes = Pipes::new(pipes, own.clone().map(|id| state.node(id)).collect(), job.cluster.use_saved_pipes);
 
         let mut starts_afresh = false;
         if let Some(earlier) = &earlier {
@@ -96,7 +97,7 @@ impl Attempt {
                 "this node named reads when the job in {place} began, and now names none; name them again, or remove \
                  the state folder on every host to start afresh"
             );
-            let has_saved_reads = folders.iter().flatten().any(NodeDir::has_saved_reads);
+            let has_saved_reads = folders.iter().any(NodeDir::has_saved_reads);
             // Slurm may give a job another number of tasks. It then starts a new job beside the old batches.
             let is_resized = is_local && earlier.nodes != nodes;
             let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs);
@@ -114,9 +115,9 @@ impl Attempt {
         }
         let earlier = earlier.filter(|_| !starts_afresh);
         if earlier.is_some() {
-            pipes.check_against_saved(folders[0].as_ref())?;
+            pipes.check_against_saved(&folders)?;
         }
-        let is_resuming = !starts_afresh && folders.iter().any(Option::is_some);
+        let is_resuming = !starts_afresh && !folders.is_empty();
         let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone() });
         Ok(Self { inputs, pipes, first, mark, own, force, is_resuming, is_local })
     }

@@ -48,6 +48,7 @@ pub fn configure(
         location: Location { host: host(job), rack: cluster.rack.clone() },
         request: output::request(job, &inputs)?,
         inputs,
+        unread_pipes: Vec::new(),
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         spill_dir: PathBuf::new(),

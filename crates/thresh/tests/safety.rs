@@ -310,3 +310,26 @@ fn peers_do_not_resume_the_old_job_without_a_node_whose_reads_have_changed() {
     assert!(run_peers(&bench, "--state-dir first/state -o out --force", &["0.fq", "", "none.fq"]).0);
     bench.assert_same("out", "expected", "with the new reads");
 }
+
+/// Node 0 holds the record of what the pipe brought, but the other nodes still hold the reads.
+#[test]
+fn a_pipe_is_not_taken_for_the_saved_one_after_the_loss_of_a_folder() {
+    let peers = peer_addresses(3).join(",");
+    let as_peer = |rank| format!("--peers {peers} --rank {rank} {}", if rank == 0 { "-" } else { "" });
+    for processes in [vec!["--nodes 3 -".to_owned()], [0, 1, 2].map(as_peer).into()] {
+        let bench = bench();
+        let count_successes = |out: &str, reads: &str| {
+            let start = |args| {
+                let mut command =
+                    bench.command(&format!("assemble {OPTIONS} --keep-state --state-dir s -o {out} {args}"));
+                bench.spawn(command.stdin(fs::File::open(bench.path(reads)).unwrap()))
+            };
+            let running: Vec<_> = processes.iter().map(start).collect();
+            running.into_iter().map(|mut it| usize::from(it.0.wait().unwrap().success())).sum::<usize>()
+        };
+        assert_eq!(count_successes("first", "0.fq"), processes.len());
+        fs::remove_dir_all(bench.path("s/node-0")).unwrap();
+        assert_eq!(count_successes("second", "1.fq"), 0);
+        assert!(!bench.path("second/contigs.fa").exists());
+    }
+}

@@ -253,6 +253,7 @@ impl Follower {
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
             force: self.config.force,
+            unread_pipes: self.config.unread_pipes.clone(),
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),

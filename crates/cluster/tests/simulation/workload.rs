@@ -140,6 +140,7 @@ impl Workload {
             send_budget: self.send_budget,
             force: false,
             request: Default::default(),
+            unread_pipes: Vec::new(),
             pause_limit: self.pause_limit,
         }
     }

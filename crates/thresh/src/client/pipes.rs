@@ -26,8 +26,8 @@ pub struct Pipes(Vec<Feeder>);
 
 struct Feeder {
     pipe: Pipe,
-    /// The folder of a node of this process, which holds the note.
-    folder: NodeDir,
+    /// The folders of the nodes that this process runs. Each gets the note, so that it outlasts the loss of some.
+    folders: Vec<NodeDir>,
     use_saved: bool,
     /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
     opened: Option<Lane<Stream<'static>>>,
@@ -40,16 +40,21 @@ struct Feeder {
 
 impl Pipes {
     /// Opens nothing yet.
-    pub fn new(pipes: Vec<Pipe>, folder: NodeDir, use_saved: bool) -> Self {
+    pub fn new(pipes: Vec<Pipe>, folders: Vec<NodeDir>, use_saved: bool) -> Self {
         let feeder = |pipe| {
-            let (folder, is_confirmed) = (folder.clone(), Arc::default());
-            Feeder { pipe, folder, use_saved, opened: None, is_resuming: false, saved: None, is_confirmed }
+            let (folders, is_confirmed) = (folders.clone(), Arc::default());
+            Feeder { pipe, folders, use_saved, opened: None, is_resuming: false, saved: None, is_confirmed }
         };
         Self(pipes.into_iter().map(feeder).collect())
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The streams of the pipes that are still to be read, and for which there is no note.
+    pub fn unread(&self) -> Vec<String> {
+        self.0.iter().filter(|it| it.saved.is_none() && !it.use_saved).map(|it| it.pipe.stream.clone()).collect()
     }
 
     /// Whether there are pipes to be read. A lone pipe is waited for, and does not count if it turns out empty. Waiting
@@ -63,10 +68,10 @@ impl Pipes {
     }
 
     /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
-    /// writing to all, and fails if any brings other reads. `folder` is where the notes are for now.
-    pub fn check_against_saved(&mut self, folder: Option<&NodeDir>) -> Result<()> {
+    /// writing to all, and fails if any brings other reads. `folders` are where the notes are for now.
+    pub fn check_against_saved(&mut self, folders: &[NodeDir]) -> Result<()> {
         std::thread::scope(|scope| {
-            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folder))).collect();
+            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folders))).collect();
             checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
         })
     }
@@ -96,7 +101,8 @@ impl Pipes {
                 Some(fed) = tasks.join_next() => fed??,
             }
         };
-        // If the note is lost with its folder, the job can finish from the saved stream without waiting for the pipe.
+        // A node that has lost its note and rejoins a running job finds its stream closed. The job does not wait for the
+        // pipe then, but this command may succeed only if the pipe brings the same reads.
         while matches!(outcome, Outcome::Published(_)) && !confirmations.iter().all(|it| it.load(Relaxed)) {
             let Some(fed) = tasks.join_next().await else { break };
             fed?.context("the contigs are those of the reads that were saved earlier")?;
@@ -127,8 +133,9 @@ impl Feeder {
         !is_terminal(self.pipe.files.first()) && first.is_empty().is_ok_and(|is_empty| !is_empty)
     }
 
-    fn check(&mut self, folder: Option<&NodeDir>) -> Result<()> {
-        (self.is_resuming, self.saved) = (true, folder.and_then(|folder| read_json(folder.path(), &self.note())));
+    fn check(&mut self, folders: &[NodeDir]) -> Result<()> {
+        (self.is_resuming, self.saved) =
+            (true, folders.iter().find_map(|folder| read_json(folder.path(), &self.note())));
         self.saved.as_ref().map(BatchDigests::checksum).map_or(Ok(()), |saved| self.confirm(saved))
     }
 
@@ -168,7 +175,8 @@ impl Feeder {
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
         let digests = submit_all(runtime, &stream, self.open()?, |_, _| Ok(()))?;
-        self.folder.write_json(&self.note(), &digests)?;
+        // A folder may have been lost with its node, which must not end the job.
+        self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &digests)));
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
     }

@@ -79,6 +79,24 @@ impl Coordinator {
         }
     }
 
+    /// Why the job that has just been adopted must not be resumed. If a node names other reads than it began with, going
+    /// on without that node would give the contigs of the old reads, when the user has asked for others.
+    pub(super) fn objection_to_resuming(&self) -> Option<String> {
+        let unread_pipe = |it: &Follower| {
+            let is_saved =
+                |source: &&Source| source.closed.is_some() && it.hello.unread_pipes.contains(&source.declared.name);
+            let source = self.manifest().sources.iter().find(is_saved)?;
+            Some(format!(
+                "other nodes have saved {source} before, and this one has no record to compare its pipe with; add \
+                 --use-saved-pipes to assemble the saved reads, or remove the state folder on every host"
+            ))
+        };
+        let objection = |(node, it): (_, &Follower)| {
+            Some(format!("node {node}: {}", it.misfit.clone().or_else(|| unread_pipe(it))?))
+        };
+        self.followers.iter().find_map(objection).filter(|_| self.config.spec.own_inputs && self.is_cold_start())
+    }
+
     /// Whether the user wants a new job in place of this one: all nodes have just been started with `--force`, and some
     /// name other inputs. Those have discarded their state, but the rest could not know. Streamed reads are never given
     /// up in this way.

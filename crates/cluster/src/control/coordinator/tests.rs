@@ -38,6 +38,7 @@ fn config() -> Config {
         send_budget: 0,
         force: false,
         request: Default::default(),
+        unread_pipes: Vec::new(),
         pause_limit: PAUSE_LIMIT,
     }
 }
@@ -63,8 +64,16 @@ impl Leader {
 
     fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
         let (spec, location) = (self.coordinator.spec.clone(), Location { host: format!("host{node}"), rack: None });
-        let hello =
-            Some(Hello { force: false, spec, location, inputs: Vec::new(), out: 0, manifest, is_stopping: false });
+        let hello = Some(Hello {
+            force: false,
+            unread_pipes: Vec::new(),
+            spec,
+            location,
+            inputs: Vec::new(),
+            out: 0,
+            manifest,
+            is_stopping: false,
+        });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
         let heartbeat = Heartbeat {
             node,

@@ -75,11 +75,7 @@ impl Coordinator {
         let is_adopted = before.manifest.job != self.manifest().job;
         if is_adopted {
             Vec::from_iter(self.followers.keys().copied()).into_iter().for_each(|node| self.check_inputs(node));
-            // Going on without that node would give the contigs of the old reads, when the user has asked for others.
-            let misfit =
-                self.followers.iter().find_map(|(node, it)| Some(format!("node {node}: {}", it.misfit.as_ref()?)));
-            self.failure =
-                self.failure.take().or(misfit.filter(|_| self.config.spec.own_inputs && self.is_cold_start()));
+            self.failure = self.failure.take().or_else(|| self.objection_to_resuming());
         }
         let view = &self.manifest().view;
         if view.epoch == before.manifest.view.epoch {
