@@ -86,7 +86,7 @@ pub struct Round {
 /// One uninterrupted run of a phase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseTime {
-    /// `ingest`, `scatter`, `count`, `link`, `join`, `clean` or `publish`.
+    /// The name of the phase, such as `ingest`, `trim`, `count` or `publish`.
     pub phase: String,
     /// The round's k, or 0 before the first round.
     pub k: usize,

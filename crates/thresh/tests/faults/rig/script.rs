@@ -26,6 +26,7 @@ impl Spot {
     /// The team has formed, and has done nothing yet.
     pub const START: Self = Self::new(Phase::INGEST, 0);
     pub const INGEST: Self = Self::new(Phase::INGEST, 2);
+    pub const TRIM: Self = Self::new(Phase::named("trim"), 2);
     pub const SCATTER: Self = Self::new(Phase::SCATTER, 4);
     pub const COUNT: Self = Self::new(Phase::COUNT, 1);
     pub const LINK: Self = Self::new(Phase::LINK, 1);
