@@ -5,7 +5,7 @@ use std::io::Write;
 use rustix::process::Signal;
 use thresh_cluster::Phase;
 
-use crate::harness::{Job, Process, SAMPLE, STREAM, Setup, eventually};
+use crate::harness::{Assembly, Job, Process, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::Spot;
 
 const KMER: &str = "ACGTACGTACGTACGTACGTACGTACGTACG";
@@ -100,7 +100,8 @@ fn miss_the_end(setup: Setup) -> Job {
 
 #[test]
 fn a_node_that_misses_the_end_finds_the_contigs_in_a_shared_out_and_succeeds() {
-    for setup in [Setup::nodes(4), Setup::nodes(4).with("--serve")] {
+    let serving = Setup { assembly: Assembly::UntrimmedContigs, ..Setup::nodes(4) }.with("--serve");
+    for setup in [Setup::nodes(4), serving] {
         let mut job = miss_the_end(setup);
         job.succeeds();
         assert!(last_line(&mut job, 3).contains("succeeded"));
