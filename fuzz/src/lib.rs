@@ -116,6 +116,7 @@ pub fn configure(folder: &Path) -> Config {
                 min_contig_len: 0,
                 gfa: false,
                 trim: false,
+                ..Options::DEFAULT
             },
             peers: vec!["node:1".to_owned()],
             own_inputs: false,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::{KmerChecksum, UnitigGraph};
-use thresh_report::Round;
+use thresh_report::{Pairing, Round};
 use thresh_rules::Rules;
 use thresh_table::Tally;
 
@@ -29,6 +29,10 @@ pub struct Statistics {
     pub tally: Tally,
     /// One entry for each round.
     pub rounds: Vec<Round>,
+    /// What the pairs have shown and done, if they were used.
+    pub pairing: Option<Pairing>,
+    /// What the user should know about the input.
+    pub warnings: Vec<String>,
 }
 
 /// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.

@@ -28,6 +28,7 @@ mod contigs;
 mod count;
 mod filter;
 mod memory;
+mod pairs;
 mod progress;
 mod reads;
 mod round;
@@ -36,6 +37,8 @@ mod stage;
 mod trim;
 
 use thresh_exchange::Result;
+use thresh_graph::Contigs;
+use thresh_rules::RoundSpec;
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints};
@@ -48,14 +51,37 @@ pub use crate::reads::{BatchStore, Reads, WorkStealing};
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
 
-/// Assembles the reads, and gives this node's share of the graph whose unitigs are the contigs. The whole team must call this.
+/// Assembles the reads. Gives this node's share of the contigs, and of the graph that they were made from. The whole team
+/// must call this.
 ///
-/// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its contigs
-/// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
-pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
-    let rounds = series::choose_rounds(context)?;
-    let options = round::options(context.options);
+/// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
+/// library, the unitigs themselves are the contigs.
+pub fn assemble(context: &Context, tables: &Tables) -> Result<(Contigs, Assembly)> {
+    let (series, mut warnings) = (series::choose(context)?, Vec::new());
+    if let Some(rounds) = &series.with_pairs {
+        // Short unitigs can be joined, so the filter on length waits for the contigs.
+        let graph = build_graph(context, tables, rounds, 0);
+        match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, graph)).run()? {
+            Ok(joined) => return Ok(joined),
+            Err(unusable) => warnings.push(unusable.to_string()),
+        }
+    }
+    let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
+    assembly.statistics.warnings.extend(warnings);
+    Ok((Contigs::of_unitigs(&assembly.graph), assembly))
+}
 
+/// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.
+///
+/// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its unitigs
+/// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
+fn build_graph<'a>(
+    context: &'a Context,
+    tables: &'a Tables,
+    rounds: &'a [RoundSpec],
+    min_len: usize,
+) -> Stage<'a, Assembly> {
+    let options = round::options(context.options);
     let mut carried = Stage::first(context, Carried::default());
     for (&spec, next) in rounds.iter().zip(&rounds[1..]) {
         carried = carried
@@ -63,19 +89,18 @@ pub fn assemble(context: &Context, tables: &Tables) -> Result<Assembly> {
             .checkpoint(move |assembly, slot| carry::save(assembly, next.k, slot), carry::load);
     }
     let last = *rounds.last().expect("there is at least one round");
-    let graph = carried.then("last round", (last, options), |carried| round::run(context, tables, carried, last));
+    let graph = carried.then("last round", (last, options), move |carried| round::run(context, tables, carried, last));
     if context.options.unitigs {
-        return graph.run();
+        return graph;
     }
     graph
-        .then("filter", context.options.min_contig_len, |assembly| filter::run(context, assembly))
+        .then("filter", min_len, move |assembly| filter::run(context, assembly, min_len))
         .checkpoint(contigs::save, contigs::load)
         .then("free the table", (), |assembly| tables.free().map(|()| assembly))
-        .run()
 }
 
 /// Counts the reads at the first k, and gives the shards from which this node answers lookups. The whole team must
 /// call this, each time that the team has changed. Only the shards that no member holds are counted again.
 pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
-    tables.serve(context, series::choose_rounds(context)?[0])
+    tables.serve(context, series::choose(context)?.first_round())
 }

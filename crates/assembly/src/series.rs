@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_pool::Buckets;
 use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, ReadFacts, RoundSpec, Sampling};
@@ -21,16 +22,32 @@ const SAMPLE: Phase = Phase::named("sample");
 /// A bucket of this many windows takes about a megabyte.
 const WINDOWS_PER_BUCKET: u64 = 20_000;
 
-/// Gives the rounds of the assembly, in order. The whole team must call this.
-pub(crate) fn choose_rounds(context: &Context) -> Result<Vec<RoundSpec>> {
+/// The rounds of the assembly, in order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Series {
+    /// Those that build the graph for the pairs, if there are pairs.
+    pub with_pairs: Option<Vec<RoundSpec>>,
+    /// Those that assemble the reads as single reads.
+    pub without_pairs: Vec<RoundSpec>,
+}
+
+impl Series {
+    pub fn first_round(&self) -> RoundSpec {
+        self.with_pairs.as_ref().unwrap_or(&self.without_pairs)[0]
+    }
+}
+
+/// Chooses the rounds. The whole team must call this.
+pub(crate) fn choose(context: &Context) -> Result<Series> {
     let (options, summary) = (context.options, context.reads.summary);
     let choose = |spectra: Spectra| {
-        options.rounds(&ReadFacts {
+        let facts = ReadFacts {
             reads: summary.reads,
             pairs: summary.pairs,
             occurrences: &|k| summary.kmers(k),
             sampled_spectrum: &|k| spectra.at(k).clone(),
-        })
+        };
+        Series { with_pairs: options.rounds_with_pairs(&facts), without_pairs: options.rounds(&facts) }
     };
     if !options.needs_sample() {
         return Ok(choose(Spectra::default()));

@@ -79,6 +79,11 @@ impl Contigs {
         Self { sorted: graph.unitigs.clone() }
     }
 
+    /// Takes each contig as a unitig of a graph. No k-mer may occur twice among them.
+    pub fn into_graph(self) -> UnitigGraph {
+        UnitigGraph { unitigs: self.sorted }
+    }
+
     /// Sorts and names the contigs in the lists of all nodes. Of contigs that are equal, only the one with the greatest
     /// total count is kept.
     pub fn sort(team: &Team, k: usize, lists: &[StoredContigs]) -> Result<Self> {

@@ -1,5 +1,8 @@
 //! Sequences of any length, packed at two bits a base, that can be read on either strand without being copied.
 
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 use crate::record::{Record, Word, take_words};
@@ -59,6 +62,14 @@ impl<'a> Sequence<'a> {
     #[inline]
     pub fn bases(self) -> impl Iterator<Item = u8> + 'a {
         self.words().flat_map(|word| (0..32).map(move |at| (word >> (2 * at)) as u8 & 3)).take(self.len)
+    }
+
+    /// Copies some of the bases.
+    #[inline]
+    pub fn part(self, range: Range<usize>) -> SequenceBuf {
+        let mut part = SequenceBuf { words: Vec::with_capacity(range.len().div_ceil(32)), len: 0 };
+        part.append(self, range);
+        part
     }
 
     /// The k-mer that starts at a position.
@@ -140,7 +151,7 @@ impl<'a> Record<'a> for Sequence<'a> {
 }
 
 /// An owned sequence, to which bases can be appended.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SequenceBuf {
     words: Vec<Word>,
     len: usize,
@@ -164,6 +175,23 @@ impl SequenceBuf {
         let word = &mut self.words[self.len / 32];
         *word = (u64::from_le_bytes(*word) | u64::from(base) << (self.len % 32 * 2)).to_le_bytes();
         self.len += 1;
+    }
+
+    /// Appends some of the bases of a sequence, a word at a time.
+    #[inline]
+    pub fn append(&mut self, source: Sequence, range: Range<usize>) {
+        assert!(range.end <= source.len, "the range lies within the sequence");
+        let mut at = range.start;
+        while at < range.end {
+            let filled = self.len % 32;
+            if filled == 0 {
+                self.words.push(Word::default());
+            }
+            let (count, word) = ((32 - filled).min(range.end - at), &mut self.words[self.len / 32]);
+            let more = (source.window(at as isize) & first_bases(count)) << (2 * filled);
+            *word = (u64::from_le_bytes(*word) | more).to_le_bytes();
+            (at, self.len) = (at + count, self.len + count);
+        }
     }
 
     /// Borrows the sequence.

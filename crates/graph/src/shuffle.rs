@@ -74,6 +74,11 @@ impl BucketLayout {
             .with_volume(team, words)
     }
 
+    /// A layout with so many buckets on each node, or with one if that is zero.
+    pub fn with_buckets(team: &Team, buckets_per_node: usize) -> Self {
+        Self { nodes: team.size(), buckets_per_node: buckets_per_node.max(1), is_light: false }
+    }
+
     /// Keeps the buckets, and chooses the kind of exchange for about `words` words from all nodes together.
     pub fn with_volume(self, team: &Team, words: u64) -> Self {
         Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }

@@ -4,7 +4,8 @@
 //! ordinary hash maps, junctions are found by sorting, and unitigs are walked from end to end. It runs on rayon's
 //! current thread pool, whose size changes no result.
 //!
-//! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered, and its unitigs are written as the contigs.
+//! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered. Its unitigs are joined by the read pairs
+//! if there are any, and are otherwise written as the contigs.
 //! Writing does not depend on the graph: [`sort_contigs`] and [`fasta`] take any sequences.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -15,6 +16,7 @@ mod gfa;
 mod graph;
 mod junctions;
 mod output;
+mod pairs;
 mod reads;
 mod round;
 mod sample;
@@ -22,7 +24,8 @@ mod trim;
 mod unitig;
 mod walk;
 
-use thresh_dna::with_width;
+use thresh_dna::{Spectrum, with_width};
+use thresh_rules::pairs::Unusable;
 use thresh_rules::{Options, ReadFacts, RoundSpec, Rules};
 
 pub use crate::contigs::{Contig, fasta, sort_contigs};
@@ -38,14 +41,40 @@ pub use crate::unitig::Unitig;
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
-    let specs = options.rounds(&ReadFacts {
+    let facts = ReadFacts {
         reads: reads.summary.reads,
         pairs: reads.summary.pairs,
         occurrences: &|k| reads.summary.kmers(k),
         sampled_spectrum: &|k| sample::spectrum(reads, k),
+    };
+    let with_pairs = options.rounds_with_pairs(&facts).and_then(|specs| {
+        // Short unitigs can be anchors, so the length filter waits for the contigs.
+        let built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
+        Some((pairs::contigs(&built.graph, reads, options).ok()?, built))
     });
-    let run = |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, &options.for_round(spec), spec.k, previous));
+    let (contigs, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
+        let built = build_graph(reads, options, &options.rounds(&facts));
+        (built.graph.unitigs.iter().cloned().map(Contig::from).collect(), built)
+    });
+    Assembly {
+        contigs: fasta(&sort_contigs(contigs, graph.k), graph.k),
+        gfa: options.gfa.then(|| gfa::gfa(&graph)),
+        spectrum,
+        reads: given.reads,
+        bases: given.bases,
+        rounds,
+    }
+}
 
+/// The filtered graph of the last round, with the spectrum of the first and the figures of all.
+struct Built {
+    graph: UnitigGraph,
+    spectrum: Spectrum,
+    rounds: Vec<Round>,
+}
+
+fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
+    let run = |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, &options.for_round(spec), spec.k, previous));
     let mut outcome = run(specs[0], &[]);
     let spectrum = outcome.spectrum.clone();
     let mut rounds = Vec::new();
@@ -53,14 +82,17 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         rounds.push(figures(&outcome));
         outcome = run(spec, &outcome.graph.unitigs);
     }
-    let k = outcome.rules.k;
     if !options.unitigs {
         outcome.graph = outcome.graph.without_flagged(&outcome.rules);
     }
     rounds.push(figures(&outcome));
-    let gfa = options.gfa.then(|| gfa::gfa(&outcome.graph));
-    let contigs = sort_contigs(outcome.graph.unitigs.into_iter().map(Contig::from).collect(), k);
-    Assembly { contigs: fasta(&contigs, k), gfa, spectrum, reads: given.reads, bases: given.bases, rounds }
+    Built { graph: outcome.graph, spectrum, rounds }
+}
+
+/// Joins the unitigs of a graph by the pairs among the reads. Gives the text of `contigs.fa`, or the reason why the pairs
+/// cannot be used.
+pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<u8>, Unusable> {
+    Ok(fasta(&sort_contigs(pairs::contigs(graph, reads, options)?, graph.k), graph.k))
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

@@ -36,6 +36,10 @@ pub struct Run {
     pub kmers_solid: u64,
     /// The figures of each round. A round is the whole assembly at one k.
     pub rounds: Vec<Round>,
+    /// What the pairs have shown and done, if they were used.
+    pub pairing: Option<Pairing>,
+    /// What the user should know about the input or the result. A healthy run has none.
+    pub warnings: Vec<String>,
     /// Contigs written.
     pub contigs: u64,
     /// Their total length.
@@ -81,6 +85,37 @@ pub struct Round {
     pub join_rounds: u32,
     /// The number of contigs that the round produced.
     pub contigs: u64,
+}
+
+/// The library of read pairs, and what was done with it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pairing {
+    /// The least insert with which mates were placed. The mates face each other.
+    pub shortest_insert: u64,
+    /// The median insert.
+    pub median_insert: u64,
+    /// The greatest insert with which mates were placed.
+    pub longest_insert: u64,
+    /// The share of the measured reads that face their mate at a short distance, in percent.
+    pub inward_percent: u64,
+    /// Each size of insert, with the number of measured reads that have it. Inserts shorter than k are not seen.
+    pub insert_sizes: Vec<(u64, u64)>,
+    /// The mean count of the k-mers of single-copy sequence.
+    pub single_copy_depth: f64,
+    /// Unitigs made by one substitution that have about half of that depth, as alleles do.
+    pub half_depth_substitutions: u64,
+    /// Such unitigs that have about all of it, as the variants that tell subgenomes or repeats apart do.
+    pub full_depth_substitutions: u64,
+    /// Whether the two alleles of a site were collapsed into one contig.
+    pub collapsed_alleles: bool,
+    /// Unitigs in which reads were anchored.
+    pub anchors: u64,
+    /// Anchors that turned out to be repeats.
+    pub repeats: u64,
+    /// Anchors that were left out of the contigs as the other allele.
+    pub alleles: u64,
+    /// Joins between anchors.
+    pub joins: u64,
 }
 
 /// One uninterrupted run of a phase.

@@ -11,7 +11,15 @@ use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
 fn options() -> Options {
-    Options { ks: vec![31], min_count: Some(2), unitigs: true, min_contig_len: 0, gfa: false, trim: false }
+    Options {
+        ks: vec![31],
+        min_count: Some(2),
+        unitigs: true,
+        min_contig_len: 0,
+        gfa: false,
+        trim: false,
+        ..Options::DEFAULT
+    }
 }
 
 fn spectrum_of(recipe: Recipe) -> Spectrum {
@@ -20,6 +28,8 @@ fn spectrum_of(recipe: Recipe) -> Spectrum {
 
 fn empty_run() -> Run {
     Run {
+        pairing: None,
+        warnings: Vec::new(),
         version: "1.2.3".into(),
         options: options(),
         sources: vec![],
@@ -59,6 +69,8 @@ fn full_run(nodes: usize, name: &str) -> Run {
         ..NodeLoad::default()
     };
     Run {
+        pairing: None,
+        warnings: Vec::new(),
         version: name.into(),
         sources: vec![name.into(); nodes],
         nodes,

@@ -10,6 +10,9 @@
 //!   opposite sides of one junction. At a junction that is its own reverse complement, every end is on both sides.
 //! - The *branches* are the unitigs that end on the same side of the junction, including the unitig itself.
 
+use std::iter::Sum;
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Rules;
@@ -22,12 +25,28 @@ pub const CLEANING_PASSES: usize = 1;
 const TIP_MARGIN_TENTHS: u64 = 15;
 
 /// The length and the depth of a unitig, which is all that the rules know about it besides its ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
     /// The number of k-mers in the unitig.
     pub kmers: u64,
     /// The sum of their counts.
     pub total_count: u64,
+}
+
+/// Gives the coverage of several unitigs together.
+impl AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.kmers += other.kmers;
+        self.total_count += other.total_count;
+    }
+}
+
+impl Sum for Coverage {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut all = Self::default();
+        parts.for_each(|part| all += part);
+        all
+    }
 }
 
 impl Coverage {

@@ -53,6 +53,7 @@
 mod clean;
 pub mod format;
 mod no_contigs;
+pub mod pairs;
 mod rescue;
 mod sample;
 mod series;
@@ -64,6 +65,7 @@ use thresh_dna::Kmer;
 
 pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
 pub use crate::no_contigs::NoContigs;
+pub use crate::pairs::Haplotypes;
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 pub use crate::series::{ReadFacts, RoundSpec};
@@ -84,6 +86,21 @@ pub struct Options {
     pub gfa: bool,
     /// Whether adapters and poly-G tails are [trimmed](trim) from the reads before anything else is done with them.
     pub trim: bool,
+    /// What is done with the alleles of a heterozygous sample. It needs pairs.
+    pub haplotypes: Haplotypes,
+}
+
+impl Options {
+    /// The options of a command that gives none.
+    pub const DEFAULT: Self = Self {
+        ks: Vec::new(),
+        min_count: None,
+        unitigs: false,
+        min_contig_len: 200,
+        gfa: false,
+        trim: true,
+        haplotypes: Haplotypes::Auto,
+    };
 }
 
 /// The key by which k-mers are compared to choose the strand and the order of sequences. The two strands of a k-mer

@@ -1,6 +1,7 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
-//! A greater k tells more repeats apart, but fewer reads contain each k-mer. There are at most three rounds. The first
+//! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge
+//! gaps themselves, so they need only one round. For single reads there are at most three rounds. The first
 //! has a k that is small enough for ample coverage, and it measures that coverage. The middle one has the greatest k
 //! that still leaves few gaps. The last has the greatest k whose gaps can be filled by carried and rescued k-mers.
 //!
@@ -19,6 +20,9 @@ const GREATEST_K: usize = 127;
 const UNITIGS_K: usize = 31;
 
 /// The least k-mer coverage, in tenths, that leaves few gaps.
+const LEAST_K_FOR_PAIRS: usize = 31;
+/// A graph for pairs needs this coverage of its k-mers, and 8 more for every 100 bases of k.
+const PAIRED_COVERAGE_TENTHS: u64 = 20;
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 /// The least k-mer coverage, in tenths, whose gaps can be filled.
 const LAST_COVERAGE_TENTHS: u64 = 40;
@@ -56,10 +60,40 @@ impl Options {
 
     /// The rounds of the assembly, in order. There is at least one.
     pub fn rounds(&self, facts: &ReadFacts) -> Vec<RoundSpec> {
+        self.with_thresholds(self.ks_of_rounds(facts), facts)
+    }
+
+    /// The rounds that build the graph in which pairs are used, or `None` if there are no pairs to use. Should the pairs
+    /// then turn out to be [unusable](crate::pairs::Unusable), the assembly starts again with [`Options::rounds`].
+    pub fn rounds_with_pairs(&self, facts: &ReadFacts) -> Option<Vec<RoundSpec>> {
+        let is_mostly_paired = 4 * facts.pairs >= facts.reads;
+        let ks = || {
+            if self.ks.is_empty() && is_mostly_paired {
+                vec![self.k_for_pairs(facts)]
+            } else {
+                self.ks_of_rounds(facts)
+            }
+        };
+        (facts.pairs > 0 && !self.unitigs).then(|| self.with_thresholds(ks(), facts))
+    }
+
+    /// The greatest k at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so makes
+    /// more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
+    fn k_for_pairs(&self, facts: &ReadFacts) -> usize {
+        let (first, occurrences) = (self.first_k(facts.occurrences), facts.occurrences);
+        let least = first.min(LEAST_K_FOR_PAIRS);
+        let measure = |k| Some((k, SpectrumPeak::of(&(facts.sampled_spectrum)(k))?));
+        let Some((measured_k, peak)) = measure(first).or_else(|| measure(least)) else { return least };
+        let coverage_at = |k| expected_coverage(peak, (measured_k, occurrences(measured_k)), (k, occurrences(k)));
+        greatest_k(GREATEST_K, |k| k >= least && coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5)
+            .unwrap_or(least)
+    }
+
+    fn with_thresholds(&self, ks: Vec<usize>, facts: &ReadFacts) -> Vec<RoundSpec> {
         let sampled_min_count =
             |k| (!self.unitigs).then(|| Rules::new(self, k, &(facts.sampled_spectrum)(k)).min_count);
         let round = |k| RoundSpec { k, min_count: self.min_count.or_else(|| sampled_min_count(k)) };
-        self.ks_of_rounds(facts).into_iter().map(round).collect()
+        ks.into_iter().map(round).collect()
     }
 
     /// These options with the threshold of one round, from which [`Rules::new`] makes the rules of that round.

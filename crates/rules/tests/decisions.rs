@@ -3,9 +3,6 @@
 use thresh_dna::Spectrum;
 use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules};
 
-const DEFAULTS: Options =
-    Options { ks: Vec::new(), min_count: None, unitigs: false, min_contig_len: 200, gfa: false, trim: false };
-
 /// Makes a spectrum from parts. Each part is a number of k-mers, and the mean of the Poisson distribution of their
 /// counts.
 fn spectrum(parts: &[(f64, f64)]) -> Spectrum {
@@ -48,7 +45,7 @@ fn unitig(kmers: u64, mean: u64) -> Coverage {
 #[test]
 fn the_chosen_min_count_parts_errors_from_the_genome_at_any_depth() {
     for (depth, expected) in [(8.0, 2..=2), (40.0, 4..=8), (2000.0, 8..=100)] {
-        let min_count = Rules::new(&DEFAULTS, 31, &sequenced(150, depth, 31).1).min_count;
+        let min_count = Rules::new(&Options::DEFAULT, 31, &sequenced(150, depth, 31).1).min_count;
         assert!(expected.contains(&min_count), "{min_count} at {depth}x");
     }
 }
@@ -58,38 +55,38 @@ fn without_a_valley_the_thresholds_are_the_least() {
     let mut rippled = sequenced(150, 1.5, 31).1;
     rippled.add(400, 300);
     for spectrum in [Spectrum::default(), rippled] {
-        let rules = Rules::new(&DEFAULTS, 31, &spectrum);
+        let rules = Rules::new(&Options::DEFAULT, 31, &spectrum);
         assert_eq!((rules.min_count, rules.error_tenths), (2, 20));
     }
 }
 
 #[test]
 fn the_heterozygous_peak_of_a_diploid_is_credible() {
-    let rules = Rules::new(&DEFAULTS, 31, &spectrum(&[(9e7, 0.02), (1e5, 15.0), (1e6, 30.0)]));
+    let rules = Rules::new(&Options::DEFAULT, 31, &spectrum(&[(9e7, 0.02), (1e5, 15.0), (1e6, 30.0)]));
     assert!(rules.could_be_error(unitig(31, 3)));
     assert!(!rules.could_be_error(unitig(31, 7)));
 }
 
 #[test]
 fn a_given_min_count_is_kept() {
-    let options = Options { min_count: Some(1), ..DEFAULTS };
+    let options = Options { min_count: Some(1), ..Options::DEFAULT };
     assert_eq!(Rules::new(&options, 31, &sequenced(150, 40.0, 31).1).min_count, 1);
 }
 
 #[test]
 fn the_series_follows_read_length_and_coverage() {
-    assert_eq!(series(&DEFAULTS, 150, 40.0), [63, 113, 127]);
-    assert_eq!(series(&DEFAULTS, 150, 200.0), [63, 127]);
-    assert_eq!(series(&DEFAULTS, 150, 8.0), [63]);
-    assert_eq!(series(&DEFAULTS, 150, 1.0), [63]);
-    assert_eq!(series(&DEFAULTS, 100, 60.0), [47, 79, 91]);
-    assert_eq!(series(&DEFAULTS, 10, 40.0), [15]);
+    assert_eq!(series(&Options::DEFAULT, 150, 40.0), [63, 113, 127]);
+    assert_eq!(series(&Options::DEFAULT, 150, 200.0), [63, 127]);
+    assert_eq!(series(&Options::DEFAULT, 150, 8.0), [63]);
+    assert_eq!(series(&Options::DEFAULT, 150, 1.0), [63]);
+    assert_eq!(series(&Options::DEFAULT, 100, 60.0), [47, 79, 91]);
+    assert_eq!(series(&Options::DEFAULT, 10, 40.0), [15]);
 }
 
 #[test]
 fn a_given_series_is_kept() {
-    assert_eq!(series(&Options { ks: vec![21, 33, 35], ..DEFAULTS }, 150, 40.0), [21, 33, 35]);
-    assert_eq!(series(&Options { unitigs: true, ..DEFAULTS }, 150, 40.0), [31]);
+    assert_eq!(series(&Options { ks: vec![21, 33, 35], ..Options::DEFAULT }, 150, 40.0), [21, 33, 35]);
+    assert_eq!(series(&Options { unitigs: true, ..Options::DEFAULT }, 150, 40.0), [31]);
 }
 
 #[test]
@@ -140,7 +137,7 @@ fn the_count_of_a_recurrent_error_follows_the_error_rate_with_or_without_a_valle
     // An error can give any of three wrong letters, so each of them occurs at a third of the error rate.
     let expected = 2000 / 3;
     for (depth, k) in [(40.0, 31), (40.0, 127), (25.0, 127)] {
-        let millionths = Rules::new(&DEFAULTS, k, &sequenced(150, depth, k).1).recurrent_error_millionths;
+        let millionths = Rules::new(&Options::DEFAULT, k, &sequenced(150, depth, k).1).recurrent_error_millionths;
         assert!((expected..2 * expected).contains(&millionths), "{millionths} at {depth}x and k = {k}");
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use thresh_reads::{Lane, ReadFiles};
-use thresh_rules::Options;
+use thresh_rules::{Haplotypes, Options};
 
 use crate::lanes;
 
@@ -69,6 +69,10 @@ pub struct Assembly {
     /// Leave out shorter contigs
     #[arg(long, value_name = "N", default_value_t = 200)]
     min_contig_len: usize,
+
+    /// Whether the two alleles of a heterozygous site are collapsed into one contig, or both kept; `auto` decides from the pairs' graph
+    #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
+    haplotypes: Haplotypes,
 
     /// Also write graph.gfa
     #[arg(long)]
@@ -218,7 +222,15 @@ impl Assembly {
     pub fn options(&self) -> Result<Options> {
         ensure!(self.k.is_sorted_by(|a, b| a < b), "the values of k must ascend, as in -k 31,63,95");
         let Self { min_count: MinCount(min_count), unitigs, min_contig_len, gfa, .. } = *self;
-        Ok(Options { ks: self.k.clone(), min_count, unitigs, min_contig_len, gfa, trim: !self.no_trim && !unitigs })
+        Ok(Options {
+            ks: self.k.clone(),
+            min_count,
+            unitigs,
+            min_contig_len,
+            gfa,
+            trim: !self.no_trim && !unitigs,
+            haplotypes: self.haplotypes,
+        })
     }
 
     /// The reads as the command line names them, for comparing one command with another.
@@ -301,6 +313,15 @@ fn parse_k(text: &str) -> Result<usize, String> {
             Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1))
         }
         _ => Err("k must be an odd number from 15 to 127".to_owned()),
+    }
+}
+
+fn parse_haplotypes(text: &str) -> Result<Haplotypes, String> {
+    match text {
+        "auto" => Ok(Haplotypes::Auto),
+        "collapse" => Ok(Haplotypes::Collapse),
+        "keep" => Ok(Haplotypes::Keep),
+        _ => Err("give auto, collapse or keep".to_owned()),
     }
 }
 

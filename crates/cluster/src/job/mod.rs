@@ -20,7 +20,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use thresh_assembly::{Assembly, Checkpoints, Context, Node, ServedShards, Tables, TailCache, TrimmedReads, Tuning};
 use thresh_exchange::Result;
-use thresh_graph::Contigs;
 
 use self::checkpoints::DiskCheckpoints;
 use self::context::{EpochContext, QueryIndex};
@@ -54,9 +53,9 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
-        let Assembly { graph, statistics, .. } = thresh_assembly::assemble(&stages, &cache.tables)?;
+        let (contigs, Assembly { graph, statistics, .. }) = thresh_assembly::assemble(&stages, &cache.tables)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
-        publish::publish(context, &reads, trimmed.trimming(), &Contigs::of_unitigs(&graph), &graph, &statistics)
+        publish::publish(context, &reads, trimmed.trimming(), &contigs, &graph, &statistics)
     })
 }
 

@@ -201,7 +201,15 @@ fn draw_options() -> Options {
     let unitigs = one_in(3);
     let ks: &[usize] = if unitigs { pick(&[&[21], &[35]]) } else { pick(&[&[], &[21][..], &[15, 33], &[17, 25, 41]]) };
     let min_count = pick(&[None, Some(1), Some(2), Some(3)]);
-    Options { ks: ks.to_vec(), min_count, unitigs, min_contig_len: pick(&[1, 60]), gfa: one_in(3), trim: !unitigs }
+    Options {
+        ks: ks.to_vec(),
+        min_count,
+        unitigs,
+        min_contig_len: pick(&[1, 60]),
+        gfa: one_in(3),
+        trim: !unitigs,
+        ..Options::DEFAULT
+    }
 }
 
 /// From a genome with a repeat and a run of one letter, at a coverage that leaves gaps to rescue and errors to clean.

@@ -53,7 +53,7 @@ fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
 }
 
 pub fn options(ks: &[usize], min_count: Option<u64>, min_contig_len: usize) -> Options {
-    Options { ks: ks.to_vec(), min_count, unitigs: false, min_contig_len, gfa: true, trim: false }
+    Options { ks: ks.to_vec(), min_count, unitigs: false, min_contig_len, gfa: true, trim: false, ..Options::DEFAULT }
 }
 
 #[test]

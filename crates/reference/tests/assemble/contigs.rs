@@ -12,7 +12,15 @@ use crate::letters::{canonical, contigs, count, other_strand, random};
 const K: usize = 31;
 
 fn options(ks: &[usize]) -> Options {
-    Options { ks: ks.to_vec(), min_count: Some(2), unitigs: false, min_contig_len: 0, gfa: false, trim: false }
+    Options {
+        ks: ks.to_vec(),
+        min_count: Some(2),
+        unitigs: false,
+        min_contig_len: 0,
+        gfa: false,
+        trim: false,
+        ..Options::DEFAULT
+    }
 }
 
 /// Assembles reads that each come with their number of copies.

@@ -10,7 +10,15 @@ use thresh_rules::{Options, sort_key};
 use crate::letters::{canonical, contigs, count, kmers, other_strand, random};
 
 fn options(k: usize, min_count: u64) -> Options {
-    Options { ks: vec![k], min_count: Some(min_count), unitigs: true, min_contig_len: 200, gfa: true, trim: false }
+    Options {
+        ks: vec![k],
+        min_count: Some(min_count),
+        unitigs: true,
+        min_contig_len: 200,
+        gfa: true,
+        trim: false,
+        ..Options::DEFAULT
+    }
 }
 
 /// Reads with branches, cycles, self-loops, hairpins and palindromic junctions.

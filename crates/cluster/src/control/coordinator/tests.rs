@@ -13,7 +13,15 @@ const PAUSE_LIMIT: Duration = Duration::from_secs(100);
 
 fn config() -> Config {
     let spec = JobSpec {
-        options: Options { ks: vec![31], min_count: None, unitigs: true, min_contig_len: 1, gfa: false, trim: false },
+        options: Options {
+            ks: vec![31],
+            min_count: None,
+            unitigs: true,
+            min_contig_len: 1,
+            gfa: false,
+            trim: false,
+            ..Options::DEFAULT
+        },
         peers: (0..NODES).map(|node| format!("host{node}:1")).collect(),
         own_inputs: true,
         job_name: None,

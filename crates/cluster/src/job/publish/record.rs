@@ -58,6 +58,8 @@ pub(super) fn describe(
         kmers_distinct: spectrum.at_least(1),
         kmers_solid: statistics.rounds[0].kmers_solid,
         rounds: statistics.rounds.clone(),
+        pairing: statistics.pairing.clone(),
+        warnings: statistics.warnings.clone(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
         contigs_crc32,

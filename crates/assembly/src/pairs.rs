@@ -1,0 +1,74 @@
+//! The stage that joins the unitigs of the last graph into contigs by the read pairs.
+//!
+//! [`thresh_rules::pairs`] describes the steps, and [`thresh_pairs`] carries them out.
+
+use serde::Serialize;
+use thresh_dna::with_width;
+use thresh_exchange::Result;
+use thresh_graph::{Contigs, UnitigGraph};
+use thresh_pairs::{Batches, Figures, Joined, Step};
+use thresh_report::Pairing;
+use thresh_rules::Options;
+use thresh_rules::pairs::{PairRules, Unusable};
+
+use crate::context::Context;
+use crate::contigs::Assembly;
+use crate::progress::Phase;
+
+/// Reads are looked up in the unitigs, and sent to the ends that they reach over.
+const ANCHOR: Phase = Phase::named("anchor");
+/// The ends of unitigs are extended and joined.
+const EXTEND: Phase = Phase::named("extend");
+/// The chains of joined unitigs are spelt out as contigs.
+const SPELL: Phase = Phase::named("spell");
+
+/// The options that the contigs depend on, apart from those of the graph.
+pub(crate) fn options(options: &Options) -> impl Serialize {
+    (options.haplotypes, options.min_contig_len)
+}
+
+/// Gives this node's share of the contigs, or the reason why the pairs cannot be used. The whole team must call this.
+pub(crate) fn run(context: &Context, mut assembly: Assembly) -> Result<Result<(Contigs, Assembly), Unusable>> {
+    let (graph, k, summary) = (&assembly.graph, assembly.graph.k(), context.reads.summary);
+    context.enter(k, ANCHOR);
+    let survey = thresh_pairs::survey(context.team, graph)?;
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
+    let Joined { contigs, library, figures } = match join(context, graph, &rules)? {
+        Ok(joined) => joined,
+        Err(unusable) => return Ok(Err(unusable)),
+    };
+    let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
+    context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
+
+    let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions();
+    let pairing = Pairing {
+        shortest_insert: library.shortest as u64,
+        median_insert: library.median as u64,
+        longest_insert: library.longest as u64,
+        inward_percent: library.inward_percent,
+        insert_sizes: library.sizes.rows().collect(),
+        single_copy_depth: rules.copy_tenths as f64 / 10.0,
+        half_depth_substitutions,
+        full_depth_substitutions,
+        collapsed_alleles: rules.collapses,
+        anchors,
+        repeats,
+        alleles,
+        joins: joined_ends / 2,
+    };
+    assembly.statistics.pairing = Some(pairing);
+    Ok(Ok((contigs, assembly)))
+}
+
+fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules) -> Result<Result<Joined, Unusable>> {
+    let reads = &context.reads;
+    let get = |index: usize| reads.store.get(reads.share[index]).inspect(|_| context.progress.advance());
+    let pairs = (reads.summary.pairs / reads.batches.max(1) as u64 + 1) as usize * reads.share.len();
+    let batches = Batches { count: reads.share.len(), pairs, get: &get };
+    context.progress.expect(2 * batches.count);
+    let enter = |step| match step {
+        Step::Extend => context.enter(rules.k, EXTEND),
+        Step::Spell => context.enter(rules.k, SPELL),
+    };
+    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, enter))
+}

@@ -1,0 +1,188 @@
+//! Places the reads in the anchors, and sends each end the reads that it recruits.
+//!
+//! These are two passes over each node's own batches. Only the fingerprints of k-mers travel in the first. The inserts
+//! are measured in between, so that the second sends only the reads that can reach beyond an end.
+
+use std::io;
+use std::ops::Range;
+
+use thresh_dna::{Kmer, reverse_complement_word};
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Outbox, Word, all_to_all, total};
+use thresh_pool::{Priority, SpillCell};
+use thresh_reads::{Batch, PackedRead};
+use thresh_rules::pairs::{InsertSample, LONGEST_READ, PairRules, Position, Recruit, SIGNATURE_BASES, Signature};
+
+use crate::anchors::Setting;
+use crate::index::{AnchorIndex, Answers};
+use crate::read::{Header, Read};
+
+/// The questions for one pair: the first and the last k-mer of one mate, and then those of the other.
+const QUESTIONS_PER_PAIR: usize = 4;
+
+/// This node's share of the reads. Each batch is in the share of exactly one node.
+pub struct Batches<'a> {
+    /// The number of batches in the share.
+    pub count: usize,
+    /// About how many pairs they hold.
+    pub pairs: usize,
+    /// Reads one of them, given its position in the share.
+    pub get: &'a (dyn Fn(usize) -> io::Result<Batch> + Sync),
+}
+
+/// Where the pairs of this node's batches lie in the anchors.
+pub(crate) struct PlacedReads {
+    /// For each batch, the answers to the questions of its pairs.
+    positions: Vec<SpillCell<Vec<u64>>>,
+}
+
+/// The reads that the ends of this node's anchors have recruited.
+pub(crate) struct Recruits {
+    /// For each bucket of the graph, the records of its reads in no particular order.
+    pub buckets: Vec<SpillCell<Vec<Word>>>,
+}
+
+impl PlacedReads {
+    /// Looks up the reads of all nodes. Also gives the inserts of all pairs that lie within one anchor.
+    pub fn place<const W: usize>(
+        team: &Team,
+        index: &AnchorIndex<W>,
+        rules: &PairRules,
+        batches: &Batches,
+    ) -> Result<(Self, InsertSample)> {
+        let k = rules.k;
+        let placed = index.look_up(
+            team,
+            (batches.count, QUESTIONS_PER_PAIR * batches.pairs),
+            |number, questions| {
+                let mut lengths = Vec::new();
+                for read in (batches.get)(number)?.pairs().flatten().map(Usable::of) {
+                    questions.ask(read.kmer(0, k))?;
+                    questions.ask(read.kmer(read.len().saturating_sub(k), k))?;
+                    lengths.push(read.len() as u16);
+                }
+                Ok(SpillCell::new(lengths, team.pool())?)
+            },
+            |lengths, Answers(words)| {
+                let mut sample = InsertSample::default();
+                for (pair, lengths) in words.chunks_exact(QUESTIONS_PER_PAIR).zip(lengths.into_inner()?.chunks_exact(2))
+                {
+                    let ([a, b, c, d], place) =
+                        (positions(pair), |found, len: u16| rules.placements(found, len.into()).next());
+                    if let (Some(first), Some(second)) = (place([a, b], lengths[0]), place([c, d], lengths[1])) {
+                        sample.add([first, second]);
+                    }
+                }
+                Ok((SpillCell::with_priority(words, Priority::Low, team.pool())?, sample))
+            },
+        )?;
+        let (positions, samples): (_, Vec<_>) = placed.into_iter().unzip();
+        let own = samples.into_iter().fold(InsertSample::default(), InsertSample::merge);
+        Ok((Self { positions }, team.all_reduce(own, InsertSample::merge)?))
+    }
+
+    /// Sends each read to the ends that recruit it.
+    pub fn recruit(self, team: &Team, setting: Setting, batches: &Batches) -> Result<Recruits> {
+        let layout = setting.graph.ids().layout(team, total(team, 8 * batches.pairs)?);
+        let tasks = self.positions.into_iter().enumerate().collect();
+        let (_, inbox) = all_to_all(team, layout, tasks, |(number, words), outbox| {
+            let (batch, words) = ((batches.get)(number)?, words.into_inner()?);
+            for (pair, words) in batch.pairs().zip(words.chunks_exact(QUESTIONS_PER_PAIR)) {
+                let ([first, second], [a, b, c, d]) = (pair.map(Usable::of), positions(words));
+                send_recruits(setting, [first, second], [a, b], outbox)?;
+                send_recruits(setting, [second, first], [c, d], outbox)?;
+            }
+            Ok(())
+        })?;
+        let buckets = inbox.map(team, |bucket| {
+            let mut records = Vec::new();
+            bucket.copy_to(&mut records);
+            Ok(SpillCell::with_priority(records, Priority::Low, team.pool())?)
+        })?;
+        Ok(Recruits { buckets })
+    }
+}
+
+type Found = Option<Position>;
+
+#[inline]
+fn positions(words: &[u64]) -> [Found; QUESTIONS_PER_PAIR] {
+    let mut positions = Answers::positions(words);
+    std::array::from_fn(|_| positions.next().flatten())
+}
+
+/// Sends what one read of a pair recruits, given where its first and its last k-mer were found.
+#[inline]
+fn send_recruits(setting: Setting, [read, mate]: [Usable; 2], found: [Found; 2], outbox: &mut Outbox) -> Result<()> {
+    let Setting { rules, library, .. } = setting;
+    for placement in rules.placements(found, read.len()) {
+        for recruit in rules.recruits(library, placement, read.len()) {
+            let (end, [sent, other], range, is_reversed, insert_start) = match recruit {
+                Recruit::Ahead { end, bases } => (end, [read, mate], read.len() - bases..read.len(), false, None),
+                Recruit::Behind { end, bases } => (end, [read, mate], 0..bases, true, None),
+                Recruit::Mate { end, insert_start } => (end, [mate, read], 0..mate.len(), true, Some(insert_start)),
+            };
+            let signature = Signature::new(sent.first_bases(), other.first_bases());
+            if signature.is_kept_by(&placement) {
+                let mut words = [Word::default(); LONGEST_READ.div_ceil(32)];
+                let header = Header::new(end, signature.short(), insert_start, range.len());
+                outbox
+                    .send(setting.bucket_of(end), &Read { header, words: sent.pack(range, is_reversed, &mut words) })?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The part of a read that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
+#[derive(Clone, Copy)]
+struct Usable<'a> {
+    /// The read up to the end of that part.
+    read: PackedRead<'a>,
+    start: usize,
+}
+
+impl<'a> Usable<'a> {
+    #[inline]
+    fn of(read: PackedRead<'a>) -> Self {
+        let longer = |best: Range<usize>, run: Range<usize>| if run.len() > best.len() { run } else { best };
+        let run = if read.has_unknown() { read.stretches().fold(0..0, longer) } else { 0..read.len() };
+        Self { read: read.truncated(run.end.min(run.start + LONGEST_READ)), start: run.start }
+    }
+
+    #[inline]
+    fn len(self) -> usize {
+        self.read.len() - self.start
+    }
+
+    /// Up to 32 bases from a position on, of which the first `count` are kept.
+    #[inline]
+    fn word(self, at: usize, count: usize) -> u64 {
+        self.read.word(self.start + at) & u64::MAX >> (64 - 2 * count)
+    }
+
+    #[inline]
+    fn first_bases(self) -> u64 {
+        if self.len() == 0 { 0 } else { self.word(0, SIGNATURE_BASES) }
+    }
+
+    #[inline]
+    fn kmer<const W: usize>(self, at: usize, k: usize) -> Option<Kmer<W>> {
+        (self.len() >= k).then(|| Kmer(std::array::from_fn(|word| self.word(at + 32 * word, 32))).prefix(k))
+    }
+
+    /// Packs some of the bases, or their reverse complement, and gives the words that this fills.
+    #[inline]
+    fn pack(self, range: Range<usize>, is_reversed: bool, words: &mut [Word]) -> &[Word] {
+        let words = &mut words[..range.len().div_ceil(32)];
+        for (index, word) in words.iter_mut().enumerate() {
+            let count = (range.len() - 32 * index).min(32);
+            let bases = match is_reversed {
+                false => self.word(range.start + 32 * index, count),
+                true => reverse_complement_word(self.word(range.end - 32 * index - count, 32)) >> (64 - 2 * count),
+            };
+            *word = bases.to_le_bytes();
+        }
+        words
+    }
+}

@@ -1,0 +1,98 @@
+//! The record in which a recruited read travels to the end of an anchor, and is kept there.
+
+use std::cmp::Ordering;
+
+use thresh_graph::shuffle::{Record, Word};
+use thresh_rules::pairs::Library;
+
+/// A bucket holds far fewer ends than this many bits can number, so the low bits of an end's number identify it.
+const END_BITS: u32 = 24;
+/// The start of an insert is negative. It is stored with this added, and zero stands for an overhang.
+const START_BIAS: i32 = 1 << 12;
+
+/// Everything about a recruited read but its bases. From the highest bit, it holds the end, the read's signature, where
+/// its insert starts, and its length. Headers therefore sort as the rules order reads, grouped by end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Header(u64);
+
+impl Header {
+    /// `insert_start` is where the insert of a mate begins, counted from the end. An overhang has none.
+    #[inline]
+    pub fn new(end: u64, signature: u16, insert_start: Option<i32>, len: usize) -> Self {
+        let start = insert_start.map_or(0, |start| start + START_BIAS) as u64;
+        Self(end << (64 - END_BITS) | u64::from(signature) << 24 | start << 12 | len as u64)
+    }
+
+    /// The end that recruited the read, given the first end of its bucket.
+    #[inline]
+    pub fn end(self, first_end: u64) -> u64 {
+        first_end + ((self.0 >> (64 - END_BITS)).wrapping_sub(first_end) & ((1 << END_BITS) - 1))
+    }
+
+    #[inline]
+    pub fn signature(self) -> u16 {
+        (self.0 >> 24) as u16
+    }
+
+    #[inline]
+    pub fn insert_start(self) -> Option<i32> {
+        Some(self.0 as i32 >> 12 & 0xfff).filter(|&start| start != 0).map(|start| start - START_BIAS)
+    }
+
+    #[inline]
+    pub fn len(self) -> usize {
+        self.0 as usize & 0xfff
+    }
+}
+
+/// A read on the strand that runs out through its end. Its bases are packed, with zeros after the last.
+#[derive(Clone, Copy)]
+pub(crate) struct Read<'a> {
+    pub header: Header,
+    pub words: &'a [Word],
+}
+
+impl Read<'_> {
+    #[inline]
+    pub fn base(&self, at: usize) -> u8 {
+        self.words.as_flattened()[at / 4] >> (at % 4 * 2) & 3
+    }
+
+    /// Orders reads by their headers, and then by their bases.
+    #[inline]
+    pub fn compare(&self, other: &Self) -> Ordering {
+        let words = |read: &Self| read.words.iter().copied().map(u64::from_le_bytes);
+        self.header.cmp(&other.header).then_with(|| words(self).cmp(words(other)))
+    }
+
+    /// Appends the record of this read for an end that lies `distance` bases further on, if it can reach beyond that.
+    pub fn write_moved(&self, end: u64, distance: i32, library: &Library, out: &mut Vec<Word>) {
+        let (signature, len) = (self.header.signature(), self.header.len());
+        match self.header.insert_start().map(|start| start - distance) {
+            Some(start) if start + library.longest > 0 => {
+                Read { header: Header::new(end, signature, Some(start), len), words: self.words }.write(out);
+            }
+            None if len > distance as usize => {
+                let left: Vec<u8> = (distance as usize..len).map(|at| self.base(at)).collect();
+                let pack = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base));
+                Header::new(end, signature, None, left.len()).0.write(out);
+                left.chunks(32).for_each(|bases| pack(bases).write(out));
+            }
+            _ => (),
+        }
+    }
+}
+
+impl<'a> Record<'a> for Read<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        self.header.0.write(out);
+        out.extend_from_slice(self.words);
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let header = Header(u64::take(words));
+        Self { header, words: words.split_off(..header.len().div_ceil(32)).expect("a record is never cut short") }
+    }
+}

@@ -1,0 +1,102 @@
+//! The distributed code gives the reference's bytes for genomes and libraries that are made to be awkward.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use thresh_reads::Batch;
+use thresh_reference::Reads;
+use thresh_rules::{Haplotypes, Options};
+
+use crate::sample::{Letters, Pair, Sequencer, mutated, options, random, reverse_complement, sequences};
+
+/// Unique sequence between direct, inverted and diverged repeats, tandem repeats, palindromes and microsatellites.
+fn chromosome(rng: &mut Rng, repeats: &[Letters]) -> Letters {
+    let mut letters = Vec::new();
+    for _ in 0..rng.usize(2..12) {
+        let (len, repeat) = (rng.usize(1..900), &repeats[rng.usize(..repeats.len())]);
+        letters.extend(random(rng, len));
+        letters.extend(match rng.usize(..7) {
+            0 => repeat.clone(),
+            1 => reverse_complement(repeat),
+            2 | 3 => mutated(rng, repeat, 150),
+            4 => repeat[..rng.usize(7..30)].repeat(rng.usize(2..30)),
+            5 => [&repeat[..], &reverse_complement(repeat)].concat(),
+            _ => repeat[..rng.usize(1..5)].repeat(rng.usize(10..80)),
+        });
+    }
+    letters
+}
+
+/// The other haplotype of a chromosome, with substitutions and indels.
+fn haplotype(rng: &mut Rng, chromosome: &[u8]) -> Letters {
+    let mut letters = mutated(rng, chromosome, 300);
+    for _ in 0..letters.len() / 1500 {
+        let (at, inserted) = (rng.usize(..letters.len() - 20), rng.usize(..12));
+        letters.splice(at..at + rng.usize(..12), random(rng, inserted));
+    }
+    letters
+}
+
+fn sample(rng: &mut Rng, k: usize) -> Vec<Pair> {
+    let read_len = k + rng.usize(20..140) + if rng.usize(..10) == 0 { 300 } else { 0 };
+    // Mates overlap, or contain each other, if the insert is short.
+    let inserts = rng.usize(k..2 * read_len.min(250))..=rng.usize(500..800);
+    let sequencer = Sequencer { read_len, inserts, coverage: rng.usize(10..50), error_spacing: rng.usize(150..2000) };
+    let repeats: Vec<_> = [30..100, 100..300, 300..900]
+        .map(|len| (rng.usize(len), rng.fork()))
+        .map(|(len, mut rng)| random(&mut rng, len))
+        .into();
+    let (is_heterozygous, mut pairs) = (rng.bool(), Vec::new());
+    for _ in 0..rng.usize(2..5) {
+        let (letters, kind) = (chromosome(rng, &repeats), rng.usize(..6));
+        // A circle is read as one turn and the start of the next. One chromosome in six is as deep as an organelle.
+        let letters = if kind < 2 { [&letters[..], &letters[..letters.len().min(700)]].concat() } else { letters };
+        let depth = if kind == 0 && letters.len() < 5000 { 12 } else { 1 };
+        pairs.extend(Sequencer { coverage: depth * sequencer.coverage, ..sequencer.clone() }.pairs(rng, &letters));
+        if is_heterozygous {
+            let other = haplotype(rng, &letters);
+            pairs.extend(sequencer.pairs(rng, &other));
+        }
+    }
+    for _ in 0..pairs.len() / 10 {
+        let [one, other] = [(); 2].map(|()| rng.usize(..pairs.len()));
+        let at = rng.usize(..=pairs[one][0].len());
+        match rng.usize(..5) {
+            0 => pairs.push(pairs[one].clone()),
+            1 => pairs[one][1] = pairs[other][1].clone(),
+            2 => pairs[one][0].truncate(at),
+            3 => pairs[one][0].iter_mut().skip(at).take(rng.usize(1..4)).for_each(|letter| *letter = b'N'),
+            _ => pairs[one][1] = b"N".repeat(at / 2 * rng.usize(..2)),
+        }
+    }
+    rng.shuffle(&mut pairs);
+    pairs
+}
+
+#[test]
+fn any_team_gives_the_contigs_of_the_reference() {
+    let seeds = std::env::var("THRESH_PAIR_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let mut with_joins = 0;
+    for seed in 0..seeds {
+        let rng = &mut Rng::with_seed(seed);
+        let k = [15, 21, 31, 33, 63, 65, 97, 127][rng.usize(..8)];
+        let haplotypes = [Haplotypes::Auto, Haplotypes::Collapse, Haplotypes::Keep][rng.usize(..3)];
+        let options = Options { haplotypes, min_contig_len: rng.usize(..400), ..options(k) };
+        let batches: Vec<_> =
+            sample(rng, k).chunks(rng.usize(100..900)).map(|pairs| Batch::from_pairs(pairs.to_vec(), false)).collect();
+        let reads = Reads::from_batches(batches.clone());
+        let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
+        let expected = thresh_reference::join_by_pairs(&graph, &reads, &options);
+
+        for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
+            assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
+        }
+        let contigs = sequences(&expected.unwrap_or_default());
+        let canonical: BTreeSet<_> =
+            contigs.iter().map(|contig| contig.clone().min(reverse_complement(contig))).collect();
+        assert_eq!(canonical.len(), contigs.len(), "seed {seed}: two contigs are equal");
+        let longest_unitig = graph.unitigs.iter().map(|unitig| unitig.bases.len()).max();
+        with_joins += u64::from(contigs.first().map(Vec::len) > longest_unitig);
+    }
+    assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig longer than any unitig");
+}

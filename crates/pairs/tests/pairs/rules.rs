@@ -1,0 +1,143 @@
+//! What pairs must join and what they must leave apart, on genomes whose right answer is plain.
+
+use fastrand::Rng;
+use thresh_reference::{Reads, assemble};
+use thresh_rules::{Haplotypes, Options};
+
+use crate::sample::{Letters, Pair, Sequencer, mutated, occurs_in, options, random, reverse_complement, sequences};
+
+const K: usize = 41;
+const SEEDS: std::ops::Range<u64> = 0..8;
+
+fn contigs(pairs: &[Pair], options: &Options) -> Vec<Letters> {
+    sequences(&assemble(&Reads::from_pairs(pairs.to_vec()), options).contigs)
+}
+
+/// Unique stretches of 2,000 bases, with the given sequences between them.
+fn around(rng: &mut Rng, between: &[&[u8]]) -> Letters {
+    let mut genome = random(rng, 2000);
+    between.iter().for_each(|letters| genome.extend([letters, &random(rng, 2000)[..]].concat()));
+    genome
+}
+
+/// Assembles a genome, checks that every contig is part of it, and gives the number that are longer than 1,500 bases.
+fn long_true_contigs(rng: &mut Rng, genome: &[u8]) -> usize {
+    let contigs = contigs(&Sequencer::USUAL.pairs(rng, genome), &options(K));
+    assert!(contigs.iter().all(|contig| occurs_in(contig, genome)), "a contig is not in the genome");
+    contigs.iter().filter(|contig| contig.len() > 1500).count()
+}
+
+#[test]
+fn a_repeat_shorter_than_the_inserts_is_written_once_for_each_copy() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let repeat = random(&mut rng, 250);
+        let genome = around(&mut rng, &[&repeat, &reverse_complement(&repeat), &repeat]);
+        assert_eq!(long_true_contigs(&mut rng, &genome), 1);
+    }
+}
+
+#[test]
+fn a_repeat_longer_than_the_inserts_is_not_crossed() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let repeat = random(&mut rng, 600);
+        let genome = around(&mut rng, &[&repeat, &repeat, &repeat]);
+        assert_eq!(long_true_contigs(&mut rng, &genome), 4);
+    }
+}
+
+#[test]
+fn the_length_of_a_tandem_repeat_is_not_guessed() {
+    for mut rng in (0..40).map(Rng::with_seed) {
+        let unit_len = rng.usize(3..70);
+        let array = random(&mut rng, unit_len).repeat(rng.usize(150..400) / unit_len + 1);
+        let genome = around(&mut rng, &[&array]);
+        assert!(long_true_contigs(&mut rng, &genome) <= 2);
+    }
+}
+
+#[test]
+fn a_gap_in_the_coverage_of_kmers_is_bridged() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let genome = random(&mut rng, 6000);
+        let mut pairs = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL }.pairs(&mut rng, &genome);
+        // Reads still cover every base, but none holds a whole k-mer around these 40.
+        pairs.retain(|pair| pair.iter().all(|read| !occurs_in(&genome[3000..3040], read)));
+        let as_single_reads = sequences(&assemble(&Reads::from_letters(pairs.concat()), &options(K)).contigs);
+        assert!(as_single_reads[0].len() < 3100);
+        let joined = contigs(&pairs, &options(K));
+        assert!(joined[0].len() > 5900 && occurs_in(&joined[0], &genome));
+    }
+}
+
+#[test]
+fn chimeric_pairs_and_their_duplicates_make_no_join() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let repeat = random(&mut rng, 60);
+        let (left, right) =
+            ([random(&mut rng, 3000), repeat.clone()].concat(), [repeat, random(&mut rng, 3000)].concat());
+        let mut pairs = [Sequencer::USUAL.pairs(&mut rng, &left), Sequencer::USUAL.pairs(&mut rng, &right)].concat();
+        // One fragment joins the end of one chromosome to the start of the other, and is amplified fifty times.
+        let chimera = [left[2700..2800].to_vec(), reverse_complement(&right[35..135])];
+        pairs.extend(std::iter::repeat_n(chimera, 50));
+        // The repeat itself is read only from the left, so the graph does not join the chromosomes either.
+        pairs.retain(|pair| pair.iter().all(|read| !occurs_in(&right[20..62], read)));
+        assert!(
+            contigs(&pairs, &options(K)).iter().all(|contig| occurs_in(contig, &left) || occurs_in(contig, &right))
+        );
+    }
+}
+
+#[test]
+fn a_circle_with_repeats_is_written_once_round() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let repeat = random(&mut rng, 200);
+        let circle = around(&mut rng, &[&repeat, &repeat]);
+        let turns = circle.repeat(8);
+        let contigs = contigs(&Sequencer { coverage: 5, ..Sequencer::USUAL }.pairs(&mut rng, &turns), &options(K));
+        assert!((circle.len()..circle.len() + K).contains(&contigs[0].len()) && occurs_in(&contigs[0], &turns));
+    }
+}
+
+#[test]
+fn alleles_are_collapsed_unless_they_are_to_be_kept() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let one = random(&mut rng, 20_000);
+        let (other, half) = (mutated(&mut rng, &one, 400), Sequencer { coverage: 20, ..Sequencer::USUAL });
+        let pairs = [half.pairs(&mut rng, &one), half.pairs(&mut rng, &other)].concat();
+        let total = |contigs: &[Letters]| contigs.iter().map(Vec::len).sum::<usize>();
+        let collapsed = contigs(&pairs, &options(K));
+        assert!(collapsed[0].len() > 10_000 && total(&collapsed) < 21_000);
+        let kept = contigs(&pairs, &Options { haplotypes: Haplotypes::Keep, ..options(K) });
+        assert!(kept.len() > 20 && total(&kept) > 21_000);
+    }
+}
+
+#[test]
+fn subgenomes_two_percent_apart_are_neither_collapsed_nor_mixed() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let one = random(&mut rng, 20_000);
+        let other = mutated(&mut rng, &one, 50);
+        let pairs = [Sequencer::USUAL.pairs(&mut rng, &one), Sequencer::USUAL.pairs(&mut rng, &other)].concat();
+        let contigs = contigs(&pairs, &Options { ks: Vec::new(), ..options(K) });
+        assert!(contigs.iter().map(Vec::len).sum::<usize>() > 39_000 && contigs[0].len() > 5000);
+        assert!(contigs.iter().all(|contig| occurs_in(contig, &one) || occurs_in(contig, &other)));
+    }
+}
+
+#[test]
+fn mates_that_do_not_face_each_other_are_assembled_as_single_reads() {
+    let rng = &mut Rng::with_seed(1);
+    let repeat = random(rng, 250);
+    let genome = around(rng, &[&repeat, &repeat]);
+    let inward = Sequencer::USUAL.pairs(rng, &genome);
+    let outward = inward.iter().map(|pair| pair.clone().map(|read| reverse_complement(&read))).collect();
+    let unrelated =
+        inward.iter().zip(inward.iter().cycle().skip(1)).map(|(a, b)| [a[0].clone(), b[1].clone()]).collect();
+    let options = Options { ks: Vec::new(), ..options(K) };
+    for pairs in [outward, unrelated] as [Vec<Pair>; 2] {
+        assert!(
+            contigs(&pairs, &options) == sequences(&assemble(&Reads::from_letters(pairs.concat()), &options).contigs)
+        );
+    }
+    assert!(contigs(&inward, &options)[0].len() > 6000);
+}

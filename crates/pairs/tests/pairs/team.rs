@@ -1,0 +1,41 @@
+//! Runs the distributed code on a graph that the reference has built.
+
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_graph::{ContigList, Contigs, FastaWriter, SequenceBuf};
+use thresh_pairs::{Batches, Joined};
+use thresh_reads::{Batch, Summary};
+use thresh_rules::Options;
+use thresh_rules::pairs::Unusable;
+
+/// Gives the text of `contigs.fa`. Each node has a pool of `pool_bytes`.
+pub fn join(
+    (nodes, pool_bytes): (usize, u64),
+    graph: &thresh_reference::UnitigGraph,
+    batches: &[Batch],
+    options: &Options,
+) -> Result<Vec<u8>, Unusable> {
+    let (k, mut summary) = (graph.k, Summary::default());
+    batches.iter().for_each(|batch| summary.merge(&batch.summary()));
+    let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
+        let mut list = ContigList::new(k);
+        for unitig in graph.unitigs.iter().skip(team.rank()).step_by(nodes) {
+            list.push(unitig.bases.iter().copied().collect::<SequenceBuf>().sequence(), unitig.total_count);
+        }
+        let graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
+        let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k));
+
+        let share: Vec<_> = batches.iter().skip(team.rank()).step_by(nodes).collect();
+        let batches = Batches { count: share.len(), pairs: 500 * share.len(), get: &|index| Ok(share[index].clone()) };
+        let Joined { contigs, figures, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, drop))?
+        {
+            Ok(joined) => joined,
+            Err(unusable) => return Ok(Err(unusable)),
+        };
+        assert_eq!(figures.accounted_for, figures.in_graph);
+        let (writer, mut text) = (FastaWriter::new(&contigs), Vec::new());
+        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut text))?;
+        Ok(Ok(text))
+    });
+    Ok(texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?.concat())
+}

@@ -1,0 +1,110 @@
+//! Extends an end one base at a time, and counts the votes afresh at each. [`thresh_rules::pairs::consensus`] has the rules.
+
+use std::collections::BTreeMap;
+
+use thresh_rules::pairs::Library;
+use thresh_rules::pairs::consensus::{Call, Caller, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place};
+
+use super::pack;
+
+/// A read on the strand that runs out through the end.
+pub(super) struct Read {
+    pub signature: u16,
+    /// Where the insert of a mate begins, counted from the end. An overhang has none.
+    pub insert_start: Option<i32>,
+    pub bases: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Extension {
+    pub bases: Vec<u8>,
+    /// The number of bases before the first on which several reads disagreed with the rest.
+    pub uncontested: usize,
+    pub stop: Stop,
+}
+
+/// A read whose place is known.
+struct Voter<'a> {
+    bases: &'a [u8],
+    /// The position of its first base in the consensus.
+    start: i32,
+    mismatches: usize,
+}
+
+impl Voter<'_> {
+    fn base_at(&self, position: usize) -> Option<u8> {
+        self.bases.get(usize::try_from(position as i32 - self.start).ok()?).copied()
+    }
+}
+
+pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
+    let words = |read: &Read| read.bases.chunks(32).map(pack).collect::<Vec<_>>();
+    reads.sort_by_cached_key(|read| (read.signature, read.insert_start, read.bases.len(), words(read)));
+    reads.dedup_by_key(|read| read.signature);
+    reads.truncate(MOST_READS);
+
+    let end = context.len();
+    let mut voters = Vec::new();
+    // For each seed, the mates that have it, and how many of their bases come up to its end.
+    let mut seeds = BTreeMap::<Vec<u8>, Vec<(usize, usize)>>::new();
+    for (number, read) in reads.iter().enumerate() {
+        if read.insert_start.is_none() {
+            voters.push(Voter { bases: &read.bases, start: end as i32, mismatches: 0 });
+            continue;
+        }
+        for (index, seed) in
+            read.bases.chunks_exact(SEED).enumerate().filter(|(_, seed)| !is_periodic(pack(seed) as u32))
+        {
+            seeds.entry(seed.to_vec()).or_default().push((number, (index + 1) * SEED));
+        }
+    }
+
+    let (mut consensus, mut is_placed) = (context.to_vec(), vec![false; reads.len()]);
+    let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
+    for position in SEED..end + library.longest as usize {
+        for (number, seed_end) in seeds.remove(&consensus[position - SEED..position]).into_iter().flatten() {
+            let (read, start) = (&reads[number], position as i32 - seed_end as i32);
+            let mut voter = Voter { bases: &read.bases, start, mismatches: 0 };
+            let differs = |&at: &usize| voter.base_at(at).is_some_and(|base| base != consensus[at]);
+            voter.mismatches = (start.max(0) as usize..consensus.len()).filter(differs).count();
+            let before_end = read.bases.len().min((consensus.len() as i32 - start) as usize);
+            let insert =
+                start + read.bases.len() as i32 - end as i32 - read.insert_start.expect("only mates have seeds");
+            if !is_placed[number]
+                && (library.shortest..=library.longest).contains(&insert)
+                && may_place(voter.mismatches, before_end)
+            {
+                is_placed[number] = true;
+                voters.push(voter);
+            }
+        }
+        if position < end {
+            continue;
+        }
+
+        voters.retain(|voter| voter.mismatches < MOST_MISMATCHES && voter.base_at(position).is_some());
+        let mut votes = [0; 4];
+        voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
+        let (base, penalty) = match caller.call(votes, &consensus) {
+            Call::Clear(base) => (base, 1),
+            Call::Contested(base) => {
+                first_contested.get_or_insert(position);
+                (base, 1)
+            }
+            Call::Allele(base) => {
+                first_contested.get_or_insert(position);
+                (base, MOST_MISMATCHES)
+            }
+            Call::Stop(reason) => {
+                stop = reason;
+                break;
+            }
+        };
+        voters
+            .iter_mut()
+            .filter(|voter| voter.base_at(position) != Some(base))
+            .for_each(|voter| voter.mismatches += penalty);
+        consensus.push(base);
+    }
+    Extension { uncontested: first_contested.unwrap_or(consensus.len()) - end, bases: consensus.split_off(end), stop }
+}

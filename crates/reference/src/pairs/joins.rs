@@ -1,0 +1,122 @@
+//! Threads the extensions through the anchors, joins their ends, and spells the chains by walking along them.
+
+use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
+
+use super::{Anchors, Extended, reverse_complement};
+use crate::contigs::Contig;
+
+pub(super) struct Layout {
+    /// The role of each unitig.
+    pub roles: Vec<Role>,
+    /// The join at each end.
+    pub joins: Vec<Option<Join>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Join {
+    /// The end by which the next anchor is entered.
+    pub neighbour: usize,
+    /// The number of bases between the two anchors, which is negative if they overlap.
+    pub gap: i32,
+    /// Those bases, on the strand that runs towards the neighbour.
+    between: Vec<u8>,
+}
+
+/// A connection, and whether its extension runs away from the end that has it.
+type Oriented = (Connection, bool);
+
+impl Layout {
+    pub fn of(anchors: &Anchors, ends: &[Extended]) -> Self {
+        let ids = 0..ends.len() / 2;
+        let mut roles: Vec<_> =
+            ids.map(|id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor }).collect();
+        let judge = |end: usize, connections: &[Oriented]| {
+            let connections: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
+            anchors.rules.judge(anchors.coverage(end / 2), &connections)
+        };
+        for _ in 0..THREADING_ROUNDS {
+            for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {
+                match judge(end, connections) {
+                    Verdict::Open | Verdict::Unique => (),
+                    Verdict::Repeat => roles[end / 2] = roles[end / 2].max(Role::Repeat),
+                    Verdict::Alleles(ids) => ids.into_iter().for_each(|id| roles[id as usize] = Role::Allele),
+                }
+            }
+        }
+
+        let offer = |(end, connections): (usize, &Vec<Oriented>)| {
+            let (own, &(connection, is_outward)) = (&ends[end].extension, connections.first()?);
+            let offers = judge(end, connections) == Verdict::Unique
+                && anchors.rules.offers_join(end as u64, &connection, own.bases.len(), own.stop);
+            let Connection { neighbour, offset, source, gap, .. } = connection;
+            let mut between = Vec::new();
+            if gap > 0 {
+                let bases = &ends[source as usize].extension.bases[offset as usize..][..gap as usize];
+                between = if is_outward { bases.to_vec() } else { reverse_complement(bases) };
+            }
+            offers.then_some(Join { neighbour: neighbour as usize, gap, between })
+        };
+        let offers: Vec<Option<Join>> = connections(anchors, ends, &roles).iter().enumerate().map(offer).collect();
+        let is_accepted = |end: usize, join: &Join| {
+            let overlap = (-join.gap).max(0) as usize;
+            offers[join.neighbour].as_ref().is_some_and(|other| other.neighbour == end)
+                && (anchors.rules.collapses
+                    || anchors.tail(end, overlap) == reverse_complement(&anchors.tail(join.neighbour, overlap)))
+        };
+        let joins = offers.iter().enumerate().map(|(end, offer)| offer.clone().filter(|join| is_accepted(end, join)));
+        Self { roles, joins: joins.collect() }
+    }
+
+    /// Gives the contigs that are written.
+    pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
+        let (rules, mut contigs) = (&anchors.rules, Vec::new());
+        let mut is_spelt = vec![false; self.roles.len()];
+        // What no walk from an open end reaches is a circle. Its walk begins at the first end of its least unitig.
+        let open_ends = (0..ends.len()).filter(|&end| self.joins[end].is_none());
+        for entry in open_ends.chain((0..ends.len()).step_by(2)) {
+            if is_spelt[entry / 2] {
+                continue;
+            }
+            let (mut bases, mut exit, mut members) = (anchors.towards(entry ^ 1), entry ^ 1, vec![entry / 2]);
+            while let Some(join) = &self.joins[exit] {
+                bases.extend(&join.between);
+                if join.neighbour == entry {
+                    break;
+                }
+                exit = join.neighbour ^ 1;
+                bases.extend(&anchors.towards(exit)[(-join.gap).max(0) as usize..]);
+                members.push(exit / 2);
+            }
+            members.iter().for_each(|&id| is_spelt[id] = true);
+
+            let [before, after] = [entry, exit].map(|end| &ends[end].extension);
+            let role = self.roles[entry / 2];
+            if role == Role::Anchor && self.joins[entry].is_none() {
+                let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
+                bases = [&reverse_complement(before), &bases, after].concat();
+            }
+            let coverage = members.iter().map(|&id| anchors.coverage(id)).sum();
+            let is_written =
+                members.len() > 1 || rules.is_written_alone(coverage, role, [before.bases.len(), after.bases.len()]);
+            if is_written && bases.len() >= rules.min_contig_len {
+                contigs.push(Contig { total_count: rules.total_count(coverage, bases.len()), bases });
+            }
+        }
+        contigs
+    }
+}
+
+/// The connections of each end, in order.
+fn connections(anchors: &Anchors, ends: &[Extended], roles: &[Role]) -> Vec<Vec<Oriented>> {
+    let mut connections = vec![Vec::new(); ends.len()];
+    for (source, extended) in ends.iter().enumerate().filter(|(source, _)| roles[source / 2] == Role::Anchor) {
+        let path = extended.path.iter().copied().filter(|hit| roles[hit.exit as usize / 2] == Role::Anchor);
+        let depth = anchors.rules.depth(anchors.coverage(source / 2));
+        for [(exit, outward), (entry, inward)] in anchors.rules.connections(source as u64, depth, path) {
+            connections[exit as usize].push((outward, true));
+            connections[entry as usize].push((inward, false));
+        }
+    }
+    connections.iter_mut().for_each(|connections| connections.sort_unstable());
+    connections
+}

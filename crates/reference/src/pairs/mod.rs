@@ -1,0 +1,142 @@
+//! Joins unitigs by the read pairs, step by step as [`thresh_rules::pairs`] describes it.
+
+mod consensus;
+mod joins;
+mod recruit;
+
+use rayon::prelude::*;
+use thresh_dna::with_width;
+use thresh_rules::pairs::consensus::CONTEXT;
+use thresh_rules::pairs::{DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, PairRules, Role, Unusable};
+use thresh_rules::{Coverage, Options};
+
+use self::consensus::Extension;
+use self::joins::Layout;
+use self::recruit::{AnchorIndex, Recruited};
+use crate::contigs::Contig;
+use crate::graph::UnitigGraph;
+use crate::reads::Reads;
+
+/// Gives the contigs of a graph, in no particular order, or the reason why the pairs cannot be used.
+pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<Contig>, Unusable> {
+    let k = graph.k;
+    let mut survey = DepthSurvey::default();
+    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), k));
+    let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k));
+    let anchors = Anchors { graph, rules };
+
+    with_width!(k, W => {
+        let index = AnchorIndex::<W>::new(&anchors);
+        let library = index.sample_inserts(reads).library()?;
+        let recruited = index.recruit(reads, &library);
+        let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
+
+        let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)])).collect();
+        let layout = Layout::of(&anchors, &ends);
+        ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
+        Ok(Layout::of(&anchors, &ends).spell(&anchors, &ends))
+    })
+}
+
+/// The unitigs, as the rules for pairs see them. An end is given by its number.
+struct Anchors<'a> {
+    graph: &'a UnitigGraph,
+    rules: PairRules,
+}
+
+impl Anchors<'_> {
+    fn ends(&self) -> impl IndexedParallelIterator<Item = usize> + use<> {
+        (0..2 * self.graph.unitigs.len()).into_par_iter()
+    }
+
+    fn coverage(&self, id: usize) -> Coverage {
+        self.graph.unitigs[id].coverage(self.rules.k)
+    }
+
+    fn is_anchor(&self, id: usize) -> bool {
+        self.rules.is_anchor(self.coverage(id))
+    }
+
+    fn len(&self, id: usize) -> usize {
+        self.graph.unitigs[id].bases.len()
+    }
+
+    /// The bases of a unitig on the strand that runs out through `end`.
+    fn towards(&self, end: usize) -> Vec<u8> {
+        let bases = &self.graph.unitigs[end / 2].bases;
+        if end % 2 == 1 { bases.clone() } else { reverse_complement(bases) }
+    }
+
+    /// The last `len` of those bases, or all of them if there are fewer.
+    fn tail(&self, end: usize, len: usize) -> Vec<u8> {
+        let bases = self.towards(end);
+        bases[bases.len().saturating_sub(len)..].to_vec()
+    }
+}
+
+/// The extension of one end, and the anchors that it runs through.
+#[derive(Default)]
+struct Extended {
+    extension: Extension,
+    path: Vec<Hit>,
+}
+
+struct Extender<'a, const W: usize> {
+    anchors: &'a Anchors<'a>,
+    index: &'a AnchorIndex<'a, W>,
+    library: &'a Library,
+    /// The reads of each end.
+    recruited: &'a [Vec<Recruited<'a>>],
+}
+
+impl<const W: usize> Extender<'_, W> {
+    /// Extends the first of some ends with the reads of all. Each end comes with its distance from the first.
+    fn extend(&self, ends: &[(usize, i32)]) -> Extended {
+        let (anchors, rules, end) = (self.anchors, &self.anchors.rules, ends[0].0);
+        if !anchors.is_anchor(end / 2) {
+            return Extended::default();
+        }
+        let reads = ends.iter().flat_map(|&(other, distance)| {
+            self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.library))
+        });
+        let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
+        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
+
+        let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
+        let find = |at: i32| self.index.find(&with_tail[(at + rules.k as i32 - 1) as usize..]);
+        let found: Vec<_> = rules.probes(extension.bases.len()).map(find).collect();
+        Extended { path: rules.path(extension.bases.len(), &found), extension }
+    }
+
+    /// Extends an open end with the help of the anchors behind it, if there are any.
+    fn extend_again(&self, layout: &Layout, end: usize, earlier: &mut Extended) {
+        if layout.roles[end / 2] != Role::Anchor || layout.joins[end].is_some() {
+            return;
+        }
+        let mut ends = vec![(end, 0)];
+        while let (last, distance) = ends[ends.len() - 1]
+            && let Some(join) = &layout.joins[last ^ 1]
+            && let distance = distance + self.anchors.len(last / 2).min(1 << 20) as i32 + join.gap
+            && distance < self.library.longest
+            && ends.len() <= MOST_ANCHORS_BEHIND
+        {
+            ends.push((join.neighbour, distance));
+        }
+        if ends.len() > 1 {
+            let new = self.extend(&ends);
+
+            if new.extension.stop.replaces(new.extension.bases.len(), earlier.extension.bases.len()) {
+                *earlier = new;
+            }
+        }
+    }
+}
+
+fn reverse_complement(bases: &[u8]) -> Vec<u8> {
+    bases.iter().rev().map(|base| base ^ 3).collect()
+}
+
+/// Packs up to 32 bases into a word, with the first in the lowest bits.
+fn pack(bases: &[u8]) -> u64 {
+    bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base))
+}

@@ -1,0 +1,134 @@
+//! Finds the reads in the anchors, through one sorted list of their k-mers, and gives each end its reads.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use thresh_dna::Kmer;
+use thresh_reads::PackedRead;
+use thresh_rules::pairs::{
+    InsertSample, LONGEST_READ, Library, Placement, Position, Recruit, SIGNATURE_BASES, Signature, fingerprint,
+};
+
+use super::consensus::Read;
+use super::{Anchors, pack, reverse_complement};
+use crate::reads::Reads;
+
+pub(super) struct AnchorIndex<'a, const W: usize> {
+    anchors: &'a Anchors<'a>,
+    /// Each fingerprint once, in ascending order, with the position of the lesser strand as a word.
+    kmers: Vec<(u64, u64)>,
+}
+
+/// A read that an end has recruited. Its bases stay in their batch until they are needed.
+pub(super) struct Recruited<'a> {
+    read: PackedRead<'a>,
+    signature: u16,
+    role: Recruit,
+}
+
+impl<'a, const W: usize> AnchorIndex<'a, W> {
+    pub fn new(anchors: &'a Anchors<'a>) -> Self {
+        let (k, unitigs) = (anchors.rules.k, &anchors.graph.unitigs);
+        let entries = |id: usize| {
+            let coverage = anchors.coverage(id);
+            (0..).zip(unitigs[id].kmers::<W>(k)).filter_map(move |(at, kmer)| {
+                let position = Position::new(id as u64, anchors.rules.depth(coverage), at, coverage.kmers)?;
+                let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+                Some((key, position.reversed_if(!is_lesser).to_word()))
+            })
+        };
+        let ids = (0..unitigs.len()).into_par_iter().filter(|&id| anchors.is_anchor(id));
+        let mut kmers: Vec<_> = ids.flat_map_iter(entries).collect();
+        kmers.par_sort_unstable();
+        kmers.dedup_by_key(|&mut (key, _)| key);
+        Self { anchors, kmers }
+    }
+
+    /// Looks up the first k-mer of some bases.
+    pub fn find(&self, bases: &[u8]) -> Option<Position> {
+        let k = self.anchors.rules.k;
+        let mut words = bases.get(..k)?.chunks(32).map(pack);
+        let kmer = Kmer::<W>(std::array::from_fn(|_| words.next().expect("a k-mer fills its words")));
+        let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+        let found = self.kmers.binary_search_by_key(&key, |&(key, _)| key).ok()?;
+        Some(Position::from_word(self.kmers[found].1).reversed_if(!is_lesser))
+    }
+
+    fn placements(&self, read: &[u8]) -> impl Iterator<Item = Placement> + use<W> {
+        let rules = &self.anchors.rules;
+        rules.placements([0, read.len().saturating_sub(rules.k)].map(|at| self.find(&read[at..])), read.len())
+    }
+
+    pub fn sample_inserts(&self, reads: &Reads) -> InsertSample {
+        let add = |mut sample: InsertSample, pair: [PackedRead; 2]| {
+            if let [Some(first), Some(second)] = pair.map(|read| self.placements(&usable_bases(read)).next()) {
+                sample.add([first, second]);
+            }
+            sample
+        };
+        pairs(reads).fold(InsertSample::default, add).reduce(InsertSample::default, InsertSample::merge)
+    }
+
+    /// Gives the reads of each end.
+    pub fn recruit<'r>(&self, reads: &'r Reads, library: &Library) -> Vec<Vec<Recruited<'r>>> {
+        let mut by_end: Vec<Vec<_>> = self.anchors.ends().map(|_| Vec::new()).collect();
+        for batches in reads.batches.chunks(256) {
+            let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
+            let both_ways = pairs.flat_map_iter(|[first, second]| [[first, second], [second, first]]);
+            let found: Vec<_> = both_ways.flat_map_iter(|pair| self.recruits(pair, library)).collect();
+            found.into_iter().for_each(|(end, read)| by_end[end as usize].push(read));
+        }
+        by_end
+    }
+
+    /// What the placements of one read send to which ends.
+    fn recruits<'r>(&self, [read, mate]: [PackedRead<'r>; 2], library: &Library) -> Vec<(u64, Recruited<'r>)> {
+        let (rules, [own, other]) = (&self.anchors.rules, [read, mate].map(usable_bases));
+        let [own_start, other_start] = [&own, &other].map(|bases| pack(&bases[..bases.len().min(SIGNATURE_BASES)]));
+        let mut recruits = Vec::new();
+        for placement in self.placements(&own) {
+            for role in rules.recruits(library, placement, own.len()) {
+                let (end, read, signature) = match role {
+                    Recruit::Ahead { end, .. } | Recruit::Behind { end, .. } => {
+                        (end, read, Signature::new(own_start, other_start))
+                    }
+                    Recruit::Mate { end, .. } => (end, mate, Signature::new(other_start, own_start)),
+                };
+                if signature.is_kept_by(&placement) {
+                    recruits.push((end, Recruited { read, signature: signature.short(), role }));
+                }
+            }
+        }
+        recruits
+    }
+}
+
+impl Recruited<'_> {
+    /// The read as an end sees it that lies `distance` bases beyond the one that recruited it, if it can reach that far.
+    pub fn moved_back(&self, distance: i32, library: &Library) -> Option<Read> {
+        let (all, signature) = (usable_bases(self.read), self.signature);
+        let overhang = |bases: &[u8]| {
+            let bases = bases.get(distance as usize..).filter(|left| !left.is_empty())?.to_vec();
+            Some(Read { signature, insert_start: None, bases })
+        };
+        match self.role {
+            Recruit::Ahead { bases, .. } => overhang(&all[all.len() - bases..]),
+            Recruit::Behind { bases, .. } => overhang(&reverse_complement(&all[..bases])),
+            Recruit::Mate { insert_start, .. } => {
+                let start = insert_start - distance;
+                let mate = Read { signature, insert_start: Some(start), bases: reverse_complement(&all) };
+                (start + library.longest > 0).then_some(mate)
+            }
+        }
+    }
+}
+
+fn pairs(reads: &Reads) -> impl ParallelIterator<Item = [PackedRead<'_>; 2]> {
+    reads.batches.par_iter().flat_map_iter(|batch| batch.pairs())
+}
+
+/// The first of the longest runs of ACGT in a read, as far as it is used.
+fn usable_bases(read: PackedRead) -> Vec<u8> {
+    let longer = |best: Range<usize>, run: Range<usize>| if run.len() > best.len() { run } else { best };
+    read.stretches().fold(0..0, longer).take(LONGEST_READ).map(|at| read.base(at)).collect()
+}

@@ -1,0 +1,190 @@
+//! Which unitigs are anchors, and how the place of a k-mer in one is described.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::{Kmer, Spectrum};
+
+use super::{Haplotypes, PairRules};
+use crate::{Coverage, Options};
+
+/// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
+const LEAST_ANCHOR_KMERS: u64 = 20;
+/// A unitig that is deeper than one copy is still an anchor if it has this many k-mers. It may be an organelle's, or
+/// lie where coverage happens to be high. If it is a repeat, it has enough reads for their disagreement to show.
+const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
+/// Only k-mers that are fewer than this many positions from an end of their anchor are looked up. That is far enough
+/// to find every pair that reaches over the end, and to measure inserts without bias.
+const INDEXED_KMERS: u64 = 1600;
+/// Fewer bubbles than this are no evidence of heterozygosity.
+const LEAST_ALLELES: u64 = 8;
+
+/// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DepthSurvey {
+    /// The k-mers in all unitigs.
+    all: Spectrum,
+    /// The k-mers in unitigs of more than 2k k-mers, which are seldom errors, alleles or repeats.
+    long: Spectrum,
+    /// The unitigs of exactly k k-mers, which is what a single substitution makes.
+    substitutions: Spectrum,
+}
+
+impl DepthSurvey {
+    /// Adds a unitig of a graph of k-mers of length `k`.
+    pub fn add(&mut self, unitig: Coverage, k: usize) {
+        let tenths = mean_tenths(unitig);
+        self.all.add(tenths, unitig.kmers);
+        self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
+        self.substitutions.add(tenths, u64::from(unitig.kmers == k as u64));
+    }
+
+    /// Adds the survey of other unitigs of the same graph.
+    pub fn merge(mut self, other: Self) -> Self {
+        self.all.merge(&other.all);
+        self.long.merge(&other.long);
+        self.substitutions.merge(&other.substitutions);
+        self
+    }
+
+    /// The depth of one copy, in tenths: that of the median k-mer of the long unitigs.
+    fn copy_tenths(&self) -> u64 {
+        let median = |depths: &Spectrum| {
+            let (total, mut passed) = (depths.at_least(0), 0);
+            depths.rows().find_map(|(tenths, kmers)| {
+                passed += kmers;
+                (2 * passed > total).then_some(tenths)
+            })
+        };
+        median(&self.long).or_else(|| median(&self.all)).unwrap_or(10)
+    }
+
+    /// The numbers of substitutions whose unitigs have about half of one copy's depth, and about all of it. The first
+    /// are alleles. The second tell subgenomes or the copies of a repeat apart.
+    pub fn substitutions(&self) -> [u64; 2] {
+        let copy = self.copy_tenths();
+        let deeper_than = |percent: u64| self.substitutions.at_least(copy * percent / 100 + 1);
+        [deeper_than(35) - deeper_than(65), deeper_than(75) - deeper_than(135)]
+    }
+
+    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all.
+    pub fn rules(&self, options: &Options, k: usize, reads: u64, occurrences: u64) -> PairRules {
+        let [half_depth, full_depth] = self.substitutions();
+        let collapses = match options.haplotypes {
+            // By chance, up to a quarter as many single-copy unitigs have half of their expected depth as have all of it.
+            Haplotypes::Auto => half_depth >= LEAST_ALLELES && 3 * half_depth > full_depth,
+            Haplotypes::Collapse => true,
+            Haplotypes::Keep => false,
+        };
+        let kmers_per_read = (occurrences / reads.max(1)).max(1);
+        PairRules {
+            k,
+            copy_tenths: self.copy_tenths(),
+            kmers_per_read,
+            collapses,
+            min_contig_len: options.min_contig_len,
+        }
+    }
+}
+
+pub(super) fn mean_tenths(unitig: Coverage) -> u64 {
+    (10 * u128::from(unitig.total_count) / u128::from(unitig.kmers)) as u64
+}
+
+/// The depth of a unitig relative to that of one copy, in a byte. Below 128 it counts 32nds of a copy. From four
+/// copies on, each doubling adds one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Depth(pub u8);
+
+impl Depth {
+    const FOUR_COPIES: u8 = 128;
+
+    pub(super) const fn percent(percent: u32) -> Self {
+        Self((32 * percent / 100) as u8)
+    }
+
+    /// Whether the unitig is more likely to have several copies than one.
+    pub fn is_deep(self) -> bool {
+        self > Self::percent(160)
+    }
+
+    /// An anchor keeps only one in 2 to this power of its reads, so that it never has more than four copies' worth.
+    pub(super) fn halvings(self) -> u32 {
+        self.0.checked_sub(Self::FOUR_COPIES).map_or(0, |doublings| u32::from(doublings) + 1)
+    }
+}
+
+impl PairRules {
+    /// The depth of a unitig, or of several together, relative to that of one copy.
+    pub fn depth(&self, unitig: Coverage) -> Depth {
+        let parts = 320 * u128::from(unitig.total_count) / (u128::from(unitig.kmers) * u128::from(self.copy_tenths));
+        Depth(if parts < 128 { parts as u8 } else { Depth::FOUR_COPIES + (parts / 128).ilog2() as u8 })
+    }
+
+    /// Whether reads are placed in a unitig, and its ends are extended and joined.
+    pub fn is_anchor(&self, unitig: Coverage) -> bool {
+        unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { LEAST_ANCHOR_KMERS }
+    }
+}
+
+/// Stands for a k-mer and its reverse complement in the index of the anchors. Also says whether `forward` is the lesser
+/// of the two.
+///
+/// Among billions of k-mers, a few pairs share a fingerprint. The index then keeps the least [`Position::to_word`],
+/// taken on the lesser strand. A read that is misplaced in this way casts one stray vote.
+#[inline]
+pub fn fingerprint<const W: usize>(forward: Kmer<W>, reverse: Kmer<W>) -> (u64, bool) {
+    let is_lesser = forward < reverse;
+    (reverse.replaced_if(is_lesser, forward).digest(), is_lesser)
+}
+
+/// Where a k-mer lies in an anchor, which is read on the k-mer's strand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    /// The end of the anchor that the k-mer points towards.
+    pub end: u64,
+    /// The number of the anchor's k-mers before this one, or [`Position::FAR`] if there are more.
+    pub before: u16,
+    /// The number of those after it, or [`Position::FAR`] if there are more.
+    pub after: u16,
+    /// The depth of the anchor.
+    pub depth: Depth,
+}
+
+impl Position {
+    /// A distance from an end that no read, mate or extension reaches over.
+    pub const FAR: u16 = (1 << 11) - 1;
+    /// The number of unitigs that a graph may have for [`Position::to_word`] to hold their ends.
+    pub const MOST_UNITIGS: u64 = (1 << 33) - 1;
+
+    /// The position of k-mer number `at` of the `kmers` in an anchor, on the anchor's own strand. Gives `None` if it is
+    /// so far from both ends that it is left out of the index.
+    #[inline]
+    pub fn new(anchor: u64, depth: Depth, at: u64, kmers: u64) -> Option<Self> {
+        let [before, after] = [at, kmers - 1 - at].map(|distance| distance.min(Self::FAR.into()) as u16);
+        (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end: 2 * anchor + 1, before, after, depth })
+    }
+
+    /// How many of the `kmers` of an anchor are in the index.
+    pub fn indexed(kmers: u64) -> u64 {
+        kmers.min(2 * INDEXED_KMERS)
+    }
+
+    /// Gives the position of the k-mer's reverse complement if `reverse` is set, and otherwise this one.
+    #[inline]
+    pub fn reversed_if(self, reverse: bool) -> Self {
+        let (before, after) = if reverse { (self.after, self.before) } else { (self.before, self.after) };
+        Self { end: self.end ^ u64::from(reverse), before, after, depth: self.depth }
+    }
+
+    /// Packs the position into a word, which is never `u64::MAX`.
+    #[inline]
+    pub fn to_word(self) -> u64 {
+        self.end << 30 | u64::from(self.before) << 19 | u64::from(self.after) << 8 | u64::from(self.depth.0)
+    }
+
+    /// The inverse of [`Position::to_word`].
+    #[inline]
+    pub fn from_word(word: u64) -> Self {
+        let distance = |shift: u32| (word >> shift) as u16 & Self::FAR;
+        Self { end: word >> 30, before: distance(19), after: distance(8), depth: Depth(word as u8) }
+    }
+}

@@ -1,0 +1,140 @@
+//! How an end of an anchor is extended by the consensus of the reads that it has recruited.
+//!
+//! **The reads.** An end has *overhangs*, which begin exactly at it, and *mates*, whose places are known only to within
+//! the range of the inserts. Reads that an anchor further back has recruited are first moved to this end: an overhang
+//! loses the bases that now lie before the end, and a read that can no longer reach beyond the end is dropped. The
+//! reads are then sorted by signature, overhangs before mates, by the start of the insert, by length and by their bases
+//! packed in words. The first of each signature is kept, and of those the first [`MOST_READS`].
+//!
+//! **Placing mates.** The consensus begins as the last [`CONTEXT`] bases of the anchor. A mate's *seeds* are its words
+//! of [`SEED`] bases at multiples of that length, except those that are [periodic](is_periodic). Whenever the last
+//! [`SEED`] bases of the consensus so far, or any such word within the context, equal a seed of a mate that has not been
+//! placed, the mate is placed there for good, provided that the insert is within the library's range and that
+//! [`may_place`] allows its mismatches against the whole consensus so far. Words are tried from first to last, and so
+//! are a mate's seeds. Only the first occurrence of a word is tried. A mate that matches a later turn of a tandem repeat
+//! could as well belong to any other turn, and would make the repeat as short as the range of the inserts allows.
+//!
+//! **Voting.** Each read that covers the next position votes for its base, and [`Caller::call`] decides. A read that
+//! votes against the base that is taken has one more mismatch, and at [`MOST_MISMATCHES`] it stops voting: it comes from
+//! another copy, or has an indel.
+
+use serde::{Deserialize, Serialize};
+
+use super::PairRules;
+use super::anchors::mean_tenths;
+use crate::Coverage;
+
+/// The most reads that one end is extended with. Signatures are hashes, so these are a random sample.
+pub const MOST_READS: usize = 255;
+/// The most bases of the anchor itself that mates are compared with.
+pub const CONTEXT: usize = 128;
+/// The length of a seed.
+pub const SEED: usize = 16;
+/// A read with this many mismatches no longer votes.
+pub const MOST_MISMATCHES: usize = 4;
+
+/// A consensus in which a word of this length occurs twice has run into a tandem repeat.
+const TANDEM_WORD: usize = 24;
+/// How much more likely one copy must be than two, as a natural logarithm, for a disagreement to be taken for alleles.
+const LEAST_A_STATISTIC: i128 = 15;
+
+/// Whether a packed seed repeats itself with a period of up to 6 bases. Such a seed matches anywhere in a microsatellite.
+#[inline]
+pub fn is_periodic(seed: u32) -> bool {
+    (1..=6).fold(false, |found, period| found | ((seed ^ seed >> (2 * period)) << (2 * period) == 0))
+}
+
+/// Whether a mate may be placed with so many mismatches, if `bases` of it lie before the end of the consensus.
+#[inline]
+pub fn may_place(mismatches: usize, bases: usize) -> bool {
+    mismatches <= 1 + bases / 60
+}
+
+/// What to do at one position of an extension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// Take this base. At most one read has each of the others.
+    Clear(u8),
+    /// Take this base, although several reads agree on another. They are few enough to be strays: in a large family of
+    /// repeats, a sequencing error now and then turns a read of another copy into one that matches the anchor.
+    Contested(u8),
+    /// Take this base as one of two alleles. The reads that have another base stop voting.
+    Allele(u8),
+    /// The extension ends.
+    Stop(Stop),
+}
+
+/// Why an extension ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stop {
+    /// Too few reads go on, or the extension is as long as the longest insert.
+    #[default]
+    OutOfReads,
+    /// The reads disagree. The end may still be joined by the extension of another anchor that runs into it.
+    Disagreement,
+    /// The reads disagree, and there is a second sign of a repeat: the anchor is deep, or a tandem repeat has begun.
+    /// The end is not joined to anything beyond this point.
+    Repeat,
+}
+
+/// Calls the bases of one extension.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    is_deep: bool,
+    expects_alleles: bool,
+}
+
+impl PairRules {
+    /// The caller for an end whose reads were recruited by anchors that have this coverage together.
+    pub fn caller(&self, anchors: Coverage) -> Caller {
+        // This is Myers' A-statistic: the reads that one copy is expected to have, less ln 2 times those that it has.
+        let read_starts = i128::from(anchors.kmers + self.kmers_per_read - 1);
+        let excess = 1000 * i128::from(self.copy_tenths) - 693 * i128::from(mean_tenths(anchors));
+        let is_one_copy = read_starts * excess >= LEAST_A_STATISTIC * 10_000 * i128::from(self.kmers_per_read);
+        Caller { is_deep: self.depth(anchors).is_deep(), expects_alleles: self.collapses && is_one_copy }
+    }
+}
+
+impl Caller {
+    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
+    #[inline]
+    pub fn call(self, votes: [u8; 4], consensus: &[u8]) -> Call {
+        let base = (0..4).max_by_key(|&base| votes[base]).expect("there are four bases");
+        let rival = (0..4).filter(|&other| other != base).map(|other| votes[other]).max().expect("three are left");
+        let (top, rival, base) = (u32::from(votes[base]), u32::from(rival), base as u8);
+        if rival < 2 {
+            return if top >= 2 + rival { Call::Clear(base) } else { Call::Stop(Stop::OutOfReads) };
+        }
+        if top >= 8 * rival {
+            Call::Contested(base)
+        } else if self.expects_alleles {
+            Call::Allele(base)
+        } else if self.is_deep || has_tandem_repeat(consensus) {
+            Call::Stop(Stop::Repeat)
+        } else if top >= 3 * rival {
+            Call::Contested(base)
+        } else {
+            Call::Stop(Stop::Disagreement)
+        }
+    }
+}
+
+/// In a tandem repeat, mates from later copies are placed on the first, and may outvote the reads that belong there.
+#[cold]
+fn has_tandem_repeat(consensus: &[u8]) -> bool {
+    let mut word = 0;
+    let words = consensus.iter().map(|&base| {
+        word = word >> 2 | u64::from(base) << (2 * TANDEM_WORD - 2);
+        word
+    });
+    let mut words: Vec<u64> = words.skip(TANDEM_WORD - 1).collect();
+    words.sort_unstable();
+    words.windows(2).any(|two| two[0] == two[1])
+}
+
+impl Stop {
+    /// Whether an extension of `len` bases that ended for this reason replaces an earlier one of the same end.
+    pub fn replaces(self, len: usize, earlier_len: usize) -> bool {
+        len >= earlier_len || self != Self::OutOfReads
+    }
+}

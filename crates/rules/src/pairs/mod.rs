@@ -1,0 +1,73 @@
+//! The rules by which read pairs join unitigs into contigs, across repeats and gaps in coverage.
+//!
+//! A read that shares a k-mer with a single-copy unitig comes from that unitig's place in the genome, and so does its
+//! mate. The mates beyond one end of the unitig therefore spell the sequence that follows it, for up to one insert
+//! length, however many other copies of that sequence the genome has. The steps are these.
+//!
+//! 1. **Choose the anchors.** A [`DepthSurvey`] of all unitigs gives the depth of one copy of the genome, and says
+//!    whether the sample is heterozygous. The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds.
+//! 2. **Place the reads.** The first and the last k-mer of each read are looked up in the anchors, which gives a
+//!    [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
+//!    of short inserts that face inwards, the reads are assembled as single reads instead.
+//! 3. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
+//!    See [`PairRules::recruits`].
+//! 4. **Extend** each end by the consensus of those reads, as the module [`consensus`] describes. K-mers of the
+//!    extension are looked up like those of reads, which gives its [path](PairRules::path): the anchors that it runs
+//!    through, in order.
+//! 5. **Join.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
+//!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
+//!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
+//!    that step over them. This is done [`THREADING_ROUNDS`] times. Then two ends are joined if each has the other as
+//!    its only neighbour.
+//! 6. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
+//!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
+//!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
+//! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
+//!    part of the extension at each open end. A chain is spelt from its lesser open end, and a circle from the first
+//!    end of its least anchor. See [`PairRules::is_written_alone`] for the unitigs that are in no chain.
+//!
+//! Unitigs are named by their ids. Their *ends* are numbered: twice the id for the first end, and one more for the
+//! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
+//! the order of the reads or on where anything is computed.
+
+mod anchors;
+pub mod consensus;
+mod library;
+mod paths;
+mod recruit;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint};
+pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
+pub use self::paths::{Connection, Hit, MOST_ANCHORS_BEHIND, Role, THREADING_ROUNDS, Verdict};
+pub use self::recruit::{LONGEST_READ, Placement, Recruit, SIGNATURE_BASES, Signature};
+
+/// What to do with the two alleles of a heterozygous site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Haplotypes {
+    /// Collapse them if the graph shows that the sample is heterozygous.
+    #[default]
+    Auto,
+    /// Write one of them, and carry the contig on through the site.
+    Collapse,
+    /// Write both, as if they were copies of a repeat.
+    Keep,
+}
+
+/// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PairRules {
+    /// The length of the graph's k-mers.
+    pub k: usize,
+    /// The mean count, in tenths, of the k-mers of single-copy sequence. In a heterozygous sample, this is the count
+    /// of a k-mer that both haplotypes have.
+    pub copy_tenths: u64,
+    /// The mean number of k-mers in a read, which is at least 1.
+    pub kmers_per_read: u64,
+    /// Whether alleles are collapsed.
+    pub collapses: bool,
+    /// The least length of a contig that is written.
+    pub min_contig_len: usize,
+}

@@ -1,0 +1,188 @@
+//! From extensions to the joins between anchors.
+//!
+//! An extension is treated as a long and accurate read, and is threaded through the anchors. No single extension is
+//! trusted to make a join: all that run into an end must come from the same neighbour.
+
+use serde::{Deserialize, Serialize};
+
+use super::consensus::Stop;
+use super::{Depth, PairRules, Position};
+use crate::Coverage;
+
+/// The most times that repeats and alleles are set aside before the ends are joined.
+pub const THREADING_ROUNDS: usize = 2;
+/// The most anchors behind an open end that give it their reads for its second extension.
+pub const MOST_ANCHORS_BEHIND: usize = 5;
+
+/// Every so many k-mers of an extension are looked up. No anchor is short enough to lie between two of them.
+const STRIDE: usize = 16;
+/// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
+/// ambiguous end stays open, and its other end can still be joined.
+const LONGEST_REPEAT_KMERS: u64 = 250;
+
+/// An anchor that an extension runs into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hit {
+    /// The end by which the extension would leave it.
+    pub exit: u64,
+    /// Where its first base lies, counted from the first base of the extension.
+    pub start: i32,
+    /// The number of its k-mers, or a number beyond the reach of any extension.
+    pub kmers: i32,
+    /// The byte of its [`Depth`].
+    pub depth: u8,
+}
+
+/// The evidence of one extension that an end is followed by another anchor.
+///
+/// Connections are ordered so that those to one neighbour are together, and the most reliable of them comes first: the
+/// one nearest to the start of its extension. That one gives the sequence in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Connection {
+    /// The end by which the neighbour is entered.
+    pub neighbour: u64,
+    /// Where in the extension the first of the two anchors ends.
+    pub offset: i32,
+    /// The end whose extension it is.
+    pub source: u64,
+    /// The number of bases between the two anchors. It is negative if they overlap.
+    pub gap: i32,
+    /// The depth of the neighbour.
+    pub depth: Depth,
+}
+
+/// What the connections of an end say.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It has no connection, or they contradict each other in a way that nothing can be done about.
+    Open,
+    /// All of its connections lead to the same neighbour.
+    Unique,
+    /// Its anchor has several copies with different neighbours, and is set aside.
+    Repeat,
+    /// Its neighbours are alleles. The unitigs with these ids are set aside, and the deepest neighbour stays.
+    Alleles(Vec<u64>),
+}
+
+/// What has become of a unitig.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// It was too short to be an anchor.
+    NoAnchor,
+    /// It is an anchor, and can be joined.
+    Anchor,
+    /// It has been set aside as a repeat.
+    Repeat,
+    /// It has been set aside as the other allele. This holds if it has also been found to be a repeat.
+    Allele,
+}
+
+impl PairRules {
+    /// The k-mers that are looked up for an extension of `len` bases. Each is given by where it starts, counted from the
+    /// first base of the extension, so the first ones begin in the anchor.
+    pub fn probes(&self, len: usize) -> impl Iterator<Item = i32> + Clone + use<> {
+        let k = self.k as i32;
+        let last = len.checked_sub(1).filter(|last| last % STRIDE != 0);
+        (0..len).step_by(STRIDE).chain(last).map(move |last_base| last_base as i32 + 1 - k)
+    }
+
+    /// The anchors that an extension of `len` bases runs through, given what was found for each of its probes.
+    ///
+    /// A unitig can consist of a single-copy part and a repeat, if the reads lack the branch between the two. The
+    /// extensions of the repeat's other copies then match only part of it, and must not count as running through it.
+    /// That test is left out when alleles are collapsed, since an extension may have the other allele of a site.
+    pub fn path(&self, len: usize, found: &[Option<Position>]) -> Vec<Hit> {
+        let hit = |(at, position): (i32, &Option<Position>)| {
+            let hit = position.map(|Position { end, before, after, depth }| Hit {
+                exit: end,
+                start: at - i32::from(before),
+                kmers: i32::from(before) + 1 + i32::from(after),
+                depth: depth.0,
+            });
+            (at, hit)
+        };
+        let probes = self.probes(len).zip(found).map(hit);
+        let mut path: Vec<Hit> = Vec::new();
+        let mut first_free_kmer = 1 - self.k as i32;
+        for hit in probes.clone().filter_map(|(_, hit)| hit) {
+            let mut within = probes.clone().filter(|(at, _)| (hit.start..hit.start + hit.kmers).contains(at));
+            let is_on_it =
+                |(_, other): (_, Option<Hit>)| other.is_some_and(|it| (it.exit, it.start) == (hit.exit, hit.start));
+            let is_shifted_by_indel = self.collapses && path.last().is_some_and(|last| last.exit == hit.exit);
+            if hit.start >= first_free_kmer && !is_shifted_by_indel && (self.collapses || within.all(is_on_it)) {
+                first_free_kmer = hit.start + hit.kmers;
+                path.push(hit);
+            }
+        }
+        path
+    }
+
+    /// The connections that the path of the end `source` makes, once the hits on anchors that are set aside have been
+    /// left out. Each is given from both of its ends: first from the one that the extension leaves by.
+    pub fn connections(
+        &self,
+        source: u64,
+        source_depth: Depth,
+        path: impl Iterator<Item = Hit>,
+    ) -> impl Iterator<Item = [(u64, Connection); 2]> {
+        let k = self.k as i32;
+        path.scan((source, 0, source_depth), move |last, hit| {
+            let next = (hit.exit, hit.start + hit.kmers + k - 1, Depth(hit.depth));
+            let ((exit, offset, depth), entry) = (std::mem::replace(last, next), hit.exit ^ 1);
+            let to = |neighbour, depth| Connection { neighbour, offset, source, gap: hit.start - offset, depth };
+            Some([(exit, to(entry, Depth(hit.depth))), (entry, to(exit, depth))])
+        })
+    }
+
+    /// Judges one end of an anchor by all of its connections, which are in order.
+    pub fn judge(&self, anchor: Coverage, connections: &[Connection]) -> Verdict {
+        let Some(first) = connections.first() else { return Verdict::Open };
+        // The two haplotypes can put the same neighbour at different distances.
+        let agrees =
+            |other: &Connection| other.neighbour == first.neighbour && (self.collapses || other.gap == first.gap);
+        if connections.iter().all(agrees) {
+            return Verdict::Unique;
+        }
+        let neighbours = connections.iter().map(|connection| (connection.depth, connection.neighbour / 2));
+        let (_, deepest) = neighbours.clone().max().expect("there is a connection");
+        let others = neighbours.filter(|&(_, id)| id != deepest);
+        let is_one_copy = self.depth(anchor) < Depth::percent(140);
+        if self.collapses && is_one_copy && others.clone().all(|(depth, _)| depth < Depth::percent(80)) {
+            let mut ids: Vec<u64> = others.map(|(_, id)| id).collect();
+            ids.dedup();
+            Verdict::Alleles(ids)
+        } else if anchor.kmers <= LONGEST_REPEAT_KMERS {
+            Verdict::Repeat
+        } else {
+            Verdict::Open
+        }
+    }
+
+    /// Whether an end that is [`Verdict::Unique`] offers to be joined by its first connection. `len` and `stop` are
+    /// those of its own extension. Two ends are joined if both offer, and if they are the same where they overlap.
+    /// When alleles are collapsed they may differ there, and the anchor that is spelt first has its way.
+    pub fn offers_join(&self, end: u64, connection: &Connection, len: usize, stop: Stop) -> bool {
+        let reaches_neighbour = len as i32 >= connection.gap + self.k as i32;
+        connection.neighbour / 2 != end / 2 && (reaches_neighbour || stop != Stop::Repeat)
+    }
+
+    /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
+    /// written with its two extensions, whose whole lengths are given, and any other unitig as it is.
+    ///
+    /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
+    /// repeat. Its reads then come from many copies, so their mates agree on nothing.
+    pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
+        let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
+        match role {
+            Role::NoAnchor | Role::Repeat => true,
+            Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= Depth::percent(60) && mates_agree,
+            Role::Allele => false,
+        }
+    }
+
+    /// The total count of a contig of `len` bases whose unitigs have this coverage together. The k-mers between them
+    /// are taken to have the same mean count, since those of a repeat are counted for all of its copies at once.
+    pub fn total_count(&self, unitigs: Coverage, len: usize) -> u64 {
+        (u128::from(unitigs.total_count) * (len + 1 - self.k) as u128 / u128::from(unitigs.kmers)) as u64
+    }
+}

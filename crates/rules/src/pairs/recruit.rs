@@ -1,0 +1,119 @@
+//! Which reads an end of an anchor collects for its extension.
+//!
+//! Here a *read* is the longest run of ACGT among its letters (the first, if several are equally long), cut to
+//! [`LONGEST_READ`] bases. Its first and its last k-mer are looked up. Each that is found gives a [`Placement`], and two
+//! equal placements count as one. Single reads are not placed.
+
+use thresh_dna::mix;
+
+use super::{Library, PairRules, Position};
+
+/// Bases beyond this many are not used to extend anchors.
+pub const LONGEST_READ: usize = 400;
+/// The number of bases at the start of each mate from which a [`Signature`] is made.
+pub const SIGNATURE_BASES: usize = 12;
+
+/// A hash of the first bases of a read and of its mate.
+///
+/// Of the reads with one signature, an end uses only one. So the PCR duplicates of a fragment count once, and so does a
+/// read that reaches an end twice, through its own k-mers and through those of its mate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signature(u64);
+
+impl Signature {
+    /// Takes the first [`SIGNATURE_BASES`] of a read and of its mate, packed. Those that a short read lacks are zero.
+    #[inline]
+    pub fn new(read: u64, mate: u64) -> Self {
+        Self(mix(read << 32 | mate | 1 << 31))
+    }
+
+    /// The part that is sent with the read and compared.
+    #[inline]
+    pub fn short(self) -> u16 {
+        self.0 as u16
+    }
+
+    /// Whether an anchor keeps the read. A deep anchor keeps a sample, which is chosen by content.
+    #[inline]
+    pub fn is_kept_by(self, placement: &Placement) -> bool {
+        (self.0 >> 16).trailing_zeros() >= placement.halvings
+    }
+}
+
+/// How a whole read lies in an anchor, which is read on the read's strand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// The end that the read points towards.
+    pub(super) end: u64,
+    /// Where the read starts, counted from that end. It is negative.
+    pub(super) from_end: i32,
+    /// Where the read starts, counted from the anchor's first base.
+    pub(super) from_start: i32,
+    halvings: u32,
+}
+
+/// What one end of an anchor is sent of a pair. Bases are sent on the strand that runs out through that end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recruit {
+    /// The read's last `bases` bases lie just beyond this end.
+    Ahead {
+        /// The end.
+        end: u64,
+        /// How far the read hangs over it.
+        bases: usize,
+    },
+    /// The reverse complement of the read's first `bases` bases lies just beyond this end.
+    Behind {
+        /// The end.
+        end: u64,
+        /// How far the read hangs over it.
+        bases: usize,
+    },
+    /// The reverse complement of the whole mate lies one insert on, and may reach beyond this end.
+    Mate {
+        /// The end.
+        end: u64,
+        /// Where the insert begins, counted from that end. It is negative.
+        insert_start: i32,
+    },
+}
+
+impl PairRules {
+    /// The placements of a read of `len` bases, given where its first and its last k-mer were found.
+    #[inline]
+    pub fn placements(
+        &self,
+        [first, last]: [Option<Position>; 2],
+        len: usize,
+    ) -> impl Iterator<Item = Placement> + use<> {
+        let (first, last) = (first.map(|it| self.place(it, 0)), last.map(|it| self.place(it, len - self.k)));
+        // A distance from the far end of a long anchor is not exact, so either of the two may show that they agree.
+        let agree =
+            |a: Placement, b: Placement| a.end == b.end && (a.from_end == b.from_end || a.from_start == b.from_start);
+        first.into_iter().chain(last.filter(|&last| first.is_none_or(|first| !agree(first, last))))
+    }
+
+    /// Places a read whose k-mer that starts at base `at` has this position.
+    #[inline]
+    fn place(&self, position: Position, at: usize) -> Placement {
+        Placement {
+            end: position.end,
+            from_end: -(i32::from(position.after) + (self.k + at) as i32),
+            from_start: i32::from(position.before) - at as i32,
+            halvings: position.depth.halvings(),
+        }
+    }
+
+    /// What a placed read of `len` bases sends to the ends of its anchor.
+    #[inline]
+    pub fn recruits(&self, library: &Library, placement: Placement, len: usize) -> impl Iterator<Item = Recruit> {
+        let Placement { end, from_end, from_start, .. } = placement;
+        let overhang = from_end + len as i32;
+        let recruits = [
+            (overhang > 0).then_some(Recruit::Ahead { end, bases: overhang as usize }),
+            (from_start < 0).then_some(Recruit::Behind { end: end ^ 1, bases: -from_start as usize }),
+            (from_end + library.longest > 0).then_some(Recruit::Mate { end, insert_start: from_end }),
+        ];
+        recruits.into_iter().flatten()
+    }
+}
