@@ -15,8 +15,10 @@ use crate::context::Context;
 use crate::contigs::Assembly;
 use crate::progress::Phase;
 
-/// Reads are looked up in the unitigs, and sent to the ends that they reach over.
+/// Reads are looked up in the unitigs.
 const ANCHOR: Phase = Phase::named("anchor");
+/// They are sent to the ends that they reach over.
+const RECRUIT: Phase = Phase::named("recruit");
 /// The ends of unitigs are extended and joined.
 const EXTEND: Phase = Phase::named("extend");
 /// The chains of joined unitigs are spelt out as contigs.
@@ -65,8 +67,12 @@ fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules) -> Result<Res
     let get = |index: usize| reads.store.get(reads.share[index]).inspect(|_| context.progress.advance());
     let pairs = (reads.summary.pairs / reads.batches.max(1) as u64 + 1) as usize * reads.share.len();
     let batches = Batches { count: reads.share.len(), pairs, get: &get };
-    context.progress.expect(2 * batches.count);
+    context.progress.expect(batches.count);
     let enter = |step| match step {
+        Step::Recruit => {
+            context.enter(rules.k, RECRUIT);
+            context.progress.expect(batches.count);
+        }
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };

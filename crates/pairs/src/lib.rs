@@ -54,6 +54,8 @@ pub struct Joined {
 /// The steps after the first, which are announced as they begin.
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
+    /// The reads are sent to the ends that recruit them.
+    Recruit,
     /// The ends of the anchors are extended and joined.
     Extend,
     /// The chains of anchors are spelt out as contigs.
@@ -75,6 +77,7 @@ pub fn contigs<const W: usize>(
         Err(unusable) => return Ok(Err(unusable)),
     };
     let setting = Setting { graph, rules, library: &library };
+    announce(Step::Recruit);
     let recruits = placed.recruit(team, setting, batches)?;
 
     announce(Step::Extend);

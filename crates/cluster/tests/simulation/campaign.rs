@@ -39,6 +39,8 @@ pub enum Run {
     Basic,
     /// Like `Random`, but with lanes of pairs in place of single reads.
     Paired,
+    /// Like `Paired`, with faults aimed at the phases in which pairs join the unitigs.
+    AimedAtPairs,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -118,12 +120,15 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         return Verdict { digest: 0, tally: BTreeMap::new() };
     }
     let (mut workload, mut schedule) = (Workload::draw(), schedule::draw());
-    if let Run::Paired = how {
+    if let Run::Paired | Run::AimedAtPairs = how {
         crate::lanes::pair_up(&mut workload);
     }
-    if let Run::Random | Run::Paired = how {
+    if let Run::Random | Run::Paired | Run::AimedAtPairs = how {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
+    }
+    if let Run::AimedAtPairs = how {
+        schedule::aim_at_pairs(&mut schedule);
     }
     if let Run::Planted(Plant::LostRead) = how {
         workload.reads.push(workload.reads[0].clone());

@@ -64,6 +64,15 @@ fn seeds_with_pairs_keep_every_promise() {
     assert!(seeds.count() < 150 || tally.get("faults in phase ingest").is_some_and(|&times| times > 0));
 }
 
+#[test]
+fn faults_while_pairs_join_the_unitigs_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(1000..1200);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::AimedAtPairs);
+    for phase in schedule::PHASES_OF_PAIRS.iter().filter(|_| seeds.clone().count() >= 200) {
+        assert!(tally.get(&format!("faults in phase {phase}")).is_some_and(|&times| times > 0), "no fault in {phase}");
+    }
+}
+
 /// A seed keeps its job and its faults as the code changes, though not their exact timing.
 #[test]
 fn seeds_that_once_failed_pass() {

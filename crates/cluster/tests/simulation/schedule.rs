@@ -9,6 +9,10 @@ use crate::entropy::{millis, one_in, pick};
 pub const PHASES: [Phase; 8] =
     [Phase::START, Phase::INGEST, Phase::SCATTER, Phase::COUNT, Phase::LINK, Phase::JOIN, Phase::CLEAN, Phase::PUBLISH];
 
+/// The phases in which pairs join the unitigs.
+pub const PHASES_OF_PAIRS: [Phase; 4] =
+    [Phase::named("anchor"), Phase::named("recruit"), Phase::named("extend"), Phase::named("spell")];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Kill,
@@ -143,6 +147,18 @@ pub fn add_partial_faults(faults: &mut Vec<Fault>) {
             lasts,
             ..draw_fault(one_in(2))
         });
+    }
+}
+
+/// Moves half of the faults that wait for a phase after ingest to one in which pairs join the unitigs.
+pub fn aim_at_pairs(faults: &mut [Fault]) {
+    for fault in faults {
+        if let Trigger::During { phase, .. } = &mut fault.trigger
+            && *phase != Phase::INGEST
+            && one_in(2)
+        {
+            *phase = pick(&PHASES_OF_PAIRS);
+        }
     }
 }
 

@@ -31,6 +31,7 @@ mod losses;
 mod lost_contigs;
 mod messages;
 mod old_disks;
+mod pairs;
 mod partitions;
 mod publishing;
 mod recorded;

@@ -32,6 +32,14 @@ impl Spot {
     pub const LINK: Self = Self::new(Phase::LINK, 1);
     pub const JOIN: Self = Self::new(Phase::JOIN, 3);
     pub const CLEAN: Self = Self::new(Phase::CLEAN, 3);
+    pub const SAMPLE: Self = Self::new(Phase::named("sample"), 1);
+    /// Some of the node's batches have been looked up in the anchors.
+    pub const PLACE: Self = Self::new(Phase::named("anchor"), 2);
+    /// Some have been sent to the ends that recruit them.
+    pub const RECRUIT: Self = Self::new(Phase::named("recruit"), 2);
+    pub const EXTEND: Self = Self::new(Phase::named("extend"), 1);
+    pub const THREAD: Self = Self::new(Phase::named("extend"), 12);
+    pub const SPELL: Self = Self::new(Phase::named("spell"), 3);
     pub const LATER_SCATTER: Self = Self { round: 1, ..Self::SCATTER };
     pub const LATER_CLEAN: Self = Self { round: 1, ..Self::CLEAN };
     /// Part of the node's text has been rendered.

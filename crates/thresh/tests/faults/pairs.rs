@@ -1,0 +1,62 @@
+//! Promise 4 when a fault strikes while the pairs are joining the unitigs.
+
+use thresh_cluster::Phase;
+use thresh_report::Run;
+
+use crate::harness::{Assembly, Job, Setup};
+use crate::rig::{Event, Spot};
+
+macro_rules! in_every_step {
+    ($scenario:ident) => {
+        in_every_phase!($scenario: in_sample SAMPLE, in_count COUNT, while_placing_reads PLACE, while_recruiting RECRUIT,
+            while_extending EXTEND, while_threading THREAD, while_spelling SPELL, in_publish PUBLISH);
+    };
+}
+
+fn start(nodes: usize) -> Job {
+    Setup { assembly: Assembly::Pairs, threads: 2, ..Setup::nodes(nodes) }.without_stream().start()
+}
+
+#[track_caller]
+fn assert_pairs_were_used(run: &Run) {
+    assert!(run.pairing.as_ref().is_some_and(|pairing| pairing.joins > 0), "the pairs joined nothing");
+}
+
+in_every_step!(a_node_is_lost_with_its_disk);
+fn a_node_is_lost_with_its_disk(spot: Spot) {
+    let mut job = start(4);
+    let victim = job.followers()[2];
+    job.run_until([victim], spot);
+    job.destroy(victim);
+    assert_pairs_were_used(&job.survives_losing(&[victim]));
+}
+
+in_every_step!(the_leader_is_lost_with_its_disk);
+fn the_leader_is_lost_with_its_disk(spot: Spot) {
+    let mut job = start(4);
+    let leader = job.leader();
+    job.run_until([leader], spot);
+    job.destroy(leader);
+    assert_pairs_were_used(&job.survives_losing(&[leader]));
+}
+
+in_every_step!(the_power_is_cut);
+fn the_power_is_cut(spot: Spot) {
+    let mut job = start(3);
+    job.run_until([1], spot);
+    job.cut_power();
+    job.setup.threads = 1;
+    job.start_all();
+    assert_pairs_were_used(&job.succeeds());
+}
+
+#[test]
+fn a_loss_among_the_pairs_does_not_undo_the_graph() {
+    let mut job = start(4);
+    let epoch = job.run_until([3], Spot::THREAD);
+    job.destroy(3);
+    job.survives_losing(&[3]);
+    let is_redone =
+        |event: &Event| matches!(event, Event::Entered(at) if at.epoch > epoch && at.phase == Phase::SCATTER);
+    assert!(!job.events().iter().any(|(_, event)| is_redone(event)));
+}
