@@ -1,4 +1,4 @@
-//! The folder that `thresh simulate` writes. It replaces the files of an earlier simulation, and no others.
+//! The folder that `thresh simulate` writes. It replaces all files of an earlier simulation, and no others.
 
 use std::fs::{self, File};
 use std::io;
@@ -42,19 +42,30 @@ impl SimulatedFiles {
         self.drafts.entry(name, crc32).map(|entry| self.finished.push(entry))
     }
 
-    /// Renames the finished drafts into place.
+    /// Renames the finished drafts into place. Other files of the earlier simulation go, since `*.fq` would otherwise
+    /// name the reads of two genomes.
     pub fn install(self) -> io::Result<()> {
         self.finished.iter().try_for_each(|entry| ensure_replaceable(&self.drafts.folder, &entry.name))?;
+        let folder = &self.drafts.folder;
+        let earlier = Receipt::read(&folder.join(&self.receipt))?.map_or(Vec::new(), |it| it.intact(folder));
+        for Entry { name, .. } in earlier.iter().filter(|old| self.finished.iter().all(|new| new.name != old.name)) {
+            if receipts_that_list(folder, name).all(|receipt| receipt == self.receipt) {
+                self.drafts.discard(name)?;
+            }
+        }
         self.drafts.install(&self.receipt, serde_json::Value::Null, &self.finished)
     }
 }
 
 /// Every shard writes the same genome and probes, so any shard's receipt may be the one that lists a file.
+fn receipts_that_list(folder: &Path, name: &str) -> impl Iterator<Item = String> {
+    let lists =
+        move |receipt: &String| matches!(Receipt::read(&folder.join(receipt)), Ok(Some(it)) if it.covers(folder, name));
+    names_in(folder).into_iter().filter(|name| name.ends_with(RECEIPT_ENDING)).filter(lists)
+}
+
 fn ensure_replaceable(folder: &Path, name: &str) -> io::Result<()> {
-    let is_listed = || {
-        let receipts = names_in(folder).into_iter().filter(|name| name.ends_with(RECEIPT_ENDING));
-        receipts.filter_map(|receipt| Receipt::read(&folder.join(receipt)).ok()?).any(|it| it.covers(folder, name))
-    };
+    let is_listed = || receipts_that_list(folder, name).next().is_some();
     let path = folder.join(name);
     if !is_taken(&path) || is_listed() { Ok(()) } else { Err(not_ours(&path, "choose another folder with -o")) }
 }

@@ -78,7 +78,7 @@ pub struct Assembly {
     #[arg(long)]
     gfa: bool,
 
-    /// Replace a finished assembly once the new one is complete, and discard the state of a job that had other inputs
+    /// Replace a finished assembly once the new one is complete, and discard this job's state if it had other inputs
     #[arg(long)]
     pub force: bool,
 }
@@ -110,7 +110,7 @@ pub struct Cluster {
     #[arg(long)]
     pub keep_state: bool,
 
-    /// Take each pipe among READS from the saved batches, and do not read it again
+    /// Take each pipe among READS, and each --stream of a finished job, from the saved batches
     #[arg(long)]
     pub use_saved_pipes: bool,
 

@@ -109,12 +109,16 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
     Ok(())
 }
 
-/// Whether a job begun with `earlier` can go on with `inputs`, with nothing read through again.
-pub fn are_same(earlier: &[Declared], inputs: &[Declared]) -> bool {
+/// Whether a job begun with `earlier` can go on with `inputs`. A file with a new time of modification would have to be
+/// read through to know, and counts as the same only if `ignores_times` is set.
+pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_times: bool) -> bool {
     // A file is still the same if another host sees it, or it has been restored under another inode.
     let is_same = |old: &Declared, new: &Declared| {
-        *old == Declared { identities: old.identities.clone(), ..new.clone() }
-            || old.name == new.name && new.kind == SourceKind::AbsentFile
+        let mut new = Declared { identities: old.identities.clone(), ..new.clone() };
+        if let (SourceKind::File(then), SourceKind::File(now), true) = (&old.kind, &mut new.kind, ignores_times) {
+            now.modified = then.modified;
+        }
+        *old == new || old.name == new.name && new.kind == SourceKind::AbsentFile
     };
     have_same_names(earlier, inputs)
         && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && is_same(old, new)))

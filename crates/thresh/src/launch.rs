@@ -93,6 +93,7 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
     memory::prepare_children(&config);
 
+    let cleanup = attempt.cleanup();
     let (first_attempt, pipes) = attempt.begin(state)?;
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
@@ -101,9 +102,7 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let (mut children, outcome) = Children::start(state, peers, listeners, log)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);
-    if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
-        state.remove_job(mark);
-    }
+    cleanup.run(state, &outcome);
     node::into_result(outcome)
 }
 

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
 use thresh_exchange::Threads;
-use thresh_files::Mark;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 
-use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::lock::FolderLock;
 use crate::memory::AllocatorTuning;
+use crate::resume::Cleanup;
 use crate::state::StateDir;
 use crate::{PlatformHook, machine};
 
@@ -24,7 +23,7 @@ pub struct StandaloneNode {
     pub config: Config,
     pub node_id: usize,
     pub state: StateDir,
-    pub mark: Mark,
+    pub cleanup: Cleanup,
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
@@ -32,8 +31,8 @@ pub struct StandaloneNode {
 
 impl StandaloneNode {
     /// Works until the job ends, and clears away its state unless that is of further use.
-    pub fn run(self, job: &Job, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
-        let Self { config, node_id, state, mark, listener, secret_file, shows_progress } = self;
+    pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
+        let Self { config, node_id, state, cleanup, listener, secret_file, shows_progress } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
         let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
@@ -44,9 +43,8 @@ impl StandaloneNode {
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
         })?;
-        if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
-            // This includes the folders of nodes that died on this host.
-            state.remove_job(mark);
+        cleanup.run(&state, &outcome);
+        if cleanup.removes_state(&outcome) {
             state.remove_if_unused();
         }
         Ok(outcome)

@@ -32,11 +32,12 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
     let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
 
+    let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unread_pipes = pipes.unread();
     state.write(PEERS, &config.spec.peers.join("\n"))?;
-    let node = StandaloneNode { config, node_id, state, mark, listener, secret_file, shows_progress: node_id == 0 };
-    node::into_result(node.run(job, pipes, hook)?)
+    let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
+    node::into_result(node.run(pipes, hook)?)
 }
 
 fn listen_as_peer(address: &str) -> Result<TcpListener> {

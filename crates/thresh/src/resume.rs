@@ -7,21 +7,26 @@
 //! |---|---|---|
 //! | Something that thresh did not make | Refused | Refused |
 //! | The state of another build | Refused | Discarded |
-//! | Another job | Set aside, and brought back when that job is resumed | Discarded |
+//! | Another job | Set aside, and brought back when that job is resumed | The same |
 //! | This job, with other inputs | Refused by the leader, which can say what differs | Discarded |
 //! | This job, with the same inputs | Resumed | Resumed |
+//!
+//! Saved batches may be the only copy of their reads. So they are not discarded for a command that needs them, and a
+//! command that fails does not delete state that an earlier one has left.
 
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, SourceKind, VERSION};
+use thresh_cluster::{Declared, Outcome, SourceKind, VERSION};
 use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::inputs;
+use crate::lock::FolderLock;
 use crate::state::{NodeDir, StateDir, read_json};
 
 const FIRST_ATTEMPT: &str = "inputs.json";
@@ -38,6 +43,8 @@ pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
 pub struct FirstAttempt {
     nodes: usize,
     inputs: Vec<Declared>,
+    /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
+    has_succeeded: bool,
 }
 
 impl FirstAttempt {
@@ -58,6 +65,44 @@ pub fn earlier_nodes(state: &StateDir, mark: Mark) -> Option<usize> {
     own.find_map(|(id, _)| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT)).map(|first| first.nodes)
 }
 
+/// Deals with the state of a job once it has ended.
+#[derive(Clone, Copy)]
+pub struct Cleanup {
+    mark: Mark,
+    keep_state: bool,
+    is_resuming: bool,
+}
+
+impl Cleanup {
+    pub fn removes_state(self, outcome: &Outcome) -> bool {
+        match outcome {
+            Outcome::Published(_) => !self.keep_state,
+            Outcome::BadInput(_) => !self.keep_state && !self.is_resuming,
+            Outcome::Failed(_) => false,
+        }
+    }
+
+    /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here.
+    pub fn run(self, state: &StateDir, outcome: &Outcome) {
+        if self.removes_state(outcome) {
+            state.remove_job(self.mark);
+        } else if matches!(outcome, Outcome::Published(_)) {
+            self.note_success(state).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+    }
+
+    fn note_success(self, state: &StateDir) -> Result<()> {
+        for (id, _) in state.marked_nodes().into_iter().filter(|&(_, found)| found == self.mark) {
+            let folder = state.node(id);
+            let first = read_json::<FirstAttempt>(folder.path(), FIRST_ATTEMPT);
+            if let Some(first) = first.filter(|it| !it.has_succeeded) {
+                folder.write_json(FIRST_ATTEMPT, &FirstAttempt { has_succeeded: true, ..first })?;
+            }
+        }
+        Ok(())
+    }
+}
+
 /// One run of the command, which has passed the checks of its inputs and its state.
 pub struct Attempt {
     pub inputs: Vec<Declared>,
@@ -65,7 +110,7 @@ pub struct Attempt {
     first: FirstAttempt,
     mark: Mark,
     own: Range<usize>,
-    force: bool,
+    keep_state: bool,
     /// Whether this job has state here that it goes on from.
     is_resuming: bool,
     is_local: bool,
@@ -83,6 +128,7 @@ impl Attempt {
         let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
         let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
         ensure_none_in_state(&inputs)?;
+        ensure_out_is_apart(&job.assembly.out, state, nodes)?;
         if !is_peer {
             inputs::ensure_any(&inputs)?;
         }
@@ -100,10 +146,13 @@ impl Attempt {
             let has_saved_reads = folders.iter().any(NodeDir::has_saved_reads);
             // Slurm may give a job another number of tasks. It then starts a new job beside the old batches.
             let is_resized = is_local && earlier.nodes != nodes;
-            let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs);
+            // A file that has only been touched is not worth the loss of reads that cannot be read again. The job then
+            // reads that file through, and fails if it has really changed.
+            let (has_streams, use_saved) = (!job.cluster.stream.is_empty(), job.cluster.use_saved_pipes);
+            let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs, has_streams || use_saved);
             // What a pipe brings is known only once it has been used up. So --force reads it anew, unless that would
             // cost reads that clients have submitted, or other hosts would keep their copies of the old reads.
-            let may_reread_pipes = force && is_local && job.cluster.stream.is_empty();
+            let may_reread_pipes = force && is_local && !has_streams;
             starts_afresh = force && is_changed
                 || !has_saved_reads && !inputs::have_same_names(&earlier.inputs, &inputs)
                 || may_reread_pipes && pipes.bring_reads();
@@ -112,14 +161,37 @@ impl Attempt {
                 "the job in {place} has {0} nodes; resume it with --nodes {0}, or start afresh with --force",
                 earlier.nodes
             );
+            let absent = inputs.iter().filter(|input| input.kind == SourceKind::AbsentFile);
+            let absent: Vec<_> = absent.map(|input| input.files().to_string()).collect();
+            if starts_afresh && has_saved_reads {
+                let remedy = format!("give the inputs, --nodes and --batch-size that the job in {place} began with");
+                if let Some(name) = absent.first() {
+                    bail!("cannot find {name}, and starting afresh would discard its saved reads; {remedy}");
+                }
+                ensure!(
+                    !use_saved || pipes.is_empty() && !has_streams,
+                    "starting afresh would discard the reads that --use-saved-pipes asks for; {remedy}"
+                );
+            } else if !starts_afresh {
+                // The job would end at once, without waiting to see whether a client brings another sample.
+                ensure!(
+                    !(earlier.has_succeeded && has_streams) || use_saved,
+                    "the job in {place} has finished, and its streams are closed; add --use-saved-pipes to assemble \
+                     those reads again, or remove the state folder to submit others"
+                );
+                if let Some((name, others)) = absent.split_first() {
+                    let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+                    tracing::warn!("cannot find {name}{more}; going on with the reads that the job has saved");
+                }
+            }
         }
         let earlier = earlier.filter(|_| !starts_afresh);
         if earlier.is_some() {
             pipes.check_against_saved(&folders)?;
         }
         let is_resuming = !starts_afresh && !folders.is_empty();
-        let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone() });
-        Ok(Self { inputs, pipes, first, mark, own, force, is_resuming, is_local })
+        let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone(), has_succeeded: false });
+        Ok(Self { inputs, pipes, first, mark, own, keep_state: job.cluster.keep_state, is_resuming, is_local })
     }
 
     pub fn has_pipes(&self) -> bool {
@@ -130,13 +202,21 @@ impl Attempt {
         self.is_resuming
     }
 
+    pub fn cleanup(&self) -> Cleanup {
+        Cleanup { mark: self.mark, keep_state: self.keep_state, is_resuming: self.is_resuming }
+    }
+
     /// Clears the way as was decided, and makes the folder of the first node. Call it only once nothing else can refuse
     /// the command.
     pub fn begin(self, state: &StateDir) -> Result<(FirstAttempt, Pipes)> {
         for id in self.own.clone() {
             let (folder, waiting) = (state.node(id), state.set_aside(id, self.mark));
-            match folder.mark()?.filter(|&found| found != self.mark) {
-                Some(_) if self.force => folder.remove()?,
+            let other = folder.mark()?.filter(|&found| found != self.mark);
+            // The other job may have started its node since this command looked.
+            let _lock = other.map(|_| FolderLock::exclusive(&[folder.path()])).transpose()?;
+            match other {
+                // Without --force, the command has been refused already.
+                Some(other) if other.build != self.mark.build => folder.remove()?,
                 Some(other) => {
                     let (from, to) = (folder.path().display(), state.set_aside(id, other));
                     folder.move_to(&to)?;
@@ -171,6 +251,15 @@ fn find_folder(state: &StateDir, node_id: usize, mark: Mark, force: bool) -> Res
         ),
         _ => Ok((waiting.mark()? == Some(mark)).then_some(waiting)),
     }
+}
+
+/// A node's folder is moved when another job needs its name, and the results would go with it.
+fn ensure_out_is_apart(out: &Path, state: &StateDir, nodes: usize) -> Result<()> {
+    let (out, root) = (out.canonicalize()?, state.path().canonicalize()?);
+    let Some(name) = out.strip_prefix(root).ok().and_then(|rest| rest.iter().next()) else { return Ok(()) };
+    let is_a_node = (0..nodes).any(|id| state.node(id).path().ends_with(name));
+    ensure!(!is_a_node, "{} is in a node's state folder; choose another OUT", out.display());
+    Ok(())
 }
 
 fn ensure_none_in_state(inputs: &[Declared]) -> Result<()> {

@@ -333,3 +333,17 @@ fn a_pipe_is_not_taken_for_the_saved_one_after_the_loss_of_a_folder() {
         assert!(!bench.path("second/contigs.fa").exists());
     }
 }
+
+#[test]
+fn out_cannot_be_a_nodes_folder() {
+    let complaint = bench().fail(&format!("assemble {OPTIONS} --nodes 3 --state-dir s -o s/../s/node-1 0.fq"));
+    assert!(complaint.contains("is in a node's state folder"), "{complaint}");
+}
+
+#[test]
+fn no_reads_of_an_earlier_simulation_stay_beside_new_ones() {
+    let bench = Bench::new();
+    assert_eq!(bench.simulate("--genome-size 10k --files 3").len(), 3);
+    bench.write("reads/L3.fq", "edited");
+    assert_eq!(bench.simulate("--genome-size 10k --files 1 --seed 2"), ["reads/L1.fq", "reads/L3.fq"]);
+}

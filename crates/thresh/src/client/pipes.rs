@@ -174,6 +174,10 @@ impl Feeder {
             !self.is_resuming || self.has_reads(),
             "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
         );
+        ensure!(
+            self.is_resuming || !self.use_saved || self.has_reads(),
+            "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
+        );
         let digests = submit_all(runtime, &stream, self.open()?, |_, _| Ok(()))?;
         // A folder may have been lost with its node, which must not end the job.
         self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &digests)));

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Config, Declared, Outcome, SourceKind};
+use thresh_cluster::{Config, Declared, SourceKind};
 
 use self::rendezvous::{PeerList, Registration, Rendezvous};
 pub use self::step::Step;
@@ -55,6 +55,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
         return Ok(());
     };
+    let cleanup = attempt.cleanup();
     let (_, no_pipes) = attempt.begin(&state)?;
     own.write_json(LINEAGE, &list.lineage)?;
     let shows_progress = list.first_present() == step.task;
@@ -66,10 +67,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let mut config = configure(job, step, list, inputs, &secret)?;
     config.location.host = host_name;
-    let node = StandaloneNode { config, node_id: step.task, state, mark, listener, secret_file, shows_progress };
-    let outcome = node.run(job, no_pipes, hook)?;
+    let node = StandaloneNode { config, node_id: step.task, state, cleanup, listener, secret_file, shows_progress };
+    let outcome = node.run(no_pipes, hook)?;
     rendezvous.clear();
-    if !job.cluster.keep_state && !matches!(outcome, Outcome::Failed(_)) {
+    if cleanup.removes_state(&outcome) {
         shared.remove_if_unused();
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.

@@ -239,10 +239,12 @@ fn check_touched_files(
         for (&modified, _) in seen_here_first.filter(|_| !inventory.is_blank()) {
             let finding = (source.id, modified, held.digest);
             if !unchanged.contains(&finding) && files::checksum_of(context, source, inventory)? != held {
-                let complaint = format!("{source} has changed since this job began");
-                return Err(
-                    context.fail(Outcome::Failed(format!("{complaint}; restore it, or start afresh with --force")))
-                );
+                // For a file that merely looks touched, --force does not give up streamed reads.
+                let means =
+                    if sources.iter().any(Source::is_stream) { "by removing the state" } else { "with --force" };
+                let complaint =
+                    format!("{source} has changed since this job began; restore it, or start afresh {means}");
+                return Err(context.fail(Outcome::Failed(complaint)));
             }
             unchanged.insert(finding);
         }
