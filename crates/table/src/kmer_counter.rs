@@ -57,6 +57,8 @@ pub struct KmerCounter<const W: usize> {
     table_quota: TableQuota,
     solids: Vec<Solid<W>>,
     solids_quota: ListQuota,
+    /// The distinct k-mers and the bytes of records in the latest partitions, with the earlier ones fading out.
+    recent: (usize, usize),
 }
 
 impl<const W: usize> KmerCounter<W> {
@@ -65,7 +67,15 @@ impl<const W: usize> KmerCounter<W> {
 
     pub fn new() -> Self {
         let (kmers, runs, table_quota, solids_quota) = Default::default();
-        Self { instructions: Instructions::best(), kmers, runs, table_quota, solids: Vec::new(), solids_quota }
+        Self {
+            instructions: Instructions::best(),
+            kmers,
+            runs,
+            table_quota,
+            solids: Vec::new(),
+            solids_quota,
+            recent: (0, 1),
+        }
     }
 
     /// Tallies all k-mers of a partition, and calls `visit` with those that are carried or seen `min_count` times, if
@@ -134,7 +144,10 @@ impl<const W: usize> KmerCounter<W> {
     #[inline(always)]
     fn fill(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
         // This is two or three times the usual number of distinct k-mers, which keeps collisions rare.
-        let expected = self.admitted((records.len() / W).min(EXPECTED_MAX), pool);
+        let usual = records.len() / W;
+        // Reads with many errors have more, and growing the table of runs costs as much as filling it.
+        let like_recent = 2 * self.recent.0 * records.len() / self.recent.1;
+        let expected = self.admitted(usual.max(like_recent).min(EXPECTED_MAX), pool);
         if Self::USES_RUNS {
             self.runs.expect(expected)
         } else {
@@ -155,6 +168,9 @@ impl<const W: usize> KmerCounter<W> {
                 add_kmers(records, entry, &mut self.kmers)
             }
             inserts += entry.header.kmers();
+        }
+        if Self::USES_RUNS {
+            self.recent = (self.recent.0 * 7 / 8 + self.runs.len, self.recent.1 * 7 / 8 + records.len() + 1);
         }
         Ok(inserts)
     }
