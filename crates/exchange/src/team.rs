@@ -216,6 +216,16 @@ impl Team {
         Ok((router.arrived, router.posted_bytes))
     }
 
+    /// An all-to-all step for messages that are already in memory, each given with the rank of its receiver. It adds up
+    /// their sizes, and then uses whichever kind of exchange is cheaper.
+    pub fn exchange_listed(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<Vec<Message>> {
+        let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
+        if self.is_light_for_one(self.all_reduce(own_bytes as u64, |a, b| a + b)?) {
+            return Ok(self.exchange_light(messages)?.0);
+        }
+        self.exchange(|post| messages.iter().try_for_each(|(to, bytes)| post.send(*to, 0, bytes)))
+    }
+
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
     pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, mut value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
         let step = self.begin_step()?;

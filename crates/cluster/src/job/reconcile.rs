@@ -183,10 +183,8 @@ fn exchange<T: Serialize + DeserializeOwned>(
     team: &Team,
     records: impl IntoIterator<Item = (usize, T)>,
 ) -> Result<Vec<T>> {
-    let messages = team.exchange(|post| {
-        let encode = |record| postcard::to_stdvec(&record).expect("records can be encoded");
-        records.into_iter().try_for_each(|(to, record)| post.send(to, 0, &encode(record)))
-    })?;
+    let encode = |record| postcard::to_stdvec(&record).expect("records can be encoded");
+    let messages = team.exchange_listed(records.into_iter().map(|(to, record)| (to, encode(record))).collect())?;
     Ok(messages.iter().map(|message| postcard::from_bytes(&message.bytes).expect("a member encoded it")).collect())
 }
 

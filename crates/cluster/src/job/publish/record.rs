@@ -33,7 +33,7 @@ pub(super) fn describe(
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
-    let loads = team.exchange(|post| post.send(0, 0, &own))?;
+    let loads = team.exchange_listed(vec![(0, own)])?;
     let mut per_node: Vec<NodeLoad> =
         loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
     per_node.sort_by_key(|load| load.node);
