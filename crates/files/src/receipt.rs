@@ -65,6 +65,11 @@ impl Receipt {
 }
 
 impl Entry {
+    /// The name of the file in its folder.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     pub(crate) fn new(name: &str, metadata: &Metadata, crc32: u32) -> Self {
         Self { name: name.to_owned(), bytes: metadata.len(), crc32, modified: modified(metadata) }
     }

@@ -47,10 +47,12 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         occurrences: &|k| reads.summary.kmers(k),
         sampled_spectrum: &|k| sample::spectrum(reads, k),
     };
+    let mut unusable_pairs = None;
     let with_pairs = options.rounds_with_pairs(&facts).and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
-        Some((pairs::contigs(&built.graph, reads, options).ok()?, built))
+        let contigs = pairs::contigs(&built.graph, reads, options).map_err(|reason| unusable_pairs = Some(reason));
+        Some((contigs.ok()?, built))
     });
     let (contigs, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &options.rounds(&facts));
@@ -63,6 +65,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         reads: given.reads,
         bases: given.bases,
         rounds,
+        unusable_pairs,
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use thresh_dna::Spectrum;
 use thresh_files::{Drafts, out};
 use thresh_rules::format::spectrum_tsv;
+use thresh_rules::pairs::Unusable;
 use thresh_rules::{NoContigs, Options};
 
 /// What every correct run on the same reads and options produces.
@@ -23,6 +24,8 @@ pub struct Assembly {
     pub bases: u64,
     /// The figures of each round.
     pub rounds: Vec<Round>,
+    /// Why the pairs were assembled as single reads, if they were.
+    pub unusable_pairs: Option<Unusable>,
 }
 
 /// The figures of the round at one value of k.

@@ -11,6 +11,7 @@ mod multiqc;
 mod page;
 mod plots;
 mod run;
+mod summary;
 mod text;
 mod trimming;
 

@@ -44,6 +44,12 @@ pub struct Run {
     pub contigs: u64,
     /// Their total length.
     pub contig_bases: u64,
+    /// Contigs of this length or more hold half of `contig_bases`.
+    pub n50: u64,
+    /// The length of the longest contig.
+    pub longest_contig: u64,
+    /// The bases in one haplotype of all subgenomes, if the coverage is high enough to tell.
+    pub estimated_genome_size: Option<u64>,
     /// A checksum of `contigs.fa`, or of the concatenation of its parts: its CRC-32.
     pub contigs_crc32: u32,
     /// N0, N1, ... N100: contigs of this length or more hold that percentage of `contig_bases`.
@@ -52,6 +58,10 @@ pub struct Run {
     pub hottest: Vec<(String, u64)>,
     /// The time from the start of the job until its contigs were published.
     pub wall_seconds: f64,
+    /// The user and system time of the nodes that finished the job.
+    pub cpu_seconds: f64,
+    /// The sum of the most memory that each of them had resident.
+    pub peak_memory_bytes: u64,
     /// The time of each phase, in order. A phase appears again in each round, and when a fault makes it start again.
     pub phases: Vec<PhaseTime>,
     /// The faults that the job survived, in order.

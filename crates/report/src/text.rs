@@ -37,6 +37,11 @@ pub fn seconds(value: f64) -> String {
     format!("{} s", rounded(value))
 }
 
+/// Formats a share of 1 as a percentage, as in `1.5%`.
+pub fn percent(share: f64) -> String {
+    format!("{}%", rounded(100.0 * share))
+}
+
 /// Formats a count with its noun, as in `1 node` or `2 nodes`.
 pub fn plural(number: usize, noun: &str) -> String {
     format!("{} {noun}{}", exact(number as u64), if number == 1 { "" } else { "s" })

@@ -159,15 +159,15 @@ pub struct Cluster {
     pub pause_limit: u64,
 
     /// Bytes of input text in each batch
-    #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size, hide_short_help = true)]
     pub batch_size: u64,
 
     /// Bytes that may wait to be sent from each node [default: 2M to 16M, by its threads and connections]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, hide_short_help = true)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, hide = true)]
     pub send_buffer: Option<u64>,
 
     /// Turn a mechanism off, to measure what it is worth
-    #[arg(long, value_name = "MECHANISM", value_delimiter = ',', hide_short_help = true)]
+    #[arg(long, value_name = "MECHANISM", value_delimiter = ',', hide = true)]
     pub without: Vec<Mechanism>,
 }
 

@@ -54,8 +54,8 @@ pub fn log(lanes: &[ReadFiles]) {
     if paired.len() > MOST_NAMED {
         tracing::info!("paired {} more lanes", paired.len() - MOST_NAMED);
     }
-    if let Some(example) = single.first().filter(|_| !paired.is_empty()) {
-        let more = if single.len() > 1 { format!(" and {} more files", single.len() - 1) } else { String::new() };
+    if let Some(example) = single.first() {
+        let more = if single.len() > 1 { format!(", and in {} more files", single.len() - 1) } else { String::new() };
         tracing::info!("single reads in {example}{more}");
     }
 }

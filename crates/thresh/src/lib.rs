@@ -125,6 +125,9 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
+    if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Reference(_)) {
+        tracing::info!("thresh {}", thresh_cluster::VERSION);
+    }
     match command {
         Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => peers::run(&job, hook),
         Command::Assemble(job) | Command::Node(job) => match slurm::Step::current() {
@@ -158,6 +161,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let reads = thresh_reference::Reads::from_files(&lanes)?;
     let assembly = thresh_reference::assemble(&reads, &options);
+    assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
     assembly.ensure_contigs(&options)?;
     assembly.write(&args.assembly.out, args.assembly.force)
 }

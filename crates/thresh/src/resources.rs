@@ -92,6 +92,16 @@ impl Resources {
         }
     }
 
+    /// Tells the user what this command will use, once [`Resources::assign`] has configured its nodes.
+    pub fn log(&self, config: &Config) {
+        let (nodes, threads) = (config.spec.peers.len(), self.threads_of_nodes(config.threads).iter().sum::<usize>());
+        let here = if self.nodes == nodes { "all" } else { "one" };
+        tracing::info!(
+            "nodes: {nodes}, {here} in this command; threads: {threads}; memory: {}",
+            mebibytes(self.memory)
+        );
+    }
+
     /// The threads of each node, none of which has more than `most`.
     pub fn threads_of_nodes(&self, most: usize) -> Vec<usize> {
         (0..self.nodes).map(|node| ((self.threads + node) / self.nodes).clamp(1, most)).collect()

@@ -58,6 +58,7 @@ pub fn configure(
         pause_limit: Duration::from_secs(cluster.pause_limit),
     };
     resources.assign(&mut config, cluster.send_buffer)?;
+    resources.log(&config);
     Ok(config)
 }
 

@@ -63,7 +63,10 @@ pub(super) fn put_in_place(
     }
     step(is_first, &|| {
         publish()?;
-        tracing::info!("wrote {} contigs of {} bases in {} on {host}", run.contigs, run.contig_bases, out.display());
+        run.summary().iter().for_each(|line| tracing::info!("{line}"));
+        run.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        let names: Vec<_> = files.iter().rev().map(Entry::name).collect();
+        tracing::info!("wrote {} in {} on {host}", names.join(", "), out.display());
         Ok(())
     })?;
     if config.spec.parts {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thresh_assembly::{Statistics, mebibytes};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
-use thresh_report::{NodeLoad, Run, Trimming};
+use thresh_report::{Estimate, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
@@ -39,6 +39,7 @@ pub(super) fn describe(
     per_node.sort_by_key(|load| load.node);
 
     let (run_stats, spectrum) = (node_context.run_stats.lock(), &statistics.tally.spectrum);
+    let nx = nx(&lengths);
     Ok(Run {
         version: VERSION.to_owned(),
         options: spec.options.clone(),
@@ -63,7 +64,12 @@ pub(super) fn describe(
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
         contigs_crc32,
-        nx: nx(&lengths),
+        n50: nx.get(50).copied().unwrap_or(0),
+        longest_contig: nx.first().copied().unwrap_or(0),
+        estimated_genome_size: Estimate::of(spectrum, statistics.rounds[0].k).map(|it| it.genome_size as u64),
+        nx,
+        cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
+        peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
         hottest: statistics.tally.hottest.clone(),
         wall_seconds: run_stats.started.elapsed().as_secs_f64(),
         phases: run_stats.phases.clone(),

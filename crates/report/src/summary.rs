@@ -1,0 +1,92 @@
+//! Describes a finished run in sentences, for the log and for the report.
+
+use thresh_rules::Haplotypes;
+
+use crate::text::{self, exact, plural, rounded};
+use crate::{Pairing, Run};
+
+impl Run {
+    /// The closing lines of the log. The warnings are not among them.
+    pub fn summary(&self) -> Vec<String> {
+        let pairing = self.pairing.as_ref();
+        let lines = [
+            Some(self.describe_reads()),
+            pairing.map(Pairing::describe_inserts),
+            pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
+            Some(self.describe_genome()),
+            Some(self.describe_contigs()),
+            Some(self.describe_resources()),
+        ];
+        lines.into_iter().flatten().collect()
+    }
+
+    fn describe_reads(&self) -> String {
+        let rounds: Vec<_> = self.rounds.iter().map(|it| format!("k={} (min-count {})", it.k, it.min_count)).collect();
+        format!(
+            "reads: {} in {} and {}, assembled at {}",
+            text::bases(self.bases as f64),
+            plural(self.pairs as usize, "pair"),
+            plural((self.reads - 2 * self.pairs) as usize, "single read"),
+            rounds.join(", "),
+        )
+    }
+
+    fn describe_genome(&self) -> String {
+        match self.estimated_genome_size {
+            Some(size) => format!("genome: estimated at {}", text::bases(size as f64)),
+            None => "genome: its size cannot be estimated, since the k-mer spectrum has no clear peak".to_owned(),
+        }
+    }
+
+    fn describe_contigs(&self) -> String {
+        let of_genome = |size| format!(" ({} of the genome)", text::percent(self.contig_bases as f64 / size as f64));
+        format!(
+            "contigs: {}, total {} bp{}, N50 {} bp, longest {} bp",
+            exact(self.contigs),
+            exact(self.contig_bases),
+            self.estimated_genome_size.map(of_genome).unwrap_or_default(),
+            exact(self.n50),
+            exact(self.longest_contig),
+        )
+    }
+
+    fn describe_resources(&self) -> String {
+        format!(
+            "time: {}, CPU {}, peak memory {} over {}",
+            text::seconds(self.wall_seconds),
+            text::seconds(self.cpu_seconds),
+            text::bytes(self.peak_memory_bytes as f64),
+            plural(self.per_node.len(), "node"),
+        )
+    }
+}
+
+impl Pairing {
+    pub(crate) fn describe_inserts(&self) -> String {
+        format!(
+            "inserts: median {} bp, nearly all from {} to {}; {}% of the mates face each other (FR); they made {}",
+            self.median_insert,
+            self.shortest_insert,
+            self.longest_insert,
+            self.inward_percent,
+            plural(self.joins as usize, "join"),
+        )
+    }
+
+    /// Says what was done with alleles, and why.
+    pub(crate) fn describe_haplotypes(&self, asked: Haplotypes) -> String {
+        let decision = match (asked, self.collapsed_alleles) {
+            (Haplotypes::Auto, true) => "the sample is heterozygous, so alleles were collapsed",
+            (Haplotypes::Auto, false) => "too few variants look like alleles, so nothing was collapsed",
+            (_, true) => "alleles were collapsed, as --haplotypes asks",
+            (_, false) => "nothing was collapsed, as --haplotypes asks",
+        };
+        format!(
+            "haplotypes: {decision} ({} variants have half of the single-copy depth of {}, as alleles do, and {} have \
+             all of it, as subgenomes and repeats do)",
+            exact(self.half_depth_substitutions),
+            rounded(self.single_copy_depth),
+            exact(self.full_depth_substitutions),
+        )
+    }
+}
