@@ -138,11 +138,14 @@ fn a_stream_goes_on_and_can_be_restored_while_node_after_node_is_lost() {
         // The victim was the primary of one of these, so only a team without it can acknowledge them all.
         stream.save(second.clone().take(victim + 1));
     }
-    job.kill([3, 4]);
-    forge(&job, &stream, first, &[3, 4]);
+    // Where replicas have been restored depends on timing. These are nodes 3 and 4 whenever they share a batch.
+    let holders = first.clone().skip(1).map(|ordinal| job.holders(SAMPLE.batches[ordinal].bytes()));
+    let pair = holders.filter(|holders| holders.len() == 2).max().unwrap();
+    job.kill(pair.clone());
+    forge(&job, &stream, first, &pair);
     stream.save(0..SAMPLE.batches.len());
     stream.close();
-    job.survives_losing(&[3, 4, 5, 6, 7]);
+    job.survives_losing(&[pair, vec![5, 6, 7]].concat());
 }
 
 /// Gives the one node that takes in a batch while no node can reach another. So the batch is not acknowledged.
