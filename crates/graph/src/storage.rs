@@ -80,6 +80,11 @@ impl RecordBuckets {
         self.0.drain(index, |bytes| visit(bytes.as_chunks().0))
     }
 
+    /// Visits the records of a bucket a few at a time, and leaves them there. `visit` must not send anything.
+    pub fn scan(&self, index: usize, mut visit: impl FnMut(&[Word])) -> io::Result<()> {
+        self.0.scan(index, |bytes| visit(bytes.as_chunks().0))
+    }
+
     pub(crate) fn sources(&self) -> impl Iterator<Item = Source<'_>> {
         self.non_empty().into_iter().map(|index| Source::Bucket(self, index))
     }

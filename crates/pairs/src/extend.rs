@@ -33,9 +33,11 @@ impl<'a> Anchors<'a> {
     ) -> Result<Self> {
         let graph = setting.graph;
         let extended = team.map(graph.buckets(), |bucket| {
-            let (unitigs, records) = (graph.bucket(bucket)?, recruits.buckets[bucket].read()?);
+            let (unitigs, mut extended) = (graph.bucket(bucket)?, Vec::new());
             let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
-            let extended = extend_ends(setting, &unitigs, &mut anchors, Read::read_all(&records).collect(), None);
+            recruits.for_each_part(team, bucket, |reads| {
+                extended.extend(extend_ends(setting, &unitigs, &mut anchors, reads, None))
+            })?;
             Ok((SpillCell::new(anchors, team.pool())?, extended))
         })?;
         let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
@@ -52,20 +54,24 @@ impl<'a> Anchors<'a> {
         recruits: Recruits,
     ) -> Result<()> {
         let setting = self.setting;
-        let tasks = self.buckets.iter().zip(recruits.buckets).zip(self.request_reads(team)?).collect();
+        let tasks = self.buckets.iter().enumerate().zip(self.request_reads(team)?).collect();
         let (_, inbox) = all_to_all(team, setting.layout_per_unitig(team, 16), tasks, |task, outbox| {
-            let ((anchors, records), mut requests) = task;
-            let (anchors, records) = (anchors.read()?, records.into_inner()?);
+            let ((bucket, anchors), mut requests) = task;
+            let anchors = anchors.read()?;
             requests.sort_unstable_by_key(|request: &Request| request.behind);
             let mut moved = vec![Vec::new(); requests.len()];
-            for read in Read::read_all(&records) {
-                let end = read.header.end(anchors.first_end());
-                let first = requests.partition_point(|request| request.behind < end);
-                for (request, out) in requests.iter().zip(&mut moved).skip(first).take_while(|(it, _)| it.behind == end)
-                {
-                    read.write_moved(request.open, request.distance, setting.library, out);
+            recruits.inbox.buckets().drain(bucket, |records| {
+                for read in Read::read_all(records) {
+                    let end = read.header.end(anchors.first_end());
+                    let first = requests.partition_point(|request| request.behind < end);
+                    for (request, out) in
+                        requests.iter().zip(&mut moved).skip(first).take_while(|(it, _)| it.behind == end)
+                    {
+                        read.write_moved(request.open, request.distance, setting.library, out);
+                    }
                 }
-            }
+                Ok(())
+            })?;
             requests.iter().zip(&moved).try_for_each(|(request, reads)| {
                 let Coverage { kmers, total_count } = anchors.unitig(request.behind / 2).coverage;
                 outbox.send(setting.bucket_of(request.open), &([request.open, kmers, total_count], &reads[..]))

@@ -6,7 +6,9 @@
 
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Bucket, BucketId, BucketLayout, Outbox, all_to_all, total};
+use thresh_graph::shuffle::{
+    Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total,
+};
 use thresh_graph::{Unitig, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{PairRules, Position, fingerprint};
@@ -21,8 +23,15 @@ const RECENT_QUESTIONS: usize = 1 << 10;
 pub(crate) struct AnchorIndex<const W: usize> {
     k: usize,
     layout: BucketLayout,
-    /// Each slot is a fingerprint and the word of its position.
-    tables: Vec<SpillCell<Vec<[u64; 2]>>>,
+    tables: Tables,
+}
+
+enum Tables {
+    /// One for each bucket. Each slot is a fingerprint and the word of its position.
+    Built(Vec<SpillCell<Vec<[u64; 2]>>>),
+    /// The tables would not fit in memory, so the entries stay in the buckets where they arrived, and a table is built
+    /// whenever it is needed. That costs less than writing the tables, which are half as large again, to disk.
+    Entries(Inbox),
 }
 
 impl<const W: usize> AnchorIndex<W> {
@@ -53,7 +62,14 @@ impl<const W: usize> AnchorIndex<W> {
             }
             Ok(())
         })?;
-        let tables = inbox.map(team, |bucket| Ok(SpillCell::new(table_of(&bucket), team.pool())?))?;
+        if 4 * (inbox.words() * size_of::<Word>()) as u64 > team.pool().limit() {
+            return Ok(Self { k, layout, tables: Tables::Entries(inbox) });
+        }
+        let tables = Tables::Built(team.map(inbox.indices(), |bucket| {
+            let table = table_of(inbox.buckets(), bucket)?;
+            drop(inbox.take(bucket)?);
+            Ok(SpillCell::new(table, team.pool())?)
+        })?);
         Ok(Self { k, layout, tables })
     }
 
@@ -92,9 +108,12 @@ impl<const W: usize> AnchorIndex<W> {
 
     /// Replies to the questions that have an answer.
     fn answer(&self, questions: &Bucket, outbox: &mut Outbox) -> Result<()> {
-        let table = self.tables[questions.index].read()?;
+        let table: &[[u64; 2]] = match &self.tables {
+            Tables::Built(tables) => &tables[questions.index].read()?,
+            Tables::Entries(inbox) => &table_of(inbox.buckets(), questions.index)?,
+        };
         for [key, tag] in questions.records::<[u64; 2]>() {
-            if let Some(position) = position_of(table[slot_of(&table, key)][1]) {
+            if let Some(position) = position_of(table[slot_of(table, key)][1]) {
                 let (reply_to, number) = ((tag >> 32) as BucketId, tag as u32);
                 outbox.send(reply_to, &[u64::from(number / 2), position.reversed_if(number % 2 == 1).to_word()])?;
             }
@@ -103,14 +122,16 @@ impl<const W: usize> AnchorIndex<W> {
     }
 }
 
-fn table_of(entries: &Bucket) -> Vec<[u64; 2]> {
+fn table_of(entries: &RecordBuckets, bucket: usize) -> Result<Vec<[u64; 2]>> {
     // An entry is two words, so the table is two thirds full.
-    let mut table = vec![[0, ABSENT]; entries.words() * 3 / 4 + 1];
-    for [key, position] in entries.records::<[u64; 2]>() {
-        let slot = slot_of(&table, key);
-        table[slot] = [key, position.min(table[slot][1])];
-    }
-    table
+    let mut table = vec![[0, ABSENT]; entries.words_in(bucket) * 3 / 4 + 1];
+    entries.scan(bucket, |records| {
+        for [key, position] in <[u64; 2]>::read_all(records) {
+            let slot = slot_of(&table, key);
+            table[slot] = [key, position.min(table[slot][1])];
+        }
+    })?;
+    Ok(table)
 }
 
 /// The slot that holds a key, or else the empty one where it belongs.

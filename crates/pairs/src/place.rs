@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use thresh_dna::{Kmer, reverse_complement_word};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Outbox, Word, all_to_all, total};
+use thresh_graph::shuffle::{Inbox, Outbox, Record, Word, all_to_all, total};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::pairs::{InsertSample, LONGEST_READ, PairRules, Position, Recruit, SIGNATURE_BASES, Signature};
@@ -19,6 +19,8 @@ use crate::read::{Header, Read};
 
 /// The questions for one pair: the first and the last k-mer of one mate, and then those of the other.
 const QUESTIONS_PER_PAIR: usize = 4;
+/// The memory that a task may take for recruited reads when the pool has none to give.
+const UNRESERVED_BYTES: usize = 4 << 20;
 
 /// This node's share of the reads. Each batch is in the share of exactly one node.
 pub struct Batches<'a> {
@@ -39,7 +41,30 @@ pub(crate) struct PlacedReads {
 /// The reads that the ends of this node's anchors have recruited.
 pub(crate) struct Recruits {
     /// For each bucket of the graph, the records of its reads in no particular order.
-    pub buckets: Vec<SpillCell<Vec<Word>>>,
+    pub inbox: Inbox,
+}
+
+impl Recruits {
+    /// Visits the reads of one bucket, in as many parts as memory demands. All reads of an end are in the same part.
+    pub fn for_each_part(&self, team: &Team, bucket: usize, mut visit: impl FnMut(Vec<Read>)) -> Result<()> {
+        let words = self.inbox.buckets().words_in(bucket);
+        // The list of the reads takes about as much as their records.
+        let bytes = 2 * words * size_of::<Word>();
+        let reservation = team.pool().try_reserve(bytes, Priority::Working);
+        let parts = if reservation.is_some() { 1 } else { bytes.div_ceil(UNRESERVED_BYTES) as u64 };
+        let mut records = Vec::with_capacity(words / parts.max(1) as usize);
+        for part in 0..parts {
+            records.clear();
+            self.inbox.buckets().scan(bucket, |all| match parts {
+                1 => records.extend_from_slice(all),
+                _ => Read::read_all(all)
+                    .filter(|read| read.header.end(0) % parts == part)
+                    .for_each(|read| read.write(&mut records)),
+            })?;
+            visit(Read::read_all(&records).collect());
+        }
+        Ok(())
+    }
 }
 
 impl PlacedReads {
@@ -94,12 +119,7 @@ impl PlacedReads {
             }
             Ok(())
         })?;
-        let buckets = inbox.map(team, |bucket| {
-            let mut records = Vec::new();
-            bucket.copy_to(&mut records);
-            Ok(SpillCell::with_priority(records, Priority::Low, team.pool())?)
-        })?;
-        Ok(Recruits { buckets })
+        Ok(Recruits { inbox })
     }
 }
 

@@ -7,7 +7,6 @@
 //! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
 //! pool. These buffers are not evicted, and together take at most an eighth of the pool or one disk block each.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
@@ -138,8 +137,9 @@ impl Buckets {
             return Ok(());
         }
         let reservation = self.pool.reserve(self.write_buffer_bytes)?;
-        let buffer = self.new_chunk(self.write_buffer_bytes, reservation);
-        content.chunks.push(Chunk { is_write_buffer: true, ..buffer });
+        let mut buffer = self.new_chunk(self.write_buffer_bytes, reservation);
+        buffer.is_write_buffer = true;
+        content.chunks.push(buffer);
         Ok(())
     }
 
@@ -164,7 +164,7 @@ impl Buckets {
     fn new_chunk(&self, capacity: usize, reservation: Reservation) -> Chunk {
         let is_bulk = self.chunk_bytes.is_some();
         let bytes = if is_bulk { Pages::touched_apart(capacity) } else { Pages::Allocated(vec![0; capacity]) };
-        Chunk { bytes, len: 0, padding: self.padding, is_write_buffer: false, _reservation: reservation }
+        Chunk { bytes, len: 0, padding: self.padding, is_write_buffer: false, reservation }
     }
 
     /// Whether most large chunks were slow to get, as they are in a virtual machine whose host has to find the pages.
@@ -179,7 +179,8 @@ impl Buckets {
         for extent in spilled {
             let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
             extent.read(&mut chunk.bytes)?;
-            chunks.push(Chunk { len: extent.len() - self.padding, ..chunk });
+            chunk.len = extent.len() - self.padding;
+            chunks.push(chunk);
         }
         Ok(Bucket(chunks))
     }
@@ -194,21 +195,18 @@ impl Buckets {
         // Chunks are taken one by one, so that the rest can still be evicted.
         let pop = || self.buckets[bucket].content.lock().chunks.pop();
         std::iter::from_fn(pop).filter(|chunk| chunk.len > 0).try_for_each(|chunk| visit(chunk.padded()))?;
-        let (mut buffer, mut spilled) = (Vec::new(), VecDeque::from(self.take_content(bucket).1));
-        // The number and the size of the extents at the front of the queue that the disk has been asked for.
-        let mut ahead = (0, 0);
-        while !spilled.is_empty() {
-            while let Some(later) = spilled.get(ahead.0).filter(|_| ahead.0 < 2 || ahead.1 < READ_AHEAD_BYTES) {
-                later.prefetch();
-                ahead = (ahead.0 + 1, ahead.1 + later.len());
-            }
-            let extent = spilled.pop_front().expect("it is not empty");
-            ahead = (ahead.0 - 1, ahead.1 - extent.len());
-            buffer.resize(extent.len(), 0);
-            extent.read(&mut buffer)?;
-            visit(&buffer)?;
-        }
-        Ok(())
+        read_in_turn(&self.take_content(bucket).1, visit)
+    }
+
+    /// Like [`Buckets::drain`], but it leaves the records where they are. The bucket is locked meanwhile, so `visit`
+    /// must not wait for other threads.
+    pub fn scan(&self, bucket: usize, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        let content = self.buckets[bucket].content.lock();
+        content.chunks.iter().filter(|chunk| chunk.len > 0).for_each(|chunk| visit(chunk.padded()));
+        read_in_turn(&content.spilled, |padded| {
+            visit(padded);
+            Ok(())
+        })
     }
 
     /// Removes the records that a bucket has in memory, and leaves those on disk.
@@ -221,9 +219,10 @@ impl Buckets {
     }
 
     /// Keeps the memory of a chunk that has been read for later appends, which spares them the page faults.
-    pub fn recycle(&self, chunk: Chunk) {
+    pub fn recycle(&self, mut chunk: Chunk) {
         if Some(chunk.bytes.len()) == self.chunk_bytes && !chunk.is_write_buffer {
-            self.recycled.lock().push(Chunk { len: 0, ..chunk });
+            chunk.len = 0;
+            self.recycled.lock().push(chunk);
         }
     }
 
@@ -233,6 +232,26 @@ impl Buckets {
         content.chunks.retain(|chunk| chunk.len > 0);
         (std::mem::take(&mut content.chunks), std::mem::take(&mut content.spilled))
     }
+}
+
+/// Visits the content of each extent, and keeps the disk busy with the next ones meanwhile.
+fn read_in_turn<E: From<io::Error>>(
+    extents: &[Extent],
+    mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let (mut buffer, mut prefetched, mut bytes_ahead) = (Vec::new(), 0, 0);
+    for (index, extent) in extents.iter().enumerate() {
+        while prefetched < extents.len() && (prefetched < index + 2 || bytes_ahead < READ_AHEAD_BYTES) {
+            extents[prefetched].prefetch();
+            bytes_ahead += extents[prefetched].len();
+            prefetched += 1;
+        }
+        bytes_ahead -= extent.len();
+        buffer.resize(extent.len(), 0);
+        extent.read(&mut buffer)?;
+        visit(&buffer)?;
+    }
+    Ok(())
 }
 
 impl Content {
@@ -281,7 +300,7 @@ pub struct Chunk {
     len: usize,
     padding: usize,
     is_write_buffer: bool,
-    _reservation: Reservation,
+    reservation: Reservation,
 }
 
 impl Chunk {
@@ -293,6 +312,16 @@ impl Chunk {
     /// The records, followed by the bytes of padding that their buckets were made with.
     pub fn padded(&self) -> &[u8] {
         &self.bytes[..self.len + self.padding]
+    }
+}
+
+/// The chunks of different buckets share the allocator's pages, so freeing one bucket frees hardly any page. The pool is
+/// about to promise that memory to others, so when it is short, the chunk's own pages are returned to the system.
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        if self.reservation.pool().is_short() {
+            self.bytes.discard();
+        }
     }
 }
 

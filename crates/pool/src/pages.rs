@@ -79,6 +79,24 @@ impl<T: Pod> Pages<T> {
     }
 }
 
+impl Pages<u8> {
+    /// Returns to the system the pages that lie wholly within an array from the allocator, which loses their content.
+    pub(crate) fn discard(&mut self) {
+        #[cfg(target_os = "linux")]
+        if let Self::Allocated(bytes) = self
+            && bytes.len() >= APART_MIN
+        {
+            let page = rustix::param::page_size();
+            let skipped = bytes.as_ptr().align_offset(page).min(bytes.len());
+            let len = (bytes.len() - skipped) / page * page;
+            let pages = &mut bytes[skipped..][..len];
+            // SAFETY: the range is whole pages of memory that is borrowed mutably here. The advice only replaces their
+            // content with zeros, which are valid bytes. If it fails, the pages merely stay resident.
+            let _ = unsafe { rustix::mm::madvise(pages.as_mut_ptr().cast(), len, rustix::mm::Advice::LinuxDontNeed) };
+        }
+    }
+}
+
 impl<T: Pod> Deref for Pages<T> {
     type Target = [T];
 

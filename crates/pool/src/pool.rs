@@ -69,6 +69,11 @@ impl Pool {
         self.file.written_bytes()
     }
 
+    /// Whether more than half of the pool is in use, or it has been full before.
+    pub(crate) fn is_short(&self) -> bool {
+        self.reserved_bytes() > self.limit / 2 || self.spilled_bytes() > 0
+    }
+
     /// Reserves memory for a caller that can do without it, by spilling or by working in several passes.
     ///
     /// Working memory is granted up to three quarters of the limit, which leaves the rest for [`Pool::reserve`].
@@ -147,6 +152,10 @@ impl Reservation {
     /// The size of the reservation.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.pool
     }
 }
 

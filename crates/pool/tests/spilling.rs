@@ -43,7 +43,8 @@ fn buckets_keep_every_record_while_threads_append_and_evict() {
         for bucket in 0..8 {
             let mut expected: Vec<_> = (0..4).flat_map(appends).filter(|it| it.0 == bucket).map(|it| it.1).collect();
             assert_eq!(buckets.bytes(bucket), expected.iter().sum::<u32>() as usize);
-            let mut found = Vec::new();
+            let (mut scanned, mut found) = (Vec::new(), Vec::new());
+            buckets.scan(bucket, |padded| lengths(&padded[..padded.len() - padding], &mut scanned)).unwrap();
             if bucket % 2 == 0 {
                 buckets.take(bucket).unwrap().slices().for_each(|records| lengths(records, &mut found));
             } else {
@@ -54,6 +55,8 @@ fn buckets_keep_every_record_while_threads_append_and_evict() {
                 buckets.drain(bucket, visit).unwrap();
             }
             found.sort_unstable();
+            scanned.sort_unstable();
+            assert_eq!(scanned, found);
             expected.sort_unstable();
             assert_eq!((found, buckets.bytes(bucket)), (expected, 0));
         }
