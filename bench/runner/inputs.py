@@ -63,7 +63,7 @@ class Inputs:
         return kept.read_text()
 
     def made(self, name, make):
-        folder, draft = self.folder / name, self.folder / "draft"
+        folder, draft = self.folder / name, self.folder / f"{name}.draft"
         if not folder.exists():
             shutil.rmtree(draft, ignore_errors=True)
             draft.mkdir(parents=True)

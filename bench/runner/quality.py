@@ -1,14 +1,9 @@
 """Scores contigs against known genomes, beside those of other assemblers."""
 
-import gzip
-import shutil
 import subprocess
-from pathlib import Path
 
-from .runs import CORES, call, debian
+from .runs import CORES, debian
 
-BACTERIA = {"H.Pylori": "G27", "S.Aureus": "N315", "V.Cholerae": "O395", "E.Coli": "MG1655-K12"}
-QUAST_FIGURES = ["NGA50", "# misassemblies", "Genome fraction (%)", "# mismatches per 100 kbp"]
 COMPLEMENT = str.maketrans("ACGT", "TGCA")
 
 
@@ -40,26 +35,6 @@ def polyploid(bench):
             yield {**dict(it.split("=") for it in score.split()), "seconds": seconds, "input": profile, "tool": tool}
 
 
-def bacteria(bench):
-    """four real genomes, sequenced by ART and scored by QUAST; needs Debian's ragout-examples, and PyPI's quast"""
-
-    def sequence(draft):
-        genome = Path("/usr/share/doc/ragout/examples", species, "references", f"{strain}.fasta.gz")
-        (draft / "genome.fa").write_bytes(gzip.decompress(genome.read_bytes()))
-        options = f"-ss HS25 -p -l 150 -f 40 -m 400 -s 40 -rs {bench.args.seed} -na -i genome.fa -o reads".split()
-        call(debian("art_illumina", "art-nextgen-simulation-tools"), *options, cwd=draft)
-
-    assert shutil.which("quast.py"), "install QUAST first, with `pip install quast`"
-    for species, strain in BACTERIA.items():
-        folder = bench.inputs.made(f"{species}-{bench.args.seed}", sequence)
-        for tool in bench.args.tools or ["thresh", "megahit", "minia-63", "minia-95", "abyss-63", "abyss-95"]:
-            with bench.job() as job:
-                seconds, contigs = assemble(job, tool, sorted(folder.glob("*.fq")))
-                job.time("quast.py", "--fast", "-t", CORES, "-r", folder / "genome.fa", "-o", "quast", contigs)
-                report = dict(line.split("\t") for line in (job.folder / "quast/report.tsv").read_text().splitlines())
-            yield dict({name: report[name] for name in QUAST_FIGURES}, seconds=seconds, genome=species, tool=tool)
-
-
 def rescue(bench):
     """how many of the 31-mers that were seen once end up in contigs, and how many are true; give --reads of 8x"""
 
@@ -86,4 +61,4 @@ def kmers(fasta, k=31):
     return found
 
 
-SUITES = [polyploid, bacteria, rescue]
+SUITES = [polyploid, rescue]
