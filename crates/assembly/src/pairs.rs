@@ -26,7 +26,7 @@ const SPELL: Phase = Phase::named("spell");
 
 /// The options that the contigs depend on, apart from those of the graph.
 pub(crate) fn options(options: &Options) -> impl Serialize {
-    (options.haplotypes, options.min_contig_len)
+    (options.haplotypes, options.min_contig_len, options.gfa)
 }
 
 /// Gives this node's share of the contigs, or the reason why the pairs cannot be used. The whole team must call this.

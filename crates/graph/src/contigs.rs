@@ -8,19 +8,23 @@ use std::sync::Arc;
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_rules::format::Visit;
 use thresh_rules::sort_key;
 
 use crate::graph::UnitigGraph;
 use crate::ids::IdRanges;
+use crate::paths::Path;
 use crate::piece;
 use crate::sequence::Sequence;
-use crate::shuffle::{RecordList, Word};
+use crate::shuffle::{Record, RecordList, Word};
 use crate::sorted::{SortedSequences, StoredChunk};
 use crate::storage::Source;
 
 /// One node's contiguous range of the sorted contigs. The name of a contig is its position in the order.
 pub struct Contigs {
     pub(crate) sorted: Arc<SortedSequences>,
+    /// The paths that were added with the contigs on this node, wherever those contigs are now.
+    pub(crate) paths: Vec<Arc<RecordList>>,
 }
 
 /// A contig that this node holds.
@@ -43,27 +47,45 @@ impl<'a> Contig<'a> {
 pub struct ContigList {
     k: usize,
     records: Vec<Word>,
+    paths: Vec<Word>,
 }
 
 impl ContigList {
     /// Makes an empty list for paths of k-mers of length `k`.
     pub fn new(k: usize) -> Self {
-        Self { k, records: Vec::new() }
+        Self { k, records: Vec::new(), paths: Vec::new() }
     }
 
     /// Adds a contig of at least k bases, which may be given on either strand.
     pub fn push(&mut self, sequence: Sequence, total_count: u64) {
+        self.push_with_path(sequence, total_count, Vec::new());
+    }
+
+    /// Adds a contig, together with the unitigs that it visits from its first base to its last. A
+    /// [`GfaWriter`](crate::GfaWriter) needs those. Without any, no path is kept.
+    pub fn push_with_path(&mut self, sequence: Sequence, total_count: u64, mut visits: Vec<Visit>) {
         let (k, other) = (self.k, sequence.reversed_if(true));
         assert!(sequence.len() >= k, "a contig holds at least one k-mer");
         let by_first_kmer = with_width!(k, W => sort_key::<W>(other.kmer(0, k)).cmp(&sort_key(sequence.kmer(0, k))));
         // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
         let reverse = by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt();
         piece::write(&mut self.records, [false; 2], total_count, sequence.len(), sequence.reversed_if(reverse).words());
+        if reverse {
+            visits = visits.into_iter().rev().map(|visit| visit.on_other_strand(sequence.len())).collect();
+        }
+        if !visits.is_empty() {
+            Path { sequence: sequence.reversed_if(reverse), total_count, visits }.write(&mut self.paths);
+        }
     }
 
     /// Hands the list to the node's pool of memory. Each task should do this with its own list before it ends.
     pub fn store(self, team: &Team) -> Result<StoredContigs> {
-        Ok(StoredContigs { k: self.k, records: RecordList::new(self.records, team.pool())? })
+        let paths = (!self.paths.is_empty()).then(|| RecordList::new(self.paths, team.pool())).transpose()?;
+        Ok(StoredContigs {
+            k: self.k,
+            records: RecordList::new(self.records, team.pool())?,
+            paths: paths.map(Arc::new),
+        })
     }
 }
 
@@ -71,12 +93,13 @@ impl ContigList {
 pub struct StoredContigs {
     k: usize,
     records: RecordList,
+    paths: Option<Arc<RecordList>>,
 }
 
 impl Contigs {
     /// Takes each unitig of a graph as a contig, whose name is the unitig's id. Nothing is copied or sent.
     pub fn of_unitigs(graph: &UnitigGraph) -> Self {
-        Self { sorted: graph.unitigs.clone() }
+        Self { sorted: graph.unitigs.clone(), paths: Vec::new() }
     }
 
     /// Takes each contig as a unitig of a graph. No k-mer may occur twice among them.
@@ -88,19 +111,20 @@ impl Contigs {
     /// total count is kept.
     pub fn sort(team: &Team, k: usize, lists: &[StoredContigs]) -> Result<Self> {
         assert!(lists.iter().all(|list| list.k == k), "all contigs are paths of k-mers of the same length");
+        let paths = lists.iter().filter_map(|list| list.paths.clone()).collect();
         let lists = lists.iter().map(|list| Source::List(&list.records)).collect();
-        Ok(Self { sorted: Arc::new(with_width!(k, W => SortedSequences::sort::<W>(team, k, lists))?) })
+        Ok(Self { sorted: Arc::new(with_width!(k, W => SortedSequences::sort::<W>(team, k, lists))?), paths })
     }
 
     /// Rebuilds contigs from the [`Chunk::to_bytes`](crate::Chunk::to_bytes) of all their chunks. Each node reads any
-    /// share of those, which it numbers from 0 to `count`.
+    /// share of those, which it numbers from 0 to `count`. Their paths are not restored.
     pub fn restore(
         team: &Team,
         k: usize,
         count: usize,
         read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
     ) -> Result<Self> {
-        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, count, read)?) })
+        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, count, read)?), paths: Vec::new() })
     }
 
     /// The length of the k-mers that the contigs are paths of.

@@ -10,7 +10,8 @@
 //! 5. [`UnitigGraph::flags`] marks the unitigs that are too short or too likely to be errors to be written, and
 //!    [`UnitigGraph::subgraph`] leaves them out.
 //! 6. [`Contigs`] are the sequences to be written. They are either the unitigs of a graph, or any paths through it.
-//!    A [`FastaWriter`] gives the text of the contigs, and a [`GfaWriter`] gives that of a graph.
+//!    A [`FastaWriter`] gives the text of the contigs, and a [`GfaWriter`] gives that of a graph and of
+//!    the contigs' paths through it.
 //!
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
 //! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
@@ -35,6 +36,7 @@ mod join;
 mod junction;
 mod links;
 mod partners;
+mod paths;
 mod piece;
 mod record;
 mod sequence;

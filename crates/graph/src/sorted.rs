@@ -17,6 +17,7 @@ use thresh_rules::sort_key;
 use crate::contigs::Contig;
 use crate::ids::IdRanges;
 use crate::piece::Piece;
+use crate::sequence::Sequence;
 use crate::shuffle::{self, Bucket, BucketLayout, Record, RecordList, Word};
 use crate::storage::Source;
 
@@ -36,10 +37,8 @@ impl SortedSequences {
         let layout = BucketLayout::for_sources(team, &sources)?;
         let (_, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
             source.for_each_slice(|records| {
-                Piece::read_all(records).try_for_each(|piece| {
-                    let (digest, _) = sort_key::<W>(piece.sequence.kmer(0, k));
-                    outbox.send_by_hash(spread_evenly(digest), &piece)
-                })
+                Piece::read_all(records)
+                    .try_for_each(|piece| outbox.send_by_hash(bucket_hash::<W>(piece.sequence, k), &piece))
             })
         })?;
         let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
@@ -179,6 +178,12 @@ impl Spill for Chunk {
         let records = Vec::from_bytes(bytes);
         Self { count: Piece::read_all(&records).count(), records, offsets: OnceLock::new() }
     }
+}
+
+/// The hash that picks the bucket of a sequence, which is on its canonical strand.
+#[inline]
+pub(crate) fn bucket_hash<const W: usize>(sequence: Sequence, k: usize) -> u64 {
+    spread_evenly(sort_key::<W>(sequence.kmer(0, k)).0)
 }
 
 /// Makes the digests of first k-mers uniformly distributed, and keeps their order.

@@ -12,6 +12,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all, total};
 use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, Unitig};
 use thresh_rules::Coverage;
+use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
 
 use crate::anchors::{Anchors, UnitigState};
@@ -165,7 +166,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
     if let Side { neighbour: None, bases, .. } = side(first_entry) {
         contig.append(bases.reversed_if(true), 0..bases.len());
     }
-    let (mut next, mut overlap) = (Some(first_entry), 0);
+    let (mut next, mut overlap, mut visits) = (Some(first_entry), 0, Vec::new());
     while let Some(entry) = next {
         let (is_reversed, start) = (entry % 2 == 1, contig.sequence().len() - overlap);
         let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry ^ 1));
@@ -173,6 +174,11 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
         let hidden = if rules.collapses { overlap } else { 0 };
         places.push((sequence.part(0..hidden), start + hidden..start + sequence.len(), is_reversed));
         contig.append(sequence, overlap..sequence.len());
+        // An anchor whose first bases have given way to the other allele is not a step of the path.
+        let is_whole = || (0..hidden).all(|at| contig.sequence().base(start + at) == sequence.base(at));
+        if rules.keeps_paths && is_whole() {
+            visits.push(Visit { start, len: sequence.len(), unitig: entry / 2, is_reversed });
+        }
         contig.append(after.bases, 0..after.bases.len());
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
@@ -180,7 +186,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
     let contig = contig.sequence();
     if contig.len() >= rules.min_contig_len {
         let coverage: Coverage = members.iter().map(|member| member.unitig.coverage(rules.k)).sum();
-        contigs.push(contig, rules.total_count(coverage, contig.len()));
+        contigs.push_with_path(contig, rules.total_count(coverage, contig.len()), visits);
     }
     let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
         unitig.append(contig, place);

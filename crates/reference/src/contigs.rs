@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use rayon::prelude::*;
 use thresh_dna::{LETTERS, with_width};
-use thresh_rules::format::SequenceHeader;
+use thresh_rules::format::{SequenceHeader, Visit};
 use thresh_rules::sort_key;
 
 use crate::unitig::{Unitig, kmers};
@@ -16,11 +16,15 @@ pub struct Contig {
     pub bases: Vec<u8>,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
+    /// The unitigs that it holds whole and was joined from, from its first base to its last.
+    pub visits: Vec<Visit>,
 }
 
-impl From<Unitig> for Contig {
-    fn from(Unitig { bases, total_count }: Unitig) -> Self {
-        Self { bases, total_count }
+impl Contig {
+    /// Takes the unitig with this id as a contig.
+    pub fn of_unitig((id, unitig): (usize, &Unitig)) -> Self {
+        let whole = Visit { start: 0, len: unitig.bases.len(), unitig: id as u64, is_reversed: false };
+        Self { bases: unitig.bases.clone(), total_count: unitig.total_count, visits: vec![whole] }
     }
 }
 
@@ -32,20 +36,25 @@ pub fn sort_contigs(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
 
 fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
     let key = |bases: &[u8]| sort_key(kmers::<W>(bases.iter().copied(), k).next().expect("a contig holds a k-mer"));
-    let keyed = |Contig { bases, total_count }| {
+    let keyed = |Contig { bases, total_count, visits }| {
         let other: Vec<u8> = bases.iter().rev().map(|base| base ^ 3).collect();
-        ((key(&bases), bases).min((key(&other), other)), Reverse(total_count))
+        let other_visits = visits.iter().rev().map(|visit| visit.on_other_strand(bases.len())).collect();
+        let (given, other) = ((key(&bases), bases), (key(&other), other));
+        if other < given { (other, Reverse(total_count), other_visits) } else { (given, Reverse(total_count), visits) }
     };
     let mut contigs: Vec<_> = contigs.into_par_iter().map(keyed).collect();
     contigs.par_sort_unstable();
     contigs.dedup_by(|later, earlier| later.0 == earlier.0);
-    contigs.into_iter().map(|((_, bases), Reverse(total_count))| Contig { bases, total_count }).collect()
+    contigs
+        .into_iter()
+        .map(|((_, bases), Reverse(total_count), visits)| Contig { bases, total_count, visits })
+        .collect()
 }
 
 /// Returns the text of `contigs.fa` for sorted contigs, which are named by their positions.
 pub fn fasta(contigs: &[Contig], k: usize) -> Vec<u8> {
     let mut out = Vec::new();
-    for (name, Contig { bases, total_count }) in (0..).zip(contigs) {
+    for (name, Contig { bases, total_count, .. }) in (0..).zip(contigs) {
         SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k }.write_fasta_header(&mut out);
         out.extend(bases.iter().map(|&base| LETTERS[usize::from(base)]));
         out.push(b'\n');

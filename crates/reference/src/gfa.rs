@@ -1,23 +1,39 @@
 //! The text of `graph.gfa`.
 
+use thresh_dna::LETTERS;
 use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader};
 
+use crate::contigs::Contig;
 use crate::graph::UnitigGraph;
 use crate::junctions::End;
 
-/// Writes each unitig as a segment that is named by its id, followed by its links.
-pub fn gfa(graph: &UnitigGraph) -> Vec<u8> {
+/// Writes each unitig as a segment followed by its links. If sorted contigs are given, each is written as a path.
+pub fn gfa(graph: &UnitigGraph, contigs: Option<&[Contig]>) -> Vec<u8> {
+    let mut paths_after = vec![Vec::new(); graph.unitigs.len()];
+    for (name, contig) in (0..).zip(contigs.unwrap_or_default()) {
+        let last_unitig = contig.visits.iter().map(|visit| visit.unitig).max().expect("a contig visits a unitig");
+        paths_after[last_unitig as usize].push((name, contig));
+    }
     let (k, links, mut out) = (graph.k, graph.links(), GFA_HEADER.to_vec());
     for (id, unitig) in graph.unitigs.iter().enumerate() {
         let (name, len) = (id as u64, unitig.bases.len() as u64);
-        SequenceHeader { name, len, total_count: unitig.total_count, k }.write_segment(&mut out, &unitig.letters());
+        SequenceHeader { name, len, total_count: unitig.total_count, k }.write_segment(
+            &mut out,
+            &unitig.letters(),
+            contigs.is_some(),
+        );
         let mut written = Vec::new();
         for from in End::both(id) {
             let link = |to: &End| Link { from: (name, !from.is_last()), to: (to.path() as u64, to.is_last()) };
             written.extend(links.of(from).iter().map(link).filter(Link::is_written));
         }
         written.sort_unstable();
-        written.iter().for_each(|link| link.write(&mut out, k));
+        written.iter().for_each(|link| link.write(&mut out, k, contigs.is_some()));
+        for &(name, Contig { bases, total_count, visits }) in &paths_after[id] {
+            let letters: Vec<u8> = bases.iter().map(|&base| LETTERS[usize::from(base)]).collect();
+            let header = SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k };
+            header.write_path(&mut out, &letters, visits);
+        }
     }
     out
 }

@@ -29,6 +29,7 @@ use thresh_rules::pairs::Unusable;
 use thresh_rules::{Options, ReadFacts, RoundSpec, Rules};
 
 pub use crate::contigs::{Contig, fasta, sort_contigs};
+pub use crate::gfa::gfa;
 pub use crate::graph::{Flags, Links, UnitigGraph};
 pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
@@ -56,11 +57,12 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     });
     let (contigs, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &options.rounds(&facts));
-        (built.graph.unitigs.iter().cloned().map(Contig::from).collect(), built)
+        (built.graph.unitigs.iter().enumerate().map(Contig::of_unitig).collect(), built)
     });
+    let contigs = sort_contigs(contigs, graph.k);
     Assembly {
-        contigs: fasta(&sort_contigs(contigs, graph.k), graph.k),
-        gfa: options.gfa.then(|| gfa::gfa(&graph)),
+        contigs: fasta(&contigs, graph.k),
+        gfa: options.gfa.then(|| gfa(&graph, (!options.unitigs).then_some(&contigs))),
         spectrum,
         reads: given.reads,
         bases: given.bases,
@@ -92,10 +94,10 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
     Built { graph: outcome.graph, spectrum, rounds }
 }
 
-/// Joins the unitigs of a graph by the pairs among the reads. Gives the text of `contigs.fa`, or the reason why the pairs
+/// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted contigs, or the reason why the pairs
 /// cannot be used.
-pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<u8>, Unusable> {
-    Ok(fasta(&sort_contigs(pairs::contigs(graph, reads, options)?, graph.k), graph.k))
+pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<Contig>, Unusable> {
+    Ok(sort_contigs(pairs::contigs(graph, reads, options)?, graph.k))
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

@@ -5,6 +5,11 @@
 //! links. Two ends are linked if they overlap by k-1 bases. Each link is written once, in the form that
 //! [`Link::is_written`] picks. It is written under its `from` segment, and the links of a segment are in ascending
 //! order.
+//!
+//! Except under `--unitigs`, each contig is also a path, whose name is that of the contig. Paths and segments must not
+//! share names, so the segment of unitig 7 is then `u7`. The k-mers of a contig that lie before, between or after the
+//! unitigs that it was joined from make segments of its own: `c3_2` is the second step of contig 3. All links overlap
+//! by k-1 bases. A path is written after the last of its unitigs, and paths with the same last unitig are in order.
 
 use thresh_dna::Spectrum;
 
@@ -40,9 +45,51 @@ impl SequenceHeader {
         "> LN:i: KC:i: km:f:.0\n\n".len() as u64 + numbers.map(digits).iter().sum::<u64>() + self.len
     }
 
-    /// Appends the GFA segment line.
-    pub fn write_segment(&self, out: &mut Vec<u8>, letters: &[u8]) {
-        write_number(out, b"S\t", self.name);
+    /// Appends the GFA segment line of a unitig.
+    pub fn write_segment(&self, out: &mut Vec<u8>, letters: &[u8], has_paths: bool) {
+        self.write_segment_as(out, Segment::of_unitig(self.name, has_paths), letters);
+    }
+
+    /// Appends the GFA path line of a contig, after the segments and links that only this path has. `visits` are in order
+    /// along the contig, and share no k-mer.
+    pub fn write_path(&self, out: &mut Vec<u8>, letters: &[u8], visits: &[Visit]) {
+        let (k, kmers) = (self.k, letters.len() + 1 - self.k);
+        let (mut steps, mut next_kmer) = (Vec::new(), 0);
+        for visit in visits.iter().map(Some).chain([None]) {
+            let start = visit.map_or(kmers, |visit| visit.start);
+            if start > next_kmer {
+                let segment = Segment::OfContig { contig: self.name, step: steps.len() as u64 + 1 };
+                // Its k-mers are taken to have the contig's mean count.
+                let total_count = (u128::from(self.total_count) * (start - next_kmer) as u128 / kmers as u128) as u64;
+                let own = &letters[next_kmer..start + k - 1];
+                Self { len: own.len() as u64, total_count, ..*self }.write_segment_as(out, segment, own);
+                steps.push((segment, false));
+            }
+            if let Some(visit) = visit {
+                steps.push((Segment::Unitig(visit.unitig), visit.is_reversed));
+                next_kmer = visit.start + visit.len + 1 - k;
+            }
+        }
+        // Two unitigs that follow each other directly are linked in the graph already.
+        for two in steps.windows(2).filter(|two| two.iter().any(|step| matches!(step.0, Segment::OfContig { .. }))) {
+            write_link(out, [two[0], two[1]], k);
+        }
+
+        write_number(out, b"P\t", self.name);
+        let separator = |index: usize| if index == 0 { b"\t" } else { b"," };
+        for (index, &(segment, is_reversed)) in steps.iter().enumerate() {
+            segment.write(out, separator(index));
+            out.push(if is_reversed { b'-' } else { b'+' });
+        }
+        for index in 0..steps.len() - 1 {
+            write_number(out, separator(index), k as u64 - 1);
+            out.push(b'M');
+        }
+        out.extend_from_slice(if steps.len() == 1 { b"\t*\n" } else { b"\n" });
+    }
+
+    fn write_segment_as(&self, out: &mut Vec<u8>, segment: Segment, letters: &[u8]) {
+        segment.write(out, b"S\t");
         out.push(b'\t');
         out.extend_from_slice(letters);
         self.write_tags(out, [b"\tLN:i:", b"\tKC:i:", b"\tDP:f:"]);
@@ -81,14 +128,67 @@ impl Link {
     }
 
     /// Appends the GFA link line.
-    pub fn write(&self, out: &mut Vec<u8>, k: usize) {
-        out.push(b'L');
-        for (name, reversed) in [self.from, self.to] {
-            write_number(out, b"\t", name);
-            out.extend_from_slice(if reversed { b"\t-" } else { b"\t+" });
+    pub fn write(&self, out: &mut Vec<u8>, k: usize, has_paths: bool) {
+        write_link(out, [self.from, self.to].map(|(id, reversed)| (Segment::of_unitig(id, has_paths), reversed)), k);
+    }
+}
+
+fn write_link(out: &mut Vec<u8>, steps: [(Segment, bool); 2], k: usize) {
+    out.push(b'L');
+    for (segment, reversed) in steps {
+        segment.write(out, b"\t");
+        out.extend_from_slice(if reversed { b"\t-" } else { b"\t+" });
+    }
+    write_number(out, b"\t", k as u64 - 1);
+    out.extend_from_slice(b"M\n");
+}
+
+/// A place where a contig holds a whole unitig, letter for letter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Visit {
+    /// The position in the contig at which the unitig begins.
+    pub start: usize,
+    /// The length of the unitig.
+    pub len: usize,
+    /// Its id.
+    pub unitig: u64,
+    /// Whether the contig holds its reverse complement.
+    pub is_reversed: bool,
+}
+
+impl Visit {
+    /// The same place on the other strand of a contig of `contig_len` bases.
+    pub fn on_other_strand(self, contig_len: usize) -> Self {
+        Self { start: contig_len - self.start - self.len, is_reversed: !self.is_reversed, ..self }
+    }
+}
+
+/// The name of a segment.
+#[derive(Clone, Copy)]
+enum Segment {
+    /// A unitig, in a file without paths.
+    Number(u64),
+    /// A unitig, in a file with paths.
+    Unitig(u64),
+    /// Sequence that belongs to one contig. Steps are counted from 1.
+    OfContig { contig: u64, step: u64 },
+}
+
+impl Segment {
+    fn of_unitig(id: u64, has_paths: bool) -> Self {
+        if has_paths { Self::Unitig(id) } else { Self::Number(id) }
+    }
+
+    fn write(self, out: &mut Vec<u8>, before: &[u8]) {
+        out.extend_from_slice(before);
+        match self {
+            Self::Number(id) => write_number(out, b"", id),
+            Self::Unitig(id) => write_number(out, b"u", id),
+            Self::OfContig { contig, step } => {
+                write_number(out, b"c", contig);
+                write_number(out, b"_", step);
+            }
         }
-        write_number(out, b"\t", k as u64 - 1);
-        out.extend_from_slice(b"M\n");
     }
 }
 

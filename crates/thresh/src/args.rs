@@ -74,7 +74,7 @@ pub struct Assembly {
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 
-    /// Also write graph.gfa
+    /// Also write graph.gfa, with the graph of unitigs and each contig as a path
     #[arg(long)]
     gfa: bool,
 

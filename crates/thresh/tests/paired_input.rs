@@ -27,6 +27,22 @@ fn interleave([firsts, seconds]: &[Vec<String>; 2]) -> String {
 }
 
 #[test]
+fn the_graph_has_a_path_for_each_contig_on_any_number_of_nodes() {
+    let bench = Bench::new();
+    simulate(&bench);
+    for options in ["--gfa", "--gfa --single"] {
+        bench.run(&format!("reference {options} --force -o expected all_1.fq all_2.fq"));
+        let (graph, contigs) = (bench.read("expected/graph.gfa"), bench.read("expected/contigs.fa"));
+        assert_eq!(graph.matches("\nP\t").count(), contigs.matches('>').count(), "{options}");
+        assert_eq!(graph.contains("\nS\tc"), options == "--gfa", "only pairs add segments to the unitigs");
+        for nodes in [1, 5] {
+            bench.run(&format!("assemble --nodes {nodes} --threads 5 {options} --force -o found all_1.fq all_2.fq"));
+            bench.assert_same("found", "expected", &format!("{options} on {nodes} nodes"));
+        }
+    }
+}
+
+#[test]
 fn every_way_of_giving_pairs_gives_the_same_assembly() {
     let bench = Bench::new();
     let records = simulate(&bench);

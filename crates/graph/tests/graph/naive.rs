@@ -76,10 +76,13 @@ pub fn files<const W: usize>(counts: &Counts, k: usize) -> [Vec<u8>; 2] {
         let label = SequenceHeader { name: name as u64, len: letters.len() as u64, total_count, k };
         label.write_fasta_header(&mut fasta);
         fasta.extend(letters.iter().chain(b"\n"));
-        label.write_segment(&mut gfa, letters);
+        label.write_segment(&mut gfa, letters, false);
         for from in strands(name) {
             let entered = starting.get(&spell(from)[letters.len() + 1 - k..]).into_iter().flatten();
-            entered.map(|&to| Link { from, to }).filter(Link::is_written).for_each(|link| link.write(&mut gfa, k));
+            entered
+                .map(|&to| Link { from, to })
+                .filter(Link::is_written)
+                .for_each(|link| link.write(&mut gfa, k, false));
         }
     }
     [fasta, gfa]

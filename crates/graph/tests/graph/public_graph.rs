@@ -144,7 +144,7 @@ fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
             let letters = [&repeat[..], &random_letters(&mut rng, len), &ends[rng.usize(..3)]].concat();
             let letters = if rng.bool() { reverse_complement(&letters) } else { letters };
             let bases = letters.iter().map(|&letter| base_of(letter).unwrap()).collect();
-            contigs.push(Contig { bases, total_count: rng.u64(..1000) });
+            contigs.push(Contig { bases, total_count: rng.u64(..1000), visits: Vec::new() });
         }
         let expected = thresh_reference::sort_contigs(contigs.clone(), k);
         let distinct: std::collections::BTreeSet<_> = contigs

@@ -87,12 +87,12 @@ pub struct Assembly {
 
 /// The unitigs of distinct canonical k-mers.
 pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layout) -> Assembly {
-    run(kmers, k, layout, |_, unitigs| (unitigs, Changes::default()))
+    run(kmers, k, layout, false, |_, unitigs| (unitigs, Changes::default()))
 }
 
 /// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
-    run(&graph_kmers(table, rules), rules.k, layout, |team, graph| {
+    run(&graph_kmers(table, rules), rules.k, layout, true, |team, graph| {
         let (graph, changes) = clean_on_node(team, graph, table, rules, layout);
         if !last {
             return (graph, changes);
@@ -160,12 +160,13 @@ fn run<const W: usize>(
     kmers: &[(Kmer<W>, u64)],
     k: usize,
     layout: Layout,
+    with_paths: bool,
     refine: impl Fn(&Team, UnitigGraph) -> (UnitigGraph, Changes) + Sync,
 ) -> Assembly {
     let nodes = with_graph(kmers, k, layout, |team, graph, join_rounds| {
         let (graph, changes) = refine(team, graph);
         let contigs = Contigs::of_unitigs(&graph);
-        let files = [fasta(&contigs), gfa(team, &graph)];
+        let files = [fasta(&contigs), gfa(team, &graph, with_paths.then_some(&contigs))];
         (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.count() as usize)
     });
 
@@ -193,8 +194,9 @@ pub fn fasta(contigs: &Contigs) -> Vec<u8> {
 }
 
 /// This node's part of `graph.gfa`.
-fn gfa(team: &Team, graph: &UnitigGraph) -> Vec<u8> {
-    let (writer, mut text) = (GfaWriter::new(team, graph).unwrap(), Vec::new());
+fn gfa(team: &Team, graph: &UnitigGraph, paths: Option<&Contigs>) -> Vec<u8> {
+    let writer = paths.map_or_else(|| GfaWriter::new(team, graph), |paths| GfaWriter::with_paths(team, graph, paths));
+    let (writer, mut text) = (writer.unwrap(), Vec::new());
     (0..writer.pieces()).for_each(|piece| writer.write(piece, &mut text).unwrap());
     text
 }

@@ -81,17 +81,20 @@ fn any_team_gives_the_contigs_of_the_reference() {
         let rng = &mut Rng::with_seed(seed);
         let k = [15, 21, 31, 33, 63, 65, 97, 127][rng.usize(..8)];
         let haplotypes = [Haplotypes::Auto, Haplotypes::Collapse, Haplotypes::Keep][rng.usize(..3)];
-        let options = Options { haplotypes, min_contig_len: rng.usize(..400), ..options(k) };
+        let options = Options { haplotypes, min_contig_len: rng.usize(..400), gfa: true, ..options(k) };
         let batches: Vec<_> =
             sample(rng, k).chunks(rng.usize(100..900)).map(|pairs| Batch::from_pairs(pairs.to_vec(), false)).collect();
         let reads = Reads::from_batches(batches.clone());
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
-        let expected = thresh_reference::join_by_pairs(&graph, &reads, &options);
+        let expected = thresh_reference::join_by_pairs(&graph, &reads, &options)
+            .map(|contigs| [thresh_reference::fasta(&contigs, k), thresh_reference::gfa(&graph, Some(&contigs))]);
 
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
         }
-        let contigs = sequences(&expected.unwrap_or_default());
+        let [fasta, gfa] = expected.unwrap_or_default();
+        crate::paths::check(&fasta, &gfa, k);
+        let contigs = sequences(&fasta);
         let canonical: BTreeSet<_> =
             contigs.iter().map(|contig| contig.clone().min(reverse_complement(contig))).collect();
         assert_eq!(canonical.len(), contigs.len(), "seed {seed}: two contigs are equal");

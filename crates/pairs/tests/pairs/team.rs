@@ -2,19 +2,19 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{ContigList, Contigs, FastaWriter, SequenceBuf};
+use thresh_graph::{ContigList, Contigs, FastaWriter, GfaWriter, SequenceBuf};
 use thresh_pairs::{Batches, Joined};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
 
-/// Gives the text of `contigs.fa`. Each node has a pool of `pool_bytes`.
+/// Gives the texts of `contigs.fa` and `graph.gfa`. Each node has a pool of `pool_bytes`.
 pub fn join(
     (nodes, pool_bytes): (usize, u64),
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
     options: &Options,
-) -> Result<Vec<u8>, Unusable> {
+) -> Result<[Vec<u8>; 2], Unusable> {
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
     let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
@@ -35,7 +35,10 @@ pub fn join(
         assert_eq!(figures.accounted_for, figures.in_graph);
         let (writer, mut text) = (FastaWriter::new(&contigs), Vec::new());
         (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut text))?;
-        Ok(Ok(text))
+        let (writer, mut gfa) = (GfaWriter::with_paths(team, &graph, &contigs)?, Vec::new());
+        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut gfa))?;
+        Ok(Ok([text, gfa]))
     });
-    Ok(texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?.concat())
+    let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
+    Ok([0, 1].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
 }

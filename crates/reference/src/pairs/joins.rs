@@ -1,5 +1,6 @@
 //! Threads the extensions through the anchors, joins their ends, and spells the chains by walking along them.
 
+use thresh_rules::format::Visit;
 use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
 
 use super::{Anchors, Extended, reverse_complement};
@@ -78,6 +79,11 @@ impl Layout {
                 continue;
             }
             let (mut bases, mut exit, mut members) = (anchors.towards(entry ^ 1), entry ^ 1, vec![entry / 2]);
+            let visit = |entry: usize, end: usize| {
+                let len = anchors.len(entry / 2);
+                Visit { start: end - len, len, unitig: entry as u64 / 2, is_reversed: entry % 2 == 1 }
+            };
+            let mut visits = vec![visit(entry, bases.len())];
             while let Some(join) = &self.joins[exit] {
                 bases.extend(&join.between);
                 if join.neighbour == entry {
@@ -86,6 +92,10 @@ impl Layout {
                 exit = join.neighbour ^ 1;
                 bases.extend(&anchors.towards(exit)[(-join.gap).max(0) as usize..]);
                 members.push(exit / 2);
+                // If two alleles differ where they overlap, the contig does not hold the second whole.
+                if bases.ends_with(&anchors.towards(exit)) {
+                    visits.push(visit(join.neighbour, bases.len()));
+                }
             }
             members.iter().for_each(|&id| is_spelt[id] = true);
 
@@ -94,12 +104,13 @@ impl Layout {
             if role == Role::Anchor && self.joins[entry].is_none() {
                 let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
                 bases = [&reverse_complement(before), &bases, after].concat();
+                visits.iter_mut().for_each(|visit| visit.start += before.len());
             }
             let coverage = members.iter().map(|&id| anchors.coverage(id)).sum();
             let is_written =
                 members.len() > 1 || rules.is_written_alone(coverage, role, [before.bases.len(), after.bases.len()]);
             if is_written && bases.len() >= rules.min_contig_len {
-                contigs.push(Contig { total_count: rules.total_count(coverage, bases.len()), bases });
+                contigs.push(Contig { total_count: rules.total_count(coverage, bases.len()), bases, visits });
             }
         }
         contigs

@@ -81,6 +81,7 @@ impl DepthSurvey {
             kmers_per_read,
             collapses,
             min_contig_len: options.min_contig_len,
+            keeps_paths: options.gfa,
         }
     }
 }

@@ -52,13 +52,14 @@ pub(super) fn publish(
 }
 
 fn write_drafts(context: &EpochContext, drafts: &Drafts, contigs: &Contigs, graph: &UnitigGraph) -> Result<Manifest> {
-    let (team, with_graph) = (&*context.team, context.config().spec.options.gfa);
+    let (team, options) = (&*context.team, &context.config().spec.options);
     let writer = FastaWriter::new(contigs);
     let sizes = team.map((0..writer.pieces()).collect(), |piece| writer.bytes(piece))?;
     let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| writer.write(piece, out) };
     let mut manifest = Manifest::from([(CONTIGS, writing::write(context, drafts, &fasta)?)]);
-    if with_graph {
-        let writer = GfaWriter::new(team, graph)?;
+    if options.gfa {
+        let writer =
+            if options.unitigs { GfaWriter::new(team, graph)? } else { GfaWriter::with_paths(team, graph, contigs)? };
         let write_piece = &|piece, out: &mut Vec<u8>| writer.write(piece, out);
         let sizes = team.map((0..writer.pieces()).collect(), |piece| {
             Ok(rendered(write_piece, piece, &mut Vec::new())?.len() as u64)
