@@ -11,8 +11,6 @@ use thresh_pool::{Pool, SpillCell};
 use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample};
 
 const MIB: usize = 1 << 20;
-/// What a thread's table of k-mers may take without asking the pool, and as much again for its solid k-mers.
-const TABLE_BYTES: usize = 2 * MIB;
 /// What a compactor keeps, and small change.
 const OWN_BYTES: usize = MIB;
 /// There are 16 partitions, so each has a sixteenth as many solid k-mers, and a few more.
@@ -90,7 +88,7 @@ fn a_giant_partition_is_compacted_within_a_pool_that_was_full() {
         assert!(count_and_compact(&plan, &bins, &pool).unwrap().iter().sum::<usize>() > 100_000);
         assert!((0..).zip(&buffers).all(|(number, cell)| *cell.read().unwrap() == content(number)));
     });
-    assert!(peak <= pool_bytes + 2 * TABLE_BYTES + OWN_BYTES, "{peak} bytes were taken");
+    assert!(peak <= pool_bytes + OWN_BYTES, "{peak} bytes were taken");
 }
 
 #[test]

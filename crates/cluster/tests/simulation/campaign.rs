@@ -16,6 +16,8 @@ use crate::world::World;
 use crate::{entropy, scenarios, schedule};
 
 const ORDER: &str = "THRESH_SIMULATION_ORDER";
+/// The entry in a tally that shows whether seeds still draw the same jobs and faults.
+pub const CHECKSUM_OF_DRAWS: &str = "checksum of the jobs and faults";
 const VERDICT_MARK: &str = "verdict: ";
 /// Real seconds, after which a child is taken to be deadlocked. A seed takes a thousandth of that.
 const WATCHDOG: u32 = 300;
@@ -34,8 +36,8 @@ pub enum Plant {
 pub enum Run {
     /// Draw a job and its faults.
     Random,
-    /// The same, but with one thread for each node and no partial faults, which are drawn last. So a seed that failed
-    /// before those were added keeps its job and its faults.
+    /// The same, but with one thread for each node, no partial faults and no adapters. So a seed that failed before
+    /// those were added keeps its job and its faults.
     Basic,
     /// Like `Random`, but with lanes of pairs in place of single reads.
     Paired,
@@ -119,7 +121,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         script().finish();
         return Verdict { digest: 0, tally: BTreeMap::new() };
     }
-    let (mut workload, mut schedule) = (Workload::draw(), schedule::draw());
+    let (mut workload, mut schedule) = (Workload::draw(!matches!(how, Run::Basic)), schedule::draw());
     if let Run::Paired | Run::AimedAtPairs = how {
         crate::lanes::pair_up(&mut workload);
     }
@@ -137,6 +139,11 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     let judge = Arc::new(Judge::new(Arc::new(workload)));
     if let Run::Planted(Plant::LyingDisks) = how {
         (0..judge.workload.nodes()).for_each(|node| judge.disk(node).set_ailment(Some(Ailment::Lying)));
+    }
+    if let Run::Basic = how {
+        let durations: Vec<_> = schedule.iter().map(|fault| fault.lasts).collect();
+        let drawn = postcard::to_stdvec(&(&judge.workload.hosts, &judge.workload.reads, durations)).unwrap();
+        judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
     let Workload { spec, pause_limit, inputs, .. } = &*judge.workload;

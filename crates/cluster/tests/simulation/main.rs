@@ -16,6 +16,7 @@ mod campaign;
 mod clients;
 mod cluster;
 mod disk;
+mod endurance;
 mod entropy;
 mod faults;
 mod judge;
@@ -88,12 +89,14 @@ fn seeds_that_once_failed_pass() {
         ("the partner of a full disk was blamed", &[5586]),
         ("both ends of a broken link were left out", &[5478]),
         ("the job failed while it looked for a broken link", &[2588, 5772]),
-        ("a node kept the sources of a lost job_state", &[3054]),
+        ("a node kept the sources of a lost job", &[3054]),
         ("a copy to a partner out of reach waited as if for a disk", &[17775, 18540, 24883]),
         ("a manifest that could not be read was written over", &[21471]),
         ("failing disks made a broken link slow to find", &[1304]),
     ];
-    campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect(), &Run::Basic);
+    let tally = campaign::run_all(by_cause.iter().flat_map(|&(_, seeds)| seeds).copied().collect(), &Run::Basic);
+    let remedy = "these seeds now draw other jobs or faults; make no new random choice for `Run::Basic`";
+    assert_eq!(tally[campaign::CHECKSUM_OF_DRAWS], 65_517_213_004, "{remedy}");
 }
 
 #[test]

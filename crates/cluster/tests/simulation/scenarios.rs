@@ -10,6 +10,10 @@ use thresh_cluster::Role;
 
 use crate::campaign;
 use crate::disk::{Ailment, Disk};
+use crate::endurance::{
+    an_old_disk_catches_up_before_it_votes, bursts_of_faults_lose_nothing,
+    whatever_old_disks_undo_the_nodes_come_to_agree,
+};
 use crate::entropy::{millis, one_in, pick};
 use crate::network::Trouble;
 use crate::script::{Script, seconds};
@@ -29,21 +33,24 @@ macro_rules! scenarios {
 
 scenarios! {
     a_job_starts_quickly_and_keeps_its_first_leader: 10,
-    founding_survives_a_node_that_dies_at_any_moment: 40,
+    founding_survives_a_node_that_dies_at_any_moment: 150,
     a_seed_that_never_starts_is_replaced: 3,
     killed_leaders_are_succeeded_and_replaced: 3,
     broken_connections_depose_nobody: 3,
     a_leader_that_is_cut_off_in_either_direction_gives_way: 12,
-    a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after: 40,
+    a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after: 100,
+    an_old_disk_catches_up_before_it_votes: 18,
+    whatever_old_disks_undo_the_nodes_come_to_agree: 24,
+    bursts_of_faults_lose_nothing: 12,
     a_closing_outlives_a_voter_that_forgot_and_one_that_never_knew: 6,
-    the_leader_may_die_while_the_voters_move_off_one_host: 20,
+    the_leader_may_die_while_the_voters_move_off_one_host: 100,
     empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them: 3,
-    a_disk_of_an_earlier_job_changes_nothing: 12,
-    a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 6,
+    a_disk_of_an_earlier_job_changes_nothing: 30,
+    a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,
     either_of_two_nodes_may_return_with_any_disk: 4,
     voters_are_spread_so_that_a_host_may_be_lost: 3,
     a_closing_is_not_acknowledged_until_full_disks_recover: 3,
-    slow_disks_cause_no_elections: 3,
+    slow_disks_cause_no_elections: 6,
     delays_longer_than_the_election_time_out_cause_no_storm: 3,
     the_first_of_two_hosts_may_come_back_empty: 20,
     only_one_side_of_a_partition_has_a_leader: 12,
@@ -65,6 +72,7 @@ fn a_job_starts_quickly_and_keeps_its_first_leader() -> Script {
     assert!(job.await_whole_team() < seconds(1));
     job.wait(seconds(5));
     assert_eq!((job.leaders_seen(), job.status().epoch), (1, 1));
+    assert!(job.status().voters.iter().all(|&voter| voter < 5), "other nodes than the seeds vote");
     job
 }
 
@@ -117,14 +125,17 @@ fn a_leader_that_is_cut_off_in_either_direction_gives_way() -> Script {
     assert!(job.await_status("another leads", |status| status.leader != old) < FAILOVER + seconds(1));
     let new = job.status().leader;
     job.wait(seconds(3));
+    assert_eq!(job.leaders(), [new]);
     job.heal();
     job.await_whole_team();
-    assert_eq!(job.status().leader, new);
+    job.wait(seconds(10));
+    assert_eq!((job.status().leader, job.leaders_seen()), (new, 2));
     job
 }
 
 fn a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after() -> Script {
-    let mut job = Script::running(&[0, 1, 2, 3]);
+    // Of three nodes, the two that are left include the one that has just returned.
+    let mut job = Script::running(&Vec::from_iter(0..pick(&[3, 3, 4])));
     let (leader, voters) = (job.status().leader, job.status().voters);
     let returner = *voters.iter().find(|&&voter| voter != leader).unwrap();
     let old = job.copy_of_disk(returner);
@@ -175,9 +186,11 @@ fn empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them() -> S
         job.destroy([seed]);
         job.await_whole_team();
     }
-    job.kill(5..10);
-    job.start(5..10);
-    job.await_whole_team();
+    for _ in 0..3 {
+        job.kill(5..10);
+        job.start(5..10);
+        job.await_whole_team();
+    }
     let leader = job.status().leader;
     job.start(0..5);
     job.await_whole_team();
@@ -231,7 +244,8 @@ fn either_of_two_nodes_may_return_with_any_disk() -> Script {
         job.replace_disk(victim, disks[round % 3].clone());
         job.wait(seconds([0, 3][round / 6]));
         job.start([victim]);
-        assert!(job.await_whole_team() < seconds(5));
+        let until_led = job.await_status("there is a leader", |status| status.is_raft_group_whole);
+        assert!(until_led < seconds(3) && until_led + job.await_whole_team() < seconds(5), "{until_led:?}");
     }
     job
 }
@@ -254,12 +268,16 @@ fn a_closing_is_not_acknowledged_until_full_disks_recover() -> Script {
     job.afflict(0..3, Some(Ailment::Full));
     assert!(job.try_to_close().is_err());
     job.afflict(0..3, None);
+    let recovered = job.judge().now();
+    job.close();
+    assert!(job.judge().now() < recovered + seconds(3), "it took {:?}", job.judge().now() - recovered);
     job
 }
 
 fn slow_disks_cause_no_elections() -> Script {
-    let mut job = Script::half_saved(&[0, 0, 0, 0]);
+    let mut job = if one_in(2) { Script::half_saved(&[0; 4]) } else { Script::new(&[0; 4]) };
     job.afflict(0..pick(&[1, 3, 4]), Some(Ailment::Slow(6000)));
+    job.start_all();
     job.wait(seconds(60));
     assert_eq!(job.leaders_seen(), 1);
     job.kill([job.status().leader]);

@@ -44,16 +44,17 @@ pub struct Input {
 }
 
 impl Workload {
-    pub fn draw() -> Self {
+    /// `has_adapters` says whether some reads end in an adapter or in poly-G.
+    pub fn draw(has_adapters: bool) -> Self {
         let nodes = pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10, 12]);
         let host_count = pick(&[1, 2, 3, nodes]).min(nodes);
-        Self::on((0..nodes).map(|node| node * host_count / nodes).collect(), false)
+        Self::on((0..nodes).map(|node| node * host_count / nodes).collect(), false, has_adapters)
     }
 
     /// A job for a script: it has one stream and nothing else, and it does not wait for nodes to name their inputs.
     pub fn streamed(hosts: &[usize]) -> Self {
         let mut workload =
-            Self { pause_limit: LONG_PAUSE_LIMIT, send_budget: 4 << 20, ..Self::on(hosts.to_vec(), true) };
+            Self { pause_limit: LONG_PAUSE_LIMIT, send_budget: 4 << 20, ..Self::on(hosts.to_vec(), true, true) };
         // Every link is then in use, so a script that breaks one knows that it matters.
         workload.spec.routing = Routing::Direct;
         workload
@@ -67,7 +68,7 @@ impl Workload {
         }
     }
 
-    fn on(hosts: Vec<usize>, is_one_stream: bool) -> Self {
+    fn on(hosts: Vec<usize>, is_one_stream: bool, has_adapters: bool) -> Self {
         let mut spec = JobSpec {
             job_name: None,
             options: draw_options(),
@@ -81,7 +82,7 @@ impl Workload {
             replicate_shards: one_in(2),
         };
         spec.options.trim &= !spec.serve;
-        let reads = draw_reads();
+        let reads = draw_reads(has_adapters);
         let shares = reads.chunks(reads.len().div_ceil(if is_one_stream { 1 } else { fastrand::usize(1..=3) }));
         let inputs =
             shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec, is_one_stream)).collect();
@@ -213,14 +214,13 @@ fn draw_options() -> Options {
 }
 
 /// From a genome with a repeat and a run of one letter, at a coverage that leaves gaps to rescue and errors to clean.
-/// Some reads end in an adapter or in poly-G.
-fn draw_reads() -> Vec<Vec<u8>> {
+fn draw_reads(has_adapters: bool) -> Vec<Vec<u8>> {
     let (repeat, stretch) = (bases(60), || bases(fastrand::usize(100..400)));
     let genome = [stretch(), repeat.clone(), stretch(), vec![b'A'; 50], stretch(), repeat].concat();
     let length = pick(&[60, 100]);
     let read = |_| {
         let mut read = genome[fastrand::usize(..=genome.len() - length)..][..length].to_vec();
-        if one_in(20) {
+        if has_adapters && one_in(20) {
             let tail = thresh_rules::trim::ADAPTERS[0][0].iter().chain(&[b'G'; 100]).skip(pick(&[0, 32]));
             read[fastrand::usize(..length)..].iter_mut().zip(tail).for_each(|(letter, tail)| *letter = *tail);
         }

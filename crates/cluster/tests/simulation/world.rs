@@ -107,8 +107,9 @@ impl World {
             for &port in blow.ports.iter().filter(|&&port| !self.cluster.is_running(port)) {
                 self.starts.insert(port, now + millis(0..=300));
             }
-            // Two disks that are lost or put back can undo the closing of a stream. The job then asks for it again.
-            if self.judge.harmed_nodes() >= 2 && blow.kind.destroys_data() || self.judge.excuse().is_some() && one_in(2)
+            // An old disk, and harm to another, can undo the closing of a stream. The job then asks for it again.
+            if self.judge.harmed_nodes() >= 2 && blow.kind == Kind::OldDisk
+                || self.judge.excuse().is_some() && one_in(2)
             {
                 self.starts.extend(self.done.iter().map(|&port| (port, now + RESUBMISSION)));
             }
