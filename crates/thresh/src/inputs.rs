@@ -86,6 +86,10 @@ fn declare_all(
             inputs.push(stream(pipe.stream.clone(), pairing));
             pipes.push(pipe);
         } else if has_absent {
+            // A lane is compared with its saved reads as a whole, so nothing would show that this half has changed.
+            if let Some(mate) = pipe.files.files().find(|path| path.exists()) {
+                bail!("cannot find the mates of {}; restore them, or remove this file too", mate.display());
+            }
             inputs.push(Declared { name, pairing, kind: SourceKind::AbsentFile, batch_size, identities: Vec::new() });
         } else {
             let is_same_lane = earlier.iter().any(|it| it.name == name && it.pairing == pairing);

@@ -1,9 +1,10 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Value, json};
-use thresh_cluster::{Declared, SourceKind, VERSION};
+use serde_json::{Map, Value, json};
+use thresh_cluster::{Declared, FileFacts, SourceKind, VERSION};
 use thresh_files::out::{self, CONTIGS, GRAPH, MANIFEST, SPECTRUM};
+use thresh_reads::Lane;
 
 use crate::allocation::variable;
 use crate::args::{Assembly, Job};
@@ -41,20 +42,32 @@ fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str
 
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
 pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
-    let content = |input: &Declared| match input.kind {
-        SourceKind::File(facts) => json!([facts.size, facts.modified, facts.fingerprint]),
-        SourceKind::AbsentFile | SourceKind::Stream => Value::Null,
-    };
     Ok(json!({
         "version": VERSION,
         "options": job.options()?,
         "parts": job.cluster.parts,
         "inputs": job.assembly.describe_reads()?,
         "streams": job.cluster.stream,
-        "contents": inputs.iter().map(content).collect::<Vec<_>>(),
+        "contents": contents(inputs),
         "job_name": job.cluster.job_name,
         "slurm_job": variable::<u64>("SLURM_JOB_ID"),
     }))
+}
+
+/// Describes each file by itself, since the same command may or may not pair them, depending on what it has saved. What
+/// cannot be looked at is null.
+fn contents(inputs: &[Declared]) -> Map<String, Value> {
+    let mut contents = Map::new();
+    for input in inputs {
+        for path in input.files().into_files() {
+            let facts = match input.kind {
+                SourceKind::File(facts) => FileFacts::of(&Lane::Single(path), input.batch_size, Some(facts)).ok(),
+                SourceKind::AbsentFile | SourceKind::Stream => None,
+            };
+            contents.insert(path.to_owned(), json!(facts.map(|it| (it.size, it.modified, it.fingerprint))));
+        }
+    }
+    contents
 }
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
@@ -67,14 +80,14 @@ pub fn check_result(job: &Job) -> Result<()> {
     }
     // A pipe, a stream or a file that is gone cannot be compared. The job's name then has to vouch for it.
     let is_named = ["job_name", "slurm_job"].iter().any(|key| !wanted[key].is_null() && found[key] == wanted[key]);
-    for (index, now) in wanted["contents"].as_array().into_iter().flatten().enumerate() {
-        match (&found["contents"][index], now) {
+    for (path, now) in wanted["contents"].as_object().into_iter().flatten() {
+        match (&found["contents"][path], now) {
             (Value::Null, _) | (_, Value::Null) if is_named => {}
             (Value::Null, _) | (_, Value::Null) => bail!(
                 "cannot tell whether {place} is of these reads, since some came from a pipe or a stream, or are gone; \
                  give both `assemble` and `check` a --job-name that no other job has"
             ),
-            (then, now) => ensure!(then == now, "an input has changed since {place} was assembled"),
+            (then, now) => ensure!(then == now, "{path} has changed since {place} was assembled"),
         }
     }
     Ok(())

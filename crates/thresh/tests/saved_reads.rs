@@ -104,3 +104,30 @@ fn the_closed_stream_of_a_finished_job_is_not_taken_for_the_next_sample() {
     assert!(bench.fail(&format!("{ASSEMBLE} {USUAL} --stream reads 1.fq")).contains("its streams are closed"));
     assert_resumes(&bench, "--use-saved-pipes --stream reads 1.fq");
 }
+
+/// Leaves the state of a job whose pairs are in `0.fq` and `1.fq`.
+fn keep_pairs(bench: &Bench) {
+    bench.run("assemble -k 21 --min-count 2 --nodes 3 --state-dir kept --keep-state -o first -1 0.fq -2 1.fq");
+}
+
+#[test]
+fn a_file_that_has_changed_is_not_overlooked_because_its_mates_are_gone() {
+    let bench = bench();
+    keep_pairs(&bench);
+    fs::remove_file(bench.path("0.fq")).unwrap();
+    bench.write("1.fq", bench.read("2.fq"));
+    let command = format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq");
+    assert!(bench.fail(&command).contains("cannot find the mates of"));
+    fs::remove_file(bench.path("1.fq")).unwrap();
+    assert_resumes(&bench, "-1 0.fq -2 1.fq");
+}
+
+#[test]
+fn check_accepts_unitigs_that_were_made_from_saved_pairs() {
+    let (bench, args) = (bench(), format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq"));
+    keep_pairs(&bench);
+    bench.run(&args);
+    bench.run(&args.replace("assemble", "check"));
+    bench.write("1.fq", bench.read("2.fq"));
+    assert!(bench.fail(&args.replace("assemble", "check")).contains("1.fq has changed"));
+}
