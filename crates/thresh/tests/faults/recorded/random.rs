@@ -28,7 +28,13 @@ fn random_schedules_keep_every_promise() {
         eprintln!("partitions are skipped: they need network namespaces, ip and nft");
     }
     let run = |seed| move || (seed, run(env!("CARGO_BIN_EXE_thresh"), seed, has_namespaces, false).failure);
-    for (seed, failure) in [0, 1, 2, 3].map(|seed| std::thread::spawn(run(seed))).map(|it| it.join().unwrap()) {
+    // The first four schedules have neither an old disk nor a one-way partition.
+    let has_both = |seed: &u64| {
+        let faults = Vec::from_iter(Schedule::draw(*seed).steps.into_iter().flat_map(|step| step.faults));
+        faults.iter().any(|it| it.disk == Disk::Old) && faults.iter().any(|it| it.kind == Kind::OneWayPartition)
+    };
+    let seeds = [0, 1, 2, 3, (4..1000).find(has_both).unwrap()];
+    for (seed, failure) in seeds.map(|seed| std::thread::spawn(run(seed))).map(|it| it.join().unwrap()) {
         assert!(failure.is_empty(), "`scripts/faults random --seeds {seed}` runs this schedule again:\n{failure}");
     }
 }
