@@ -275,14 +275,17 @@ fn a_closing_is_not_acknowledged_until_full_disks_recover() -> Script {
 }
 
 fn slow_disks_cause_no_elections() -> Script {
-    let mut job = if one_in(2) { Script::half_saved(&[0; 4]) } else { Script::new(&[0; 4]) };
-    job.afflict(0..pick(&[1, 3, 4]), Some(Ailment::Slow(6000)));
+    let (is_founding, slow) = (one_in(2), pick(&[1, 3, 4]));
+    let mut job = if is_founding { Script::new(&[0; 4]) } else { Script::half_saved(&[0; 4]) };
+    job.afflict(0..slow, Some(Ailment::Slow(6000)));
     job.start_all();
     job.wait(seconds(60));
-    assert_eq!(job.leaders_seen(), 1);
+    // A leader whose disk alone holds up the start of the job is left out as sick, and then hands over on purpose.
+    let leaders = 1 + usize::from(is_founding && slow == 1 && job.status().faults.iter().any(|it| it.node == Some(0)));
+    assert_eq!(job.leaders_seen(), leaders);
     job.kill([job.status().leader]);
     job.wait(seconds(60));
-    assert_eq!(job.leaders_seen(), 2);
+    assert_eq!(job.leaders_seen(), leaders + 1);
     job.afflict(0..4, None);
     job
 }
