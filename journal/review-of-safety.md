@@ -11,7 +11,7 @@ The twelve cases in [users-files.md](users-files.md) were run by hand on a debug
 - Two commands at once on one OUT, 6 times locally and 12 times under `--peers`. Exactly one succeeded, and OUT held its
   contigs.
 - Fifteen commands with different options, one after another on the same kept state and checkpoints. Each gave the
-  reference's bytes. This was before contigs were extended with pairs.
+  reference's bytes.
 
 No further way was found to destroy a user's file. The holes were all in *saved reads*: the random sequences never
 delete an input, use `--use-saved-pipes` or submit a stream, so they could not meet them.
