@@ -69,8 +69,14 @@ impl BatchBuilder {
     #[inline]
     pub fn push_read(&mut self, read: PackedRead) {
         let start = self.bases;
-        for at in (0..read.len()).step_by(LANES) {
-            self.append(read.word(at), LANES.min(read.len() - at));
+        let (whole_words, held_bits, mut partial_word) = (read.len() / LANES, 2 * (start % LANES), self.partial_word);
+        self.words.extend((0..whole_words).map(|word| {
+            let shifted = u128::from(read.unmasked_word(word * LANES)) << held_bits;
+            (std::mem::replace(&mut partial_word, (shifted >> 64) as u64) | shifted as u64).to_le()
+        }));
+        (self.partial_word, self.bases) = (partial_word, start + whole_words * LANES);
+        if let rest @ 1.. = read.len() % LANES {
+            self.append(read.unmasked_word(whole_words * LANES), rest);
         }
         if read.has_unknown() {
             read.unknown().for_each(|run| self.add_gap(start + run.start..start + run.end));

@@ -56,9 +56,15 @@ impl<'a> PackedRead<'a> {
     /// `at` must be less than the read's length.
     #[inline]
     pub fn word(&self, at: usize) -> u64 {
-        let (position, count) = (self.start as usize + at, (self.len() - at).min(32));
+        self.unmasked_word(at) & u64::MAX >> (64 - 2 * (self.len() - at).min(32))
+    }
+
+    /// Does the same as [`Self::word`], but bits beyond the read's end are those of the reads after it.
+    #[inline]
+    pub(crate) fn unmasked_word(&self, at: usize) -> u64 {
+        let position = self.start as usize + at;
         let bytes = self.packed[position / 4..].first_chunk().expect("the bases are followed by padding");
-        (u128::from_le_bytes(*bytes) >> (position % 4 * 2)) as u64 & u64::MAX >> (64 - 2 * count)
+        (u128::from_le_bytes(*bytes) >> (position % 4 * 2)) as u64
     }
 
     /// Whether any letter is not ACGT.

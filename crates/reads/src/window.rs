@@ -45,20 +45,6 @@ pub fn sized_buffer(buffer: &mut Vec<u8>, expected_bytes: u64) -> &mut [u8] {
     buffer
 }
 
-/// A text that has no more bytes.
-impl Text for () {
-    fn read(&mut self, _: u64, _: &mut [u8]) -> Result<usize, Cause> {
-        Ok(0)
-    }
-}
-
-impl<'a> Window<'a, ()> {
-    /// Makes a window on a text that is in memory from `offset` to its end.
-    pub fn whole(buffer: &'a mut [u8], offset: u64) -> Self {
-        Self { text: (), end: buffer.len(), buffer, start: 0, buffer_offset: offset, exhausted: true }
-    }
-}
-
 impl<'a, T: Text> Window<'a, T> {
     pub fn new(text: T, offset: u64, buffer: &'a mut [u8]) -> Self {
         Self { text, buffer, start: 0, end: 0, buffer_offset: offset, exhausted: false }

@@ -104,12 +104,12 @@ pub(crate) fn assemble(
         return Err(Refusal::Names(batch.records.start + record));
     }
     let mut mates = reads(seconds);
-    for read in reads(firsts) {
+    reads(firsts).for_each(|read| {
         builder.push_read(read);
         if let Some(mate) = mates.next() {
             builder.push_read(mate);
         }
-    }
+    });
     assert_eq!(builder.reads(), count * reads_per_record, "a chunk of batch {} is missing", batch.ordinal);
     if builder.bases() > BatchBuilder::MAX_BASES {
         *builder = BatchBuilder::default();

@@ -211,7 +211,7 @@ impl Ring {
         history.fill_in(&mut next, second_tail);
         // Sending fails only after the last slice, whose history nobody waits for.
         self.next.send(History::new(&next)).ok();
-        slicer.fill_in(&history, &mut piece);
+        history.fill_in(piece.with_history(), slicer.second_pass());
         self.to_reader.send(piece).ok()
     }
 }

@@ -60,9 +60,9 @@ impl Piece {
         &self.buffer[start..self.unread.start]
     }
 
-    /// Consumes the trailer of the member whose text has just been taken.
+    /// Consumes the trailer of the current member, if all of its text has been taken.
     pub fn take_trailer(&mut self) -> Option<[u32; 2]> {
-        self.trailers.pop_front().map(|(_, trailer)| trailer)
+        self.trailers.pop_front_if(|&mut (end, _)| end == self.unread.start).map(|(_, trailer)| trailer)
     }
 
     /// Returns the history followed by all of the text, consumed or not.
@@ -139,7 +139,7 @@ impl Slicer {
     }
 
     /// Inflates the loaded slice into `piece`: once if its history is known, and otherwise twice. In the second case
-    /// the piece's text is wrong until [`Self::fill_in`] is called.
+    /// the piece's text is wrong until [`History::fill_in`] has corrected it.
     pub fn inflate(&mut self, known: Option<&History>, piece: &mut Piece) -> Result<(), Failure> {
         let (lead_in, body, ends_file) = (&self.lead_in[..], &self.compressed[self.body_start..], self.ends_file);
         let (decoder, most_bytes) = (&mut self.decoder, self.limits.text_bytes);
@@ -175,12 +175,12 @@ impl Slicer {
     /// Returns the last 32 KiB of the first pass, and as much of the same positions as the second pass has.
     pub fn tails<'a>(&'a self, piece: &'a Piece) -> [&'a [u8]; 2] {
         let start = piece.unread.end - HISTORY_BYTES;
-        [&piece.buffer[start..piece.unread.end], self.second_text[..self.second_end].get(start..).unwrap_or_default()]
+        [&piece.buffer[start..piece.unread.end], self.second_pass().get(start..).unwrap_or_default()]
     }
 
-    /// Replaces the bytes that were copied from the history, and the history itself, by their true values.
-    pub fn fill_in(&self, history: &History, piece: &mut Piece) {
-        history.fill_in(piece.with_history(), &self.second_text[..self.second_end]);
+    /// Returns the text of the second pass, with its history. [`History::fill_in`] needs it to correct the piece.
+    pub fn second_pass(&self) -> &[u8] {
+        &self.second_text[..self.second_end]
     }
 
     /// Returns the first bit of `compressed`, from byte `from` on, at which a block starts, or `None` if the file ends

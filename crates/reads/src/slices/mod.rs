@@ -12,6 +12,7 @@
 //! text after it, so the boundaries are moved back by an overlap that is longer than any short read's record.
 
 mod carry;
+mod inflated;
 mod position;
 
 use std::io::{self, ErrorKind};
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::carry::Carry;
-use self::position::Checksums;
+use self::inflated::InflatedText;
 pub use self::position::{Position, SliceSummary};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
@@ -32,7 +33,7 @@ use crate::gzip::slice::{Failure, Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
 use crate::names::{name_in, template_name};
 use crate::parse::{Limit, Parser};
-use crate::window::{Text, Window};
+use crate::window::{Text, Window, sized_buffer};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
 const LIMITS: Limits = Limits { search_bytes: 4 << 20, text_bytes: 128 << 20 };
@@ -78,6 +79,7 @@ pub struct SliceReader {
     scratch: Scratch,
     slicer: Option<Slicer>,
     piece: Piece,
+    window: Vec<u8>,
 }
 
 impl Input {
@@ -151,30 +153,34 @@ impl SliceReader {
         before: &Carry,
         packing: Packing,
     ) -> Result<Option<Packer>, Cause> {
-        self.slicer.as_ref().expect("the slice has been inflated").fill_in(&before.history(), &mut self.piece);
-        let checksums = Checksums::of(&mut self.piece);
-        let (buffer, text_start) = (self.piece.with_history(), before.text_bytes());
-        let text_end = text_start + (buffer.len() - HISTORY_BYTES) as u64;
+        let (text_start, text_bytes) = (before.text_bytes(), self.piece.with_history().len() - HISTORY_BYTES);
+        let text_end = text_start + text_bytes as u64;
         // Small batches get a small overlap, so that tests can have many slices in a small file.
         let overlap = packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
         let is_last = end == input.size();
         let range =
             text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
         let mut slice = Packer::new(end, text_end, range.clone(), packing);
-        slice.summary.checksums = Some(checksums);
-        if range.is_empty() {
-            return Ok(Some(slice));
-        }
-        let index_of = |offset: u64| (HISTORY_BYTES as u64 + offset - text_start) as usize;
-        let mut parser = if range.start == 0 {
-            Parser::from_start(Window::whole(&mut buffer[index_of(0)..], 0))?
+
+        let slicer = self.slicer.as_ref().expect("the slice has been inflated");
+        let mut text = InflatedText::new(slicer, &mut self.piece, before.history(), text_start);
+        let buffer = sized_buffer(&mut self.window, text_bytes as u64);
+        let parser = if range.is_empty() {
+            None
+        } else if range.start == 0 {
+            Some(Parser::from_start(Window::new(&mut text, 0, buffer))?)
         } else {
-            let mut window = Window::whole(&mut buffer[index_of(range.start - 1)..], range.start - 1);
-            let Some(first) = input.format().find_record(&mut window, range.end)? else { return Ok(Some(slice)) };
-            Parser::from_record(Window::whole(&mut buffer[index_of(first)..], first), input.format())
+            let first = input.format().find_record(&mut Window::new(&mut text, range.start - 1, buffer), range.end)?;
+            first.map(|first| Parser::from_record(Window::new(&mut text, first, buffer), input.format()))
         };
-        slice.pack(&mut parser, &mut self.scratch.builder)?;
-        Ok((is_last || !parser.is_at_end()?).then_some(slice))
+        if let Some(mut parser) = parser {
+            slice.pack(&mut parser, &mut self.scratch.builder)?;
+            if !is_last && parser.is_at_end()? {
+                return Ok(None);
+            }
+        }
+        slice.summary.checksums = Some(text.finish());
+        Ok(Some(slice))
     }
 }
 

@@ -10,7 +10,6 @@ use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
 use super::SliceFailure;
-use crate::gzip::slice::Piece;
 
 /// What a slice holds, without its reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,9 +28,9 @@ pub struct SliceSummary {
 
 /// The CRC-32 and the length of a piece of text.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Crc {
-    value: u32,
-    bytes: u64,
+pub(super) struct Crc {
+    pub value: u32,
+    pub bytes: u64,
 }
 
 impl Crc {
@@ -47,28 +46,22 @@ impl Crc {
 }
 
 /// What a slice contributes to the checks of the gzip members that it overlaps.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Checksums {
     /// If a member ends in the slice: the text up to the first such end, and that member's trailer.
     head: Option<(Crc, [u32; 2])>,
-    /// Whether the members that lie wholly within the slice match their trailers.
-    are_inner_sound: bool,
+    /// Whether a member that lies wholly within the slice does not match its trailer.
+    has_damaged_member: bool,
     /// The text after the last end of a member, or all of it if there is none.
-    tail: Crc,
+    pub tail: Crc,
 }
 
 impl Checksums {
-    /// Consumes the piece's text and trailers.
-    pub fn of(piece: &mut Piece) -> Self {
-        let (mut head, mut are_inner_sound) = (None, true);
-        loop {
-            let text = piece.take_text(usize::MAX);
-            let crc = Crc { value: crc32fast::hash(text), bytes: text.len() as u64 };
-            match piece.take_trailer() {
-                Some(trailer) if head.is_none() => head = Some((crc, trailer)),
-                Some(trailer) => are_inner_sound &= crc.matches(trailer),
-                None => return Self { head, are_inner_sound, tail: crc },
-            }
+    /// Notes the end of a member, given the CRC of that part of its text which lies in the slice.
+    pub fn end_member(&mut self, crc: Crc, trailer: [u32; 2]) {
+        match self.head {
+            None => self.head = Some((crc, trailer)),
+            Some(_) => self.has_damaged_member |= !crc.matches(trailer),
         }
     }
 }
@@ -93,8 +86,8 @@ pub struct Position {
 impl Position {
     /// Returns the position after the next slice.
     pub fn after(mut self, slice: &SliceSummary) -> Result<Self, SliceFailure> {
-        if let Some(Checksums { head, are_inner_sound, tail }) = slice.checksums {
-            if !are_inner_sound || head.is_some_and(|(crc, trailer)| !self.member.then(crc).matches(trailer)) {
+        if let Some(Checksums { head, has_damaged_member, tail }) = slice.checksums {
+            if has_damaged_member || head.is_some_and(|(crc, trailer)| !self.member.then(crc).matches(trailer)) {
                 return Err(SliceFailure::WrongChecksum);
             }
             self.member = if head.is_some() { tail } else { self.member.then(tail) };

@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use super::inventory::BatchInventory;
 use crate::source::{FileFacts, Source, SourceId};
 
-/// Members read alone if none would get over this percentage of the mean load.
-const MOST_LOAD_PERCENT: u64 = 125;
+/// Members read alone if none would get over this percentage of the mean load. Slices take 1.3 to 2.3 times the CPU
+/// time, so they would be no faster. Second copies are spread evenly, so no member then saves over 1.4 times the mean.
+const MOST_LOAD_PERCENT: u64 = 160;
 /// A load within this many batches of the mean counts as even too, since batches cannot be divided.
 const SPARE_BATCHES: u64 = 2;
 

@@ -1,0 +1,74 @@
+//! Presents an inflated slice as a text that can be parsed.
+//!
+//! A slice is far larger than the processor's cache, and needs three passes: the bytes that were copied from the
+//! history are filled in, the CRC is computed, and the records are parsed. All three are therefore done on one block
+//! before going on to the next, so that the text is fetched from memory only once.
+
+use crc32fast::Hasher;
+
+use super::position::{Checksums, Crc};
+use crate::error::Cause;
+use crate::gzip::history::{HISTORY_BYTES, History};
+use crate::gzip::slice::{Piece, Slicer};
+use crate::window::Text;
+
+pub(super) struct InflatedText<'a> {
+    piece: &'a mut Piece,
+    second_pass: &'a [u8],
+    history: History,
+    /// The offset in the file's text at which the slice's own text starts.
+    text_start: u64,
+    /// How much of the piece, counted from the start of its history, has been filled in and added to the CRCs.
+    prepared: usize,
+    member: Hasher,
+    checksums: Checksums,
+}
+
+impl<'a> InflatedText<'a> {
+    pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, history: History, text_start: u64) -> Self {
+        let (second_pass, member, checksums) = (slicer.second_pass(), Hasher::new(), Checksums::default());
+        let mut text = Self { piece, second_pass, history, text_start, prepared: 0, member, checksums };
+        text.fill_in(HISTORY_BYTES);
+        text
+    }
+
+    /// Returns the CRCs of the whole slice, including any part that has not been read.
+    pub fn finish(mut self) -> Checksums {
+        let end = self.piece.with_history().len();
+        self.prepare(end);
+        self.checksums.tail.value = self.member.finalize();
+        self.checksums
+    }
+
+    fn fill_in(&mut self, end: usize) {
+        let second = &self.second_pass[self.prepared.min(self.second_pass.len())..end.min(self.second_pass.len())];
+        self.history.fill_in(&mut self.piece.with_history()[self.prepared..end], second);
+        self.prepared = end;
+    }
+
+    /// Fills in the piece up to `end`, and adds that much to the CRCs of its members.
+    fn prepare(&mut self, end: usize) {
+        let mut left = end.saturating_sub(self.prepared);
+        self.fill_in(self.prepared + left);
+        loop {
+            let text = self.piece.take_text(left);
+            self.member.update(text);
+            self.checksums.tail.bytes += text.len() as u64;
+            left -= text.len();
+            let Some(trailer) = self.piece.take_trailer() else { return };
+            let bytes = std::mem::take(&mut self.checksums.tail.bytes);
+            self.checksums.end_member(Crc { value: std::mem::take(&mut self.member).finalize(), bytes }, trailer);
+        }
+    }
+}
+
+/// Reading may begin anywhere in the history or the slice, any number of times.
+impl Text for &mut InflatedText<'_> {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        let start = (HISTORY_BYTES as u64 + offset - self.text_start) as usize;
+        let end = self.piece.with_history().len().min(start + buffer.len());
+        self.prepare(end);
+        buffer[..end - start].copy_from_slice(&self.piece.with_history()[start..end]);
+        Ok(end - start)
+    }
+}
