@@ -40,11 +40,11 @@ class Inputs:
         return Reads(title, files, fingerprint([(path, path.stat().st_size, path.stat().st_mtime) for path in files]))
 
     def gzipped(self, reads, count):
-        """The reads dealt into `count` files, each of them one ordinary gzip stream."""
+        """The reads dealt into `count` files, each of them one ordinary gzip stream. Mates stay in step."""
 
         def compress(draft):
             for number in range(count):
-                with open(draft / f"{number}.fq.gz", "wb") as out:
+                with open(draft / f"L{number // 2 + 1}_R{number % 2 + 1}.fq.gz", "wb") as out:
                     text = subprocess.Popen(["cat", *reads.files[number::count]], stdout=subprocess.PIPE)
                     subprocess.run([debian("pigz", "pigz")], stdin=text.stdout, stdout=out, check=True)
                     assert text.wait() == 0

@@ -64,6 +64,15 @@ def gzip(bench):
     yield against([cuttlefish], bench, many, also={"thresh, 2 files": ours(bench, two)})
 
 
+def delivered(bench):
+    """the default assembly from two gzip files against 16: on 16 nodes, and with five times the genome on 64"""
+    for scale, nodes in (1, 16), (5, 64):
+        many, two = (bench.inputs.gzipped(bench.inputs.plain(scale=scale), count) for count in (16, 2))
+        runs = bench.in_turns({it.title: partial(bench.assemble, it, [], nodes=nodes) for it in (many, two)})
+        most = max(max(saved) * nodes / sum(saved) for saved in (run.each("saved_bytes") for run in runs[two.title]))
+        yield Table(f"on {nodes} nodes", runs, [f"from two files, a node saved at most {most:.2f} times the mean"])
+
+
 def long_k(bench):
     """k=63 against Cuttlefish 3, and k=127 against k=31"""
     reads = bench.inputs.plain()
@@ -170,4 +179,4 @@ def describe(name, loads, cores):
     )
 
 
-SUITES = [plain, gzip, long_k, uneven, large, slow, rerun, loss, rescan, lookups]
+SUITES = [plain, gzip, delivered, long_k, uneven, large, slow, rerun, loss, rescan, lookups]
