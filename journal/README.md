@@ -12,7 +12,7 @@ MEGABASES SEED` in an entry is that generator.
 | Topic | Entries |
 |---|---|
 | Where we started | [What we took from PGAS assemblers](pgas-assemblers.md), [the baseline](baseline.md), [the reference](reference.md), [the genome simulator](simulator.md) |
-| Reading | [Parsing FASTQ](parsing.md), [inflating gzip](gzip.md), [trimming](trimming.md) |
+| Reading | [Parsing FASTQ](parsing.md), [inflating gzip](gzip.md), [pairs from a few large files](slices.md), [trimming](trimming.md) |
 | The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [fewer super-k-mers](sparser-minimizers.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
 | The graph | [Joining](joining.md), [ids, links and the filter](unitig-graph.md), [the cleaning rules](cleaning.md), [cleaning on the cluster](distributed-cleaning.md), [the series of k](series-of-k.md), [choosing it from a sample](kmer-sample.md), [going beyond unitigs](beyond-unitigs.md) |
 | Surviving faults | [Epochs](epochs.md), [restoring lost shards](recovery.md), [embedded Raft](embedded-raft.md), [who may vote](identities-and-amnesia.md), [two councils](two-councils.md), [old disks](old-disks.md), [witnesses](witnesses.md), [versions of a batch, which replaced them](batch-versions.md), [when a job may report success](confirming-contigs.md) |

@@ -1,0 +1,70 @@
+# Reading pairs from a few large gzip files
+
+**The problem.** Real input is two gzip files of tens of gigabytes. At `1e8ecc8` one node inflated each file and kept
+the first copy of all its batches. On 16 nodes, `wheat` at 100 Mb took 10.2 s from two files and 6.7 s from 16, and
+the two readers saved 516 MB each where the others saved 70. Mates were cut into batches by the byte offsets of their
+own files, so they ended up on unrelated nodes.
+
+## What a batch of pairs is
+
+A batch holds the pairs whose first mate starts in a fixed range of the first file's text. So batches still depend only
+on the text, and not on compression, slices or the team. That made everything else safe to choose freely: a file can be
+read in slices, then by one node after a fault, then in other slices, and the batches fit together. Batches of a fixed
+number of pairs would have done that too, but would have no bound in bytes. Batches defined by gzip slices would not.
+
+The format already kept each read's length and the places of its N, so it gained only a flag. Our first version spanned
+the whole `--batch-size` in each of the two files. That doubled every buffer that holds a batch, and a test of
+`--memory` failed by 0.3 MB. A batch now spans half in each.
+
+## Two ways to read, and both are kept
+
+| | One reader for each lane | Slices |
+|---|---|---|
+| How | Inflates and parses both files in step, while the text is in the cache | All threads take ranges of the files, in supersteps |
+| Waits for other nodes | Never | Three times in a superstep |
+| After a fault | Inflates again from the start | Resumes at the last slice before the first missing batch |
+| Saves | On the reader and its partners | Evenly on all nodes |
+
+`wheat` at 100 Mb in two files from `pigz`, with 8.5 GB of text, read into batches that are not saved
+(`cargo run --release -p thresh-slices --example read`). The machine was heavily loaded, so only CPU time is given. All
+runs gave the same digest.
+
+| | CPU s | Bytes read, over the files' |
+|---|---|---|
+| One reader for each file, not paired, as at `1e8ecc8` | 6.6 | 1.00 |
+| One reader, paired | 8.2 | 1.00 |
+| Slices on 3 threads: one slice of each file at a time, so its history is known | 10.7 | 1.01 |
+| Slices on 8 threads | 15.2 | 1.01 |
+| Slices on 32 threads | 17.4 | 1.02 |
+
+So slices cost twice the CPU time, as [inflating on several threads](gzip.md) always has, and pay only where threads
+would otherwise be idle. `ingest/assign.rs` therefore lets nodes read alone when the lanes divide among them to within
+1.6 times the mean, and the planner splits a file only among three threads or more. Uncompressed pairs always go by
+slices, which need no second pass there. Uncompressed single reads, and so `--unitigs`, are read as before.
+
+## Choices within the slices
+
+- **Supersteps, and not a pipeline.** The design had each slice wait for its history from the node before. That is one
+  network hop after another, for tens of thousands of slices, and needs its own flow control. But what a slice does to
+  the last 32 KiB is a function, and such functions compose. So the histories come from one prefix scan along the tree of
+  reductions, and the program stays a sequence of collective steps that the simulator can run. We did not build the
+  pipeline. The price is that a superstep waits for its slowest thread.
+- **Records that straddle two slices** need no message. A slice has the 32 KiB before it anyway, so every boundary is
+  moved back by 16 KiB. A gzip file with longer records goes to one reader, with a warning.
+- **Names travel as 32-bit hashes,** a tenth more than the packed reads. So the node that finds a mismatch knows the
+  record but not the names. Within the first four million records one reader goes over the files again to show them.
+- **The two files are kept at the same record,** by their measured bytes for each record. Taking the same fraction of each
+  would let reads pile up without bound where one file is compressed or trimmed differently along its length.
+- **Access points are kept in memory,** by the node that read the slice. That covers the loss of a node, after which only
+  the batches that were on their way are missing. It does not cover a restart of the whole job, which reads an
+  unfinished lane from its start and skips the saved batches.
+
+## What went wrong
+
+- The two readers at a boundary must find the same deflate block. The search looked at four bytes at a time and stopped
+  320 bytes before the end of the file, so a block right at that limit was found from one alignment and not from another.
+  One seed in 150 showed it, as a needless fall-back to one reader.
+- We expected much from filling in, checking and parsing a slice block by block while it is in the cache. It saved 4% of
+  the CPU time with 32 threads and nothing measurable with three: the first of the passes still has to fetch the text.
+- One program often writes both named pipes of a lane in turn. A reader that takes a batch from one pipe and then from the
+  other waits for ever, so each pipe gets a thread and a bounded queue.
