@@ -41,6 +41,8 @@ pub(crate) struct LaneState<'a> {
     pub files: Vec<FileState>,
     /// It is `None` while the lane is being read.
     pub outcome: Option<Outcome>,
+    /// The first record that is known to have another name than its mate, or `u64::MAX`.
+    first_wrong_name: u64,
     next_ordinal: u64,
     /// For the batches from `next_ordinal` on whose start has been found: the first record, and the rank that read it.
     starts: VecDeque<(u64, usize)>,
@@ -49,7 +51,7 @@ pub(crate) struct LaneState<'a> {
 impl<'a> LaneState<'a> {
     pub fn new(task: &'a Task<'a>, files: Vec<FileState>) -> Self {
         let next_ordinal = files[0].position.parsed_to.div_ceil(task.batch_span());
-        Self { task, files, outcome: None, next_ordinal, starts: VecDeque::new() }
+        Self { task, files, outcome: None, first_wrong_name: u64::MAX, next_ordinal, starts: VecDeque::new() }
     }
 
     pub fn is_active(&self) -> bool {
@@ -122,6 +124,8 @@ impl<'a> LaneState<'a> {
     /// Ends the lane because the names of the pair at a record, counted from 0, differ. This overrules any other
     /// outcome, because it concerns an earlier place in the files.
     pub fn refuse_names(&mut self, record: u64) {
+        self.first_wrong_name = self.first_wrong_name.min(record);
+        let record = self.first_wrong_name;
         let error = match self.task.files {
             Lane::Interleaved(_) => MateError::NotInterleaved { record: record + 1, names: None },
             _ => MateError::OutOfStep { record: record + 1, names: None },

@@ -10,7 +10,8 @@
 //! 3. Each slice is parsed into chunks of packed reads. All nodes learn how many records every slice has, so all can
 //!    number the records, check the CRCs, and tell which batches are now complete in both files (`lane`).
 //! 4. Each complete batch gets an owner, chosen so that all nodes save equally much. The chunks go to the owners, which
-//!    put the mates side by side, compare their names, and save the batches (`batches`).
+//!    put the mates side by side, compare their names (`batches`), and save the batches during the next superstep
+//!    (`saver`).
 //!
 //! The batches are byte for byte those that [`thresh_reads::Lane::for_each_batch`] makes in one process.
 //!
@@ -19,7 +20,7 @@
 //! - Every decision follows from data that all nodes have, so they all take the same steps.
 //! - A batch is saved only if all slices up to its end fit together. The last batch is saved only once every CRC of
 //!   its lane has been checked, and both files have turned out to have equally many records.
-//! - A node holds one slice's text for each thread, and the chunks of about one superstep.
+//! - A node holds one slice's text for each thread, and the chunks of about two supersteps.
 //! - After a fault, reading resumes at the last slice before the first missing batch (`resume`).
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -28,6 +29,7 @@ mod batches;
 mod lane;
 mod plan;
 mod resume;
+mod saver;
 mod superstep;
 
 use std::ops::Range;

@@ -61,12 +61,18 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) 
             readers.iter().map(|&rank| threads[rank] as f64 * left as f64 / visible_text[rank] as f64).sum();
         let worthwhile = (4 * left / unit_bytes) as usize;
         let mut per_file = ((share / files as f64).round() as usize).min(free_threads.min(worthwhile) / files).max(1);
-        if per_file < FEWEST_SHARING_THREADS && lane.files.iter().any(|file| file.is_gzip) {
+        let has_gzip = lane.files.iter().any(|file| file.is_gzip);
+        if per_file < FEWEST_SHARING_THREADS && has_gzip {
             per_file = 1;
         }
-        // The files take the ranks in turn, so that a node with several threads has mates of its own reads.
-        let ranks = take_threads(readers, &mut free, per_file * files);
-        for (file, end) in ends(&lane.files, per_file, unit_bytes).into_iter().enumerate() {
+        let mut ranks = take_threads(readers, &mut free, per_file * files, files);
+        let mut slice_unit_bytes = unit_bytes;
+        if !has_gzip {
+            // Plain slices can be of any size, so each thread reads a part of both files and has its own reads' mates.
+            ranks = ranks.into_iter().flat_map(|rank| std::iter::repeat_n(rank, files)).collect();
+            (per_file, slice_unit_bytes) = (per_file * files, unit_bytes.div_ceil(files as u64));
+        }
+        for (file, end) in ends(&lane.files, per_file, slice_unit_bytes).into_iter().enumerate() {
             let state = &mut lane.files[file];
             let (start, units) = (std::mem::replace(&mut state.planned, end), state.units_before(per_file));
             let boundary = |slice| {
@@ -87,15 +93,19 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) 
 }
 
 /// Takes `count` threads from the readers that have the most free, and returns their ranks in ascending order.
-fn take_threads(readers: &[usize], free: &mut [usize], count: usize) -> Vec<usize> {
+///
+/// Where it can, it takes one for each of a lane's `files` from the same rank. The files get the threads in turn, so
+/// that rank then reads both mates of most of its pairs, and they need not travel.
+fn take_threads(readers: &[usize], free: &mut [usize], count: usize, files: usize) -> Vec<usize> {
     let mut candidates: BinaryHeap<_> = readers.iter().map(|&rank| (free[rank], Reverse(rank))).collect();
-    let take = |_| {
+    let mut ranks = Vec::new();
+    while ranks.len() < count {
         let (_, Reverse(rank)) = candidates.pop().expect("a lane has a reader");
-        free[rank] = free[rank].saturating_sub(1);
+        let taken = free[rank].clamp(1, files).min(count - ranks.len());
+        ranks.extend(std::iter::repeat_n(rank, taken));
+        free[rank] = free[rank].saturating_sub(taken);
         candidates.push((free[rank], Reverse(rank)));
-        rank
-    };
-    let mut ranks: Vec<_> = (0..count).map(take).collect();
+    }
     ranks.sort_unstable();
     ranks
 }

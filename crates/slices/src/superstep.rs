@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use thresh_exchange::{Interrupted, Message, Result, Team};
+use thresh_reads::Input;
 use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
-use thresh_reads::{BatchBuilder, Input};
 
-use crate::batches::{NumberedChunk, Refusal, assemble, choose_owners, overlapping};
+use crate::batches::{NumberedChunk, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
 use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
+use crate::saver::Saver;
 use crate::{Node, Outcome, Task};
 
 /// A thread holds two units of text, and with its compressed bytes, chunks and batches about this many in all.
@@ -54,9 +55,7 @@ pub(crate) struct Reading<'a> {
     readers: Vec<SliceReader>,
     /// The ranks that save batches, each with the number of reads that it has been given so far.
     saved: BTreeMap<usize, u64>,
-    /// The lanes in which this node could not make a batch, each with the record at which the names differ, if that was
-    /// the reason. The team hears of them in the next superstep.
-    refusals: Vec<(usize, Option<u64>)>,
+    saver: Saver<'a>,
 }
 
 impl<'a> Reading<'a> {
@@ -108,20 +107,8 @@ impl<'a> Reading<'a> {
         let is_anyone_fit = (0..team.size()).any(|rank| node.should_save(rank));
         let saved =
             (0..team.size()).filter(|&rank| !is_anyone_fit || node.should_save(rank)).map(|rank| (rank, 0)).collect();
-        let (carry_holders, readers, refusals) = Default::default();
-        Ok(Self {
-            team,
-            node,
-            access_points,
-            lanes,
-            local,
-            carry_holders,
-            threads,
-            unit_bytes,
-            readers,
-            saved,
-            refusals,
-        })
+        let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
+        Ok(Self { team, node, access_points, lanes, local, carry_holders, threads, unit_bytes, readers, saved, saver })
     }
 
     pub fn run(mut self) -> Result<Vec<Outcome>> {
@@ -134,10 +121,11 @@ impl<'a> Reading<'a> {
             let parsed = self.read_own(&slices)?;
             let batches = self.add_up(&slices, parsed)?;
             let chunks = self.exchange(&batches, &next)?;
-            self.save_own(&batches, &chunks)?;
+            self.saver.enqueue(batches, chunks);
             slices = next;
         }
-        let refusals = self.team.all_gather(std::mem::take(&mut self.refusals))?;
+        self.saver.save_all()?;
+        let refusals = self.team.all_gather(self.saver.take_refusals())?;
         self.apply_refusals(refusals.concat());
         Ok(self.lanes.into_iter().map(|lane| lane.outcome.expect("no lane is active")).collect())
     }
@@ -163,7 +151,7 @@ impl<'a> Reading<'a> {
         Ok(())
     }
 
-    /// Inflates and parses this node's slices.
+    /// Inflates and parses this node's slices, and saves the batches of the superstep before in between.
     fn read_own(&mut self, slices: &[Slice]) -> Result<Vec<Parsed>> {
         let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
         readers.resize_with(readers.len().max(own.len()), SliceReader::default);
@@ -172,15 +160,18 @@ impl<'a> Reading<'a> {
         };
 
         let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
-        let carries = self.team.map(to_inflate.collect(), |(&slice, reader)| {
+        let carries = self.saver.map_and_save(to_inflate.collect(), |(&slice, reader)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
             let carry = reader.inflate(self.input(slice)?, slice.range.clone(), before);
             carry.map_err(|error| unreadable(slice, error))
         })?;
+        if own.is_empty() {
+            self.saver.save_all()?;
+        }
         let (befores, afters) = self.scan(slices, carries)?;
 
         let to_parse = own.iter().zip(&mut readers).zip(befores);
-        let parsed = self.team.map(to_parse.collect(), |((&slice, reader), before)| {
+        let parsed = self.saver.map_and_save(to_parse.collect(), |((&slice, reader), before)| {
             let packing = self.lanes[slice.lane].packing(slice.file);
             let outcome = match &before {
                 Ok(before) => reader.parse(self.input(slice)?, slice.range.clone(), before.as_ref(), packing),
@@ -239,7 +230,7 @@ impl<'a> Reading<'a> {
     fn add_up(&mut self, slices: &[Slice], parsed: Vec<Parsed>) -> Result<Vec<CompleteBatch>> {
         let summary =
             |parsed: &Parsed| parsed.outcome.as_ref().map(|(summary, _)| summary.clone()).map_err(|&failure| failure);
-        let own = (parsed.iter().map(summary).collect::<Vec<_>>(), std::mem::take(&mut self.refusals));
+        let own = (parsed.iter().map(summary).collect::<Vec<_>>(), self.saver.take_refusals());
         let (summaries, refusals): (Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().unzip();
         self.apply_refusals(refusals.concat());
 
@@ -339,24 +330,6 @@ impl<'a> Reading<'a> {
             }
         }
         Ok(chunks)
-    }
-
-    /// Makes and saves the batches that this node owns.
-    fn save_own(&mut self, batches: &[CompleteBatch], chunks: &BTreeMap<FileId, Vec<NumberedChunk>>) -> Result<()> {
-        let own: Vec<_> = batches.iter().filter(|batch| batch.owner == self.team.rank()).collect();
-        let states =
-            self.team.for_each(own.len(), <(BatchBuilder, Vec<_>)>::default, |(builder, refusals), index| {
-                let batch = own[index];
-                let chunks = [0, 1].map(|file| chunks.get(&(batch.lane, file)).map_or(&[][..], Vec::as_slice));
-                match assemble(&self.lanes[batch.lane].task.files, batch, chunks, builder) {
-                    Ok(made) => self.node.save(batch.lane, batch.ordinal, made)?,
-                    Err(Refusal::Names(record)) => refusals.push((batch.lane, Some(record))),
-                    Err(Refusal::TooLong) => refusals.push((batch.lane, None)),
-                }
-                Ok(())
-            })?;
-        self.refusals.extend(states.into_iter().flat_map(|(_, refusals)| refusals));
-        Ok(())
     }
 }
 

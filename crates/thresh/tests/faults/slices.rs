@@ -1,7 +1,7 @@
 //! Promises 2 and 4 while all nodes read the same two gzip files of mates, in slices.
 //!
 //! Each node here has two threads, and so reads one slice of each file in a superstep. Its steps in ingest are those two
-//! slices and then the five batches that it saves. Seven consecutive steps therefore find it holding slices that
+//! slices and the five batches that it saves. Seven consecutive steps therefore find it holding slices that
 //! no other node knows of yet, the histories that others wait for, and reads whose mates are elsewhere.
 
 use std::fs::{self, File};
