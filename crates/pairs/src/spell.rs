@@ -163,9 +163,9 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
     let first_entry = ends.find(|&end| side(end).neighbour.is_none()).unwrap_or(2 * members[0].unitig.id);
 
     let (mut contig, mut places) = (SequenceBuf::default(), Vec::new());
-    if let Side { neighbour: None, bases, .. } = side(first_entry) {
-        contig.append(bases.reversed_if(true), 0..bases.len());
-    }
+    let flank = |side: Side| if side.neighbour.is_none() { side.bases.len() } else { 0 };
+    let mut flanks = [flank(side(first_entry)), 0];
+    contig.append(side(first_entry).bases.reversed_if(true), 0..flanks[0]);
     let (mut next, mut overlap, mut visits) = (Some(first_entry), 0, Vec::new());
     while let Some(entry) = next {
         let (is_reversed, start) = (entry % 2 == 1, contig.sequence().len() - overlap);
@@ -180,13 +180,18 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
             visits.push(Visit { start, len: sequence.len(), unitig: entry / 2, is_reversed });
         }
         contig.append(after.bases, 0..after.bases.len());
+        flanks[1] = flank(after);
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
 
     let contig = contig.sequence();
-    if contig.len() >= rules.min_contig_len {
+    let [first, last] = [0, 1].map(|end| rules.doubtful_bases(flanks[end], contig.reversed_if(end == 1).bases()));
+    let written = contig.part(first..contig.len() - last);
+    let written = written.sequence();
+    if written.len() >= rules.min_contig_len {
+        visits.iter_mut().for_each(|visit| visit.start -= first);
         let coverage: Coverage = members.iter().map(|member| member.unitig.coverage(rules.k)).sum();
-        contigs.push_with_path(contig, rules.total_count(coverage, contig.len()), visits);
+        contigs.push_with_path(written, rules.total_count(coverage, written.len()), visits);
     }
     let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
         unitig.append(contig, place);

@@ -56,6 +56,16 @@ fn the_length_of_a_tandem_repeat_is_not_guessed() {
 }
 
 #[test]
+fn a_contig_does_not_follow_mates_into_a_tandem_repeat() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let array = random(&mut rng, 150).repeat(20);
+        let genome = around(&mut rng, &[&array]);
+        let contigs = contigs(&Sequencer::USUAL.pairs(&mut rng, &genome), &options(K));
+        assert!(contigs[1].len() > 1900 && contigs[0].len() < 2010 + Sequencer::USUAL.read_len);
+    }
+}
+
+#[test]
 fn a_gap_in_the_coverage_of_kmers_is_bridged() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let genome = random(&mut rng, 6000);

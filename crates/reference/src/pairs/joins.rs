@@ -104,7 +104,10 @@ impl Layout {
             if role == Role::Anchor && self.joins[entry].is_none() {
                 let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
                 bases = [&reverse_complement(before), &bases, after].concat();
-                visits.iter_mut().for_each(|visit| visit.start += before.len());
+                let first = rules.doubtful_bases(before.len(), bases.iter().copied());
+                bases.truncate(bases.len() - rules.doubtful_bases(after.len(), bases.iter().rev().copied()));
+                bases.drain(..first);
+                visits.iter_mut().for_each(|visit| visit.start += before.len() - first);
             }
             let coverage = members.iter().map(|&id| anchors.coverage(id)).sum();
             let is_written =

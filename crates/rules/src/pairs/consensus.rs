@@ -121,7 +121,7 @@ impl Caller {
 
 /// In a tandem repeat, mates from later copies are placed on the first, and may outvote the reads that belong there.
 #[cold]
-fn has_tandem_repeat(consensus: &[u8]) -> bool {
+pub(super) fn has_tandem_repeat(consensus: &[u8]) -> bool {
     let mut word = 0;
     let words = consensus.iter().map(|&base| {
         word = word >> 2 | u64::from(base) << (2 * TANDEM_WORD - 2);

@@ -23,8 +23,9 @@
 //!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
 //!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
 //! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
-//!    part of the extension at each open end. A chain is spelt from its lesser open end, and a circle from the first
-//!    end of its least anchor. See [`PairRules::is_written_alone`] for the unitigs that are in no chain.
+//!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
+//!    from its lesser open end, and a circle from the first end of its least anchor. See
+//!    [`PairRules::is_written_alone`] for the unitigs that are in no chain.
 //!
 //! Unitigs are named by their ids. Their *ends* are numbered: twice the id for the first end, and one more for the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::consensus::Stop;
+use super::consensus::{Stop, has_tandem_repeat};
 use super::{Depth, PairRules, Position};
 use crate::Coverage;
 
@@ -19,6 +19,8 @@ const STRIDE: usize = 16;
 /// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
 /// ambiguous end stays open, and its other end can still be joined.
 const LONGEST_REPEAT_KMERS: u64 = 250;
+/// So many bases at an open end of a contig are searched for a tandem repeat. That is about the longest insert.
+const SEARCHED_BASES: usize = 1000;
 
 /// An anchor that an extension runs into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +180,18 @@ impl PairRules {
             Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= Depth::percent(60) && mates_agree,
             Role::Allele => false,
         }
+    }
+
+    /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
+    /// `inwards` gives the bases of the contig from that end on, on either strand, before any are cut.
+    ///
+    /// In a tandem repeat whose unit is shorter than the range of the inserts, the mates of a neighbouring unit can
+    /// be placed on this one, and may all agree on a variant that it does not have. So there the flank is kept only as
+    /// far as the reads reach that have a k-mer in the anchor, because their places are exact.
+    pub fn doubtful_bases(&self, flank: usize, inwards: impl Iterator<Item = u8>) -> usize {
+        let from_mates = flank.saturating_sub(self.kmers_per_read as usize - 1);
+        let is_doubtful = from_mates > 0 && has_tandem_repeat(&inwards.take(SEARCHED_BASES).collect::<Vec<_>>());
+        if is_doubtful { from_mates } else { 0 }
     }
 
     /// The total count of a contig of `len` bases whose unitigs have this coverage together. The k-mers between them
