@@ -11,7 +11,7 @@ use thresh_files::SimulatedFiles;
 
 use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_reads};
 use crate::truth::TruthCounter;
-use crate::{Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
+use crate::{PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
 
 const PROBES: &str = "probes.fa";
 
@@ -44,6 +44,8 @@ pub struct Args {
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
+    plant: PlantOverrides,
+    #[command(flatten)]
     files: Files,
     #[command(flatten)]
     checks: Checks,
@@ -61,7 +63,7 @@ struct Overrides {
     /// The share of the genome in transposons
     #[arg(long, value_name = "SHARE")]
     transposons: Option<f64>,
-    /// Transposon families for each megabase
+    /// Transposon families for each megabase. The profile plant has 4,096 at any size instead
     #[arg(long, value_name = "N")]
     families_per_mb: Option<f64>,
     /// Substitutions per base in the oldest copies of a transposon
@@ -106,6 +108,23 @@ struct Overrides {
     /// Sort the reads by position. A shard is then a slice of the genome
     #[arg(long, help_heading = "Reads")]
     sorted: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "With --profile plant")]
+struct PlantOverrides {
+    /// Variants per base between two haplotypes, of which a tenth are indels [default: 0.005]
+    #[arg(long, value_name = "RATE")]
+    heterozygosity: Option<f64>,
+    /// The share of fragments from the plastid and the mitochondrion [default: 0.04]
+    #[arg(long, value_name = "SHARE")]
+    organelles: Option<f64>,
+    /// Coverage at 20% and 70% GC is 1/(1+X) of that at 45% [default: 1.5]
+    #[arg(long, value_name = "X")]
+    gc_bias: Option<f64>,
+    /// The share of pairs that are PCR duplicates [default: 0.08]
+    #[arg(long, value_name = "SHARE")]
+    duplicates: Option<f64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -165,7 +184,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let recipe = args.overrides.clone().apply(Recipe::new(args.profile, args.genome_size, args.seed));
-    let simulation = Simulation::new(&recipe)?;
+    let simulation = Simulation::new(&Recipe { plant: args.plant.apply(recipe.plant)?, ..recipe })?;
     let threads = args.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match &args.out {
         Some(dir) => write(&simulation, &args, dir, threads),
@@ -247,6 +266,21 @@ impl Overrides {
             sorted: self.sorted || recipe.sorted,
             ..recipe
         }
+    }
+}
+
+impl PlantOverrides {
+    fn apply(self, plant: Option<PlantRecipe>) -> Result<Option<PlantRecipe>> {
+        ensure!(
+            plant.is_some() || self == Self::default(),
+            "--heterozygosity, --organelles, --gc-bias and --duplicates need --profile plant"
+        );
+        Ok(plant.map(|plant| PlantRecipe {
+            heterozygosity: self.heterozygosity.unwrap_or(plant.heterozygosity),
+            organelles: self.organelles.unwrap_or(plant.organelles),
+            gc_bias: self.gc_bias.unwrap_or(plant.gc_bias),
+            duplicates: self.duplicates.unwrap_or(plant.duplicates),
+        }))
     }
 }
 

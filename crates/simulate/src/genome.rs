@@ -13,6 +13,8 @@
 //! come to repeat each other's substitutions, and the number of distinct k-mers per megabase would fall with size. So
 //! the families are divided into groups, one for each 100 Mb, and their sizes are skewed only within a group. The
 //! copies of every group are spread over the whole genome.
+//!
+//! The profile `plant` has a layout of its own, two haplotypes and organelles, which are in [`crate::plant`].
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -20,13 +22,17 @@ use std::ops::Range;
 use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 use crate::Recipe;
+use crate::plant::nuclear::Nucleus;
+use crate::plant::organelles::{self, Organelles};
+use crate::plant::variants::{Alleles, Variants};
 use crate::random::{Binomial, Rng};
+use crate::score::INDELS_TAG;
 
-const WORD_BASES: u64 = 32;
+pub const WORD_BASES: u64 = 32;
 const GROUP_BASES: u64 = 100_000_000;
-const SATELLITE_AGE: f64 = 0.003;
+pub const SATELLITE_AGE: f64 = 0.003;
 
-/// A set of chromosomes of equal length, any part of which can be read at the same cost.
+/// A set of chromosomes of equal length, and perhaps organelles, any part of which can be read at the same cost.
 pub struct Genome {
     recipe: Recipe,
     tile_words: u64,
@@ -41,6 +47,9 @@ pub struct Genome {
     families: Rng,
     tiles: Rng,
     chromosomes: Rng,
+    nucleus: Option<Nucleus>,
+    variants: Option<Variants>,
+    pub(crate) organelles: Option<Organelles>,
 }
 
 /// One tile of one chromosome.
@@ -82,6 +91,12 @@ impl Genome {
             families: Rng::new(recipe.seed, "families"),
             tiles: Rng::new(recipe.seed, "tiles"),
             chromosomes: Rng::new(recipe.seed, "chromosomes"),
+            nucleus: recipe.plant.map(|_| Nucleus::new(recipe)),
+            variants: recipe
+                .plant
+                .filter(|it| it.heterozygosity > 0.0)
+                .map(|it| Variants::new(recipe, it.heterozygosity)),
+            organelles: recipe.plant.filter(|it| it.organelles > 0.0).map(|_| Organelles::new(recipe)),
         }
     }
 
@@ -95,19 +110,66 @@ impl Genome {
         self.recipe.genome_size / self.recipe.ploidy
     }
 
-    /// Computes the whole genome in memory.
+    /// Gives the number and the length of each chromosome, and then of each organelle.
+    pub fn sequences(&self) -> Vec<(u64, u64)> {
+        let organelles = self.organelles.iter().flat_map(|organelles| [0, 1].map(|number| organelles.len(number)));
+        (0..).zip((0..self.ploidy()).map(|_| self.chromosome_len()).chain(organelles)).collect()
+    }
+
+    /// Gives the haplotypes that differ from each other. An inbred genome has only one.
+    pub(crate) fn haplotypes(&self) -> impl Iterator<Item = Alleles> + Clone + use<> {
+        (0..1 + u64::from(self.variants.is_some())).map(Alleles::Haplotype)
+    }
+
+    /// Gives a sequence's header in `genome.fa`.
+    pub(crate) fn header(&self, sequence: u64) -> String {
+        match sequence.checked_sub(self.ploidy()) {
+            Some(organelle) => organelles::NAMES[organelle as usize].to_owned(),
+            None if self.variants.is_some() => format!("chr{} {INDELS_TAG}", sequence + 1),
+            None => format!("chr{}", sequence + 1),
+        }
+    }
+
+    /// Computes the whole genome in memory, as `genome.fa` has it.
     pub fn chromosomes(&self) -> Vec<Vec<u8>> {
-        (0..self.ploidy()).map(|chromosome| self.letters(chromosome, 0..self.chromosome_len())).collect()
+        self.sequences().into_iter().map(|(sequence, len)| self.letters(sequence, 0..len)).collect()
     }
 
-    /// Computes a stretch of a chromosome.
-    pub fn letters(&self, chromosome: u64, range: Range<u64>) -> Vec<u8> {
-        self.letters_into(chromosome, range, &mut Vec::new()).to_vec()
+    /// Computes a stretch of a sequence, as `genome.fa` has it.
+    pub fn letters(&self, sequence: u64, range: Range<u64>) -> Vec<u8> {
+        self.alleles(sequence, range, Alleles::Both)
     }
 
-    /// Computes a stretch of a chromosome into a buffer that the caller can reuse.
-    pub(crate) fn letters_into<'a>(&self, chromosome: u64, range: Range<u64>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    /// Computes a stretch of a sequence. A haplotype is shorter than the range if it lacks some of the bases.
+    pub fn alleles(&self, sequence: u64, range: Range<u64>, alleles: Alleles) -> Vec<u8> {
+        self.alleles_into(sequence, range, alleles, &mut Vec::new()).to_vec()
+    }
+
+    /// Computes a stretch of a sequence into a buffer that the caller can reuse.
+    pub(crate) fn alleles_into<'a>(
+        &self,
+        sequence: u64,
+        range: Range<u64>,
+        alleles: Alleles,
+        buffer: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
         buffer.clear();
+        match (&self.nucleus, &self.organelles) {
+            (None, _) => return self.tiles_into(sequence, range, buffer),
+            (_, Some(organelles)) if sequence >= self.ploidy() => {
+                organelles.append(sequence - self.ploidy(), range, buffer)
+            }
+            (Some(nucleus), _) => {
+                nucleus.append(sequence, range.clone(), &self.arrays, buffer);
+                if let Some(variants) = &self.variants {
+                    variants.apply(sequence, range.start, alleles, buffer);
+                }
+            }
+        }
+        buffer
+    }
+
+    fn tiles_into<'a>(&self, chromosome: u64, range: Range<u64>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         let own = self.chromosomes.child(chromosome);
         let words = range.start / WORD_BASES..range.end.div_ceil(WORD_BASES);
         for number in words.start / self.tile_words..words.end.div_ceil(self.tile_words) {
@@ -128,6 +190,9 @@ impl Genome {
 
     /// Writes every repeat as BED. The score is the substitutions per thousand bases since the copy was made.
     pub(crate) fn write_repeats(&self, out: &mut impl Write) -> io::Result<()> {
+        if let Some(nucleus) = &self.nucleus {
+            return (0..self.ploidy()).try_for_each(|number| nucleus.write_repeats(number, self.chromosome_len(), out));
+        }
         let tile_bases = self.tile_words * WORD_BASES;
         for chromosome in 0..self.ploidy() {
             for number in 0..self.chromosome_len().div_ceil(tile_bases) {
@@ -205,7 +270,7 @@ impl Genome {
 }
 
 #[inline]
-fn substitute(word: u64, substitutions: &Binomial, rng: &mut Rng) -> u64 {
+pub fn substitute(word: u64, substitutions: &Binomial, rng: &mut Rng) -> u64 {
     (0..substitutions.draw(rng)).fold(word, |word, _| {
         let choice = rng.below(3 * WORD_BASES);
         word ^ (1 + choice / WORD_BASES) << (choice % WORD_BASES * 2)

@@ -24,6 +24,7 @@ mod genome;
 mod ordered;
 mod output;
 mod pattern_set;
+mod plant;
 mod probes;
 mod random;
 mod recipe;
@@ -36,8 +37,9 @@ mod verify;
 
 pub use command::{Args, run};
 pub use genome::Genome;
+pub use plant::variants::Alleles;
 pub use probes::{Probe, ProbeKind};
-pub use recipe::{Profile, Recipe};
+pub use recipe::{PlantRecipe, Profile, Recipe};
 pub use score::{Score, ScoreArgs, run_score};
 pub use sequencer::Simulation;
 pub use shard::Shard;

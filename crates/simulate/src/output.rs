@@ -109,17 +109,17 @@ pub fn write_reads(
 /// Writes `genome.fa` and `repeats.bed`.
 pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize) -> Result<()> {
     let mut fasta = OutputFile::create(folder, GENOME_FILES[0])?;
-    for chromosome in 0..genome.ploidy() {
-        fasta.append(format!(">chr{}\n", chromosome + 1).as_bytes())?;
+    for (sequence, len) in genome.sequences() {
+        fasta.append(format!(">{}\n", genome.header(sequence)).as_bytes())?;
         let make_lines = |range| {
             let mut lines = Vec::new();
-            for line in genome.letters(chromosome, range).chunks(FASTA_LINE) {
+            for line in genome.letters(sequence, range).chunks(FASTA_LINE) {
                 lines.extend_from_slice(line);
                 lines.push(b'\n');
             }
             lines
         };
-        let blocks = pieces(0..genome.chromosome_len(), 10_000 * FASTA_LINE as u64);
+        let blocks = pieces(0..len, 10_000 * FASTA_LINE as u64);
         map_in_order(blocks, threads, make_lines, |lines| fasta.append(&lines))?;
     }
     fasta.finish(folder)?;
@@ -179,8 +179,8 @@ fn gzip(text: &[u8]) -> Vec<u8> {
     encoder.write_all(text).and_then(|()| encoder.finish()).expect("writing to memory cannot fail")
 }
 
-/// Binned quality scores like a NovaSeq's. For speed, each read copies its scores from a random place in one long
-/// string, which is too long for gzip to gain from the reuse.
+/// Binned quality scores like a NovaSeq's, for reads that have none. For speed, each read copies them from a random
+/// place in one long string, which is too long for gzip to gain from the reuse.
 struct Qualities {
     scores: Vec<u8>,
     rng: Rng,
@@ -197,12 +197,16 @@ impl Qualities {
         Self { scores: (0..1 << 19).map(score).collect(), rng }
     }
 
-    fn write_record(&self, pair: u64, mate: usize, Read { letters, miscalls }: &Read, out: &mut Vec<u8>) {
+    fn write_record(&self, pair: u64, mate: usize, Read { letters, miscalls, qualities }: &Read, out: &mut Vec<u8>) {
         out.push(b'@');
         out.extend_from_slice(itoa::Buffer::new().format(pair).as_bytes());
         out.extend_from_slice([b"/1\n", b"/2\n"][mate]);
         out.extend_from_slice(letters);
         out.extend_from_slice(b"\n+\n");
+        if !qualities.is_empty() {
+            out.extend_from_slice(qualities);
+            return out.push(b'\n');
+        }
         let (start, mut rng) = (out.len(), self.rng.child(2 * pair + mate as u64));
         out.extend_from_slice(&self.scores[rng.index(self.scores.len() - letters.len())..][..letters.len()]);
         for &at in miscalls {

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use thresh_dna::LETTERS;
 
-use crate::Simulation;
 use crate::random::Rng;
 use crate::sequencer::ADAPTER;
 use crate::strand::reverse_complement;
+use crate::{Alleles, Simulation};
 
 /// Why a k-mer was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,8 @@ pub fn choose(simulation: &Simulation, k: usize, each: u64) -> Vec<Probe> {
     let mut kmers: Vec<_> = hot.map(|kmer| (ProbeKind::Hot, kmer)).collect();
     for _ in 0..each {
         let start = rng.below(genome.chromosome_len().saturating_sub(k as u64));
-        kmers.push((ProbeKind::Genomic, genome.letters(rng.below(genome.ploidy()), start..start + k as u64)));
+        let genomic = genome.alleles(rng.below(genome.ploidy()), start..start + k as u64, Alleles::Haplotype(0));
+        kmers.extend((genomic.len() == k).then_some((ProbeKind::Genomic, genomic)));
         kmers.extend(miscalled(simulation, k, &mut rng).map(|kmer| (ProbeKind::Miscalled, kmer)));
         kmers.push((ProbeKind::Random, (0..k).map(|_| LETTERS[rng.index(4)]).collect()));
     }

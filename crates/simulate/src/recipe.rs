@@ -3,6 +3,8 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::plant::qualities::ERROR_RATES;
+
 /// For every usual minimizer length m, this sequence contains an m-mer whose hash in the k-mer table is smaller than
 /// nearly all others. That m-mer is therefore the minimizer of nearly every k-mer that contains it, which overloads one
 /// partition. The sequence was found by trying random ones, and must be replaced if the table's hash changes.
@@ -13,6 +15,9 @@ const LOW_HASH_MOTIF: &str = "AAACCAGTTCCATTGCGGCT";
 pub enum Profile {
     /// A hexaploid that is mostly transposons; 0.18% errors, adapters and poly-G
     Wheat,
+    /// A hexaploid with heterozygosity, indels, nested transposons, organelles, GC bias, PCR duplicates and true
+    /// quality scores
+    Plant,
     /// Wheat with 20% satellite and 10% adapter dimers
     Skew,
     /// Wheat with 0.5% errors
@@ -76,6 +81,22 @@ pub struct Recipe {
     pub adapter_dimers: f64,
     /// Whether fragments come in order of position. A shard then covers only a slice of the genome.
     pub sorted: bool,
+    /// If present, transposons nest, errors follow the quality scores, and these further parameters apply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plant: Option<PlantRecipe>,
+}
+
+/// The parameters that only the profile `plant` has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlantRecipe {
+    /// Variants per base between the two haplotypes of a chromosome. One in ten is an indel.
+    pub heterozygosity: f64,
+    /// The share of fragments that come from the organelles. They are in addition to the recipe's coverage.
+    pub organelles: f64,
+    /// At 20% and at 70% GC, coverage is `1 / (1 + gc_bias)` of that at 45%.
+    pub gc_bias: f64,
+    /// The share of pairs that read an earlier pair's fragment again.
+    pub duplicates: f64,
 }
 
 impl Recipe {
@@ -85,6 +106,10 @@ impl Recipe {
         let simple = Self { ploidy: 1, satellites: 0.0, private_repeats: 0.0, ..wheat.clone() };
         match profile {
             Profile::Wheat | Profile::Lopsided => wheat,
+            Profile::Plant => {
+                let plant = PlantRecipe { heterozygosity: 0.005, organelles: 0.04, gc_bias: 1.5, duplicates: 0.08 };
+                Self { transposons: 0.8, plant: Some(plant), ..wheat }
+            }
             Profile::Skew => {
                 Self { transposons: 0.59, satellites: 0.2, short_inserts: 0.05, adapter_dimers: 0.1, ..wheat }
             }
@@ -129,12 +154,13 @@ impl Recipe {
             short_inserts: 0.02,
             adapter_dimers: 0.005,
             sorted: false,
+            plant: None,
         }
     }
 
     /// Refuses what cannot be simulated, naming the option to change.
     pub(crate) fn check(&self) -> Result<()> {
-        let ranges = [
+        let mut ranges = vec![
             ("--ploidy", self.ploidy as f64, 1.0..=64.0),
             ("--divergence", self.divergence, 0.0..=0.5),
             ("--transposons", self.transposons, 0.0..=1.0),
@@ -153,6 +179,17 @@ impl Recipe {
             ("--short-inserts", self.short_inserts, 0.0..=1.0),
             ("--adapter-dimers", self.adapter_dimers, 0.0..=1.0),
         ];
+        if let Some(plant) = self.plant {
+            ensure!(!self.sorted && self.motif_rate == 0.0, "the profile plant has no --sorted and no --motif-rate");
+            ranges.extend([
+                ("--heterozygosity", plant.heterozygosity, 0.0..=0.1),
+                ("--organelles", plant.organelles, 0.0..=0.9),
+                ("--gc-bias", plant.gc_bias, 0.0..=100.0),
+                ("--duplicates", plant.duplicates, 0.0..=0.9),
+                ("--error-rate", self.error_rate, ERROR_RATES),
+                ("--satellites", self.satellites, 0.0..=0.125),
+            ]);
+        }
         for (option, value, range) in ranges {
             ensure!(range.contains(&value), "{option} is {value}: give {} to {}", range.start(), range.end());
         }

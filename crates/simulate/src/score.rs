@@ -8,6 +8,9 @@
 //! A piece that occurs several times is credited to one copy only, so a collapsed repeat does not count as covered.
 //! That copy is the one whose suffix sorts first. Where the genome has an IUPAC letter for two bases, as at a
 //! heterozygous site, either base matches. An N matches nothing.
+//!
+//! FASTA has no way to write a heterozygous indel. So if a sequence's header ends with [`INDELS_TAG`], each run of
+//! lower-case letters in it is taken for bases that only one haplotype has. A contig may have all of a run or none.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -16,6 +19,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use libsais::SuffixArrayConstruction;
 use rayon::prelude::*;
 
+/// The end of a header that gives lower case its meaning. Without it, lower case may be mere masking of repeats.
+pub const INDELS_TAG: &str = "indels=lowercase";
+/// A piece may leave out an indel's bases only after this many of its own. Before, there are too many places to try.
+const MIN_LEN_BEFORE_INDEL: usize = 8;
 /// Shorter contigs are ignored.
 const MIN_CONTIG_LEN: usize = 200;
 /// Shorter pieces cover nothing, since they may well match the wrong copy of a repeat.
@@ -40,7 +47,8 @@ It needs about 26 bytes of memory for each base of the genome. For a larger simu
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = DETAILS)]
 pub struct ScoreArgs {
-    /// The true genome, as FASTA. An IUPAC letter for two bases matches either of them
+    /// The true genome, as FASTA. An IUPAC letter for two bases matches either of them. If a header ends with
+    /// "indels=lowercase", a contig may leave out any run of lower-case letters
     genome: PathBuf,
     /// The contigs, as FASTA
     contigs: PathBuf,
@@ -48,7 +56,7 @@ pub struct ScoreArgs {
 
 /// Runs the command.
 pub fn run_score(args: &ScoreArgs) -> Result<()> {
-    println!("{}", Score::of(&read_fasta(&args.contigs)?, &read_fasta(&args.genome)?)?);
+    println!("{}", Score::of_files(&args.contigs, &args.genome)?);
     Ok(())
 }
 
@@ -59,7 +67,8 @@ fn read_fasta(path: &Path) -> Result<Vec<Vec<u8>>> {
         if !path.metadata().is_ok_and(|file| file.is_file() && file.len() == 0) {
             let mut records = needletail::parse_fastx_file(path)?;
             while let Some(record) = records.next().transpose()? {
-                sequences.push(record.seq().to_ascii_uppercase());
+                let has_indels = record.id().ends_with(INDELS_TAG.as_bytes());
+                sequences.push(if has_indels { record.seq().into_owned() } else { record.seq().to_ascii_uppercase() });
             }
         }
         anyhow::Ok(sequences)
@@ -87,7 +96,13 @@ pub struct Score {
 }
 
 impl Score {
-    /// Scores contigs against the chromosomes of a genome. All letters must be in upper case.
+    /// Scores one FASTA file against another.
+    pub fn of_files(contigs: &Path, genome: &Path) -> Result<Self> {
+        Self::of(&read_fasta(contigs)?, &read_fasta(genome)?)
+    }
+
+    /// Scores contigs against the chromosomes of a genome. All letters must be in upper case, but for the
+    /// bases of heterozygous indels.
     pub fn of(contigs: &[Vec<u8>], chromosomes: &[Vec<u8>]) -> Result<Self> {
         ensure!(chromosomes.iter().any(|it| !it.is_empty()), "the genome is empty");
         let index = GenomeIndex::new(chromosomes)?;
@@ -96,8 +111,10 @@ impl Score {
 
         let mut longest_piece = vec![0; index.text.len() / 2];
         for piece in pieces.iter().filter(|piece| piece.len >= MIN_PIECE_LEN) {
-            let on_forward_strand = piece.start.min(index.text.len() - piece.start - piece.len);
-            longest_piece[on_forward_strand..][..piece.len].iter_mut().for_each(|it| *it = (piece.len as u32).max(*it));
+            let on_forward_strand = piece.start.min(index.text.len() - piece.start - piece.span);
+            longest_piece[on_forward_strand..][..piece.span]
+                .iter_mut()
+                .for_each(|it| *it = (piece.len as u32).max(*it));
         }
         let mut letters = index.text.iter();
         longest_piece.retain(|_| letters.next() != Some(&SEPARATOR));
@@ -134,6 +151,8 @@ impl fmt::Display for Score {
 struct Match {
     len: usize,
     start: usize,
+    /// The length in the text, which exceeds `len` by the bases of the indels that were left out.
+    span: usize,
 }
 
 /// A suffix array of both strands of a genome.
@@ -148,10 +167,12 @@ struct GenomeIndex {
 impl GenomeIndex {
     fn new(chromosomes: &[Vec<u8>]) -> Result<Self> {
         let entry = |letter: u8| IUPAC.into_iter().find(|entry| entry[0] == letter);
-        let complements: [u8; 256] = std::array::from_fn(|it| entry(it as u8).map_or(it as u8, |entry| entry[1]));
+        let mut complements: [u8; 256] = std::array::from_fn(|it| entry(it as u8).map_or(it as u8, |entry| entry[1]));
+        b"acgt".iter().zip(b"tgca").for_each(|(&letter, &other)| complements[letter as usize] = other);
         let matching_letters = std::array::from_fn(|letter| {
             let bases = entry(letter as u8).map_or(&[][..], |entry| &entry[2..]);
-            IUPAC.iter().filter(|other| other[2..].iter().any(|it| bases.contains(it))).map(|other| other[0]).collect()
+            let letters = IUPAC.iter().filter(|other| other[2..].iter().any(|it| bases.contains(it)));
+            letters.map(|other| other[0]).chain(bases.to_ascii_lowercase()).collect()
         });
         let forward = chromosomes.join(&SEPARATOR);
         let reverse = forward.iter().rev().map(|&letter| complements[letter as usize]);
@@ -164,40 +185,46 @@ impl GenomeIndex {
     /// Cuts a contig into its longest exact pieces. A letter that matches nothing is a piece of length 0.
     fn split(&self, mut contig: &[u8]) -> impl Iterator<Item = Match> {
         std::iter::from_fn(move || {
-            let piece = (!contig.is_empty()).then(|| self.longest_prefix(contig, 0, &self.suffixes))?;
+            let piece = (!contig.is_empty()).then(|| self.longest_prefix(contig, 0, 0, &self.suffixes))?;
             contig = &contig[piece.len.max(1)..];
             Some(piece)
         })
     }
 
-    /// Finds the longest prefix of `query` that one of the suffixes matches. They all begin with the same `len`
-    /// letters, which match the query.
-    fn longest_prefix(&self, query: &[u8], mut len: usize, mut suffixes: &[i64]) -> Match {
-        let letter_at = |suffix: i64, len: usize| self.text.get(suffix as usize + len).copied().unwrap_or(SEPARATOR);
-        // While the first and the last suffix agree on the next letter, all do, and no search is needed.
+    /// Finds the longest prefix of `query` that one of the suffixes matches. They all begin with the same `span`
+    /// letters, which match `len` letters of the query.
+    fn longest_prefix(&self, query: &[u8], mut len: usize, mut span: usize, mut suffixes: &[i64]) -> Match {
+        let letter_at = |suffix: i64, span: usize| self.text.get(suffix as usize + span).copied().unwrap_or(SEPARATOR);
+        let mut best = Match::default();
         while let Some(&wanted) = query.get(len) {
+            // Lower case sorts last, so the suffixes that have an indel here are at the end.
+            let at_indel = suffixes.iter().rev().take_while(|&&suffix| letter_at(suffix, span).is_ascii_lowercase());
+            if len >= MIN_LEN_BEFORE_INDEL && !letter_at(suffixes[0], span - 1).is_ascii_lowercase() {
+                for &suffix in at_indel {
+                    let after =
+                        (span..).find(|&at| !letter_at(suffix, at).is_ascii_lowercase()).expect("the text ends");
+                    let without = self.longest_prefix(query, len, after, &[suffix]);
+                    best = if without.len > len { best.max(without) } else { best };
+                }
+            }
+            // While the first and the last suffix agree on the next letter, all do, and no search is needed.
             let letters = &self.matching_letters[wanted as usize];
-            let next = letter_at(suffixes[0], len);
-            if next == letter_at(suffixes[suffixes.len() - 1], len) && letters.contains(&next) {
-                len += 1;
+            let next = letter_at(suffixes[0], span);
+            if next == letter_at(suffixes[suffixes.len() - 1], span) && letters.contains(&next) {
+                (len, span) = (len + 1, span + 1);
                 continue;
             }
             let mut ranges = letters.iter().filter_map(|&letter| {
-                let start = suffixes.partition_point(|&suffix| letter_at(suffix, len) < letter);
-                let end = suffixes.partition_point(|&suffix| letter_at(suffix, len) <= letter);
+                let start = suffixes.partition_point(|&suffix| letter_at(suffix, span) < letter);
+                let end = suffixes.partition_point(|&suffix| letter_at(suffix, span) <= letter);
                 (start < end).then(|| &suffixes[start..end])
             });
-            match (ranges.next(), ranges.collect::<Vec<_>>()) {
-                (None, _) => break,
-                (Some(only), others) if others.is_empty() => (suffixes, len) = (only, len + 1),
-                // Both a base and an IUPAC letter match, so each has to be followed.
-                (Some(first), others) => {
-                    let follow = |range| self.longest_prefix(query, len + 1, range);
-                    return others.into_iter().map(follow).fold(follow(first), Match::max);
-                }
-            }
+            let Some(first) = ranges.next() else { break };
+            // If several letters of the genome match, such as a base and an IUPAC letter, each has to be followed.
+            best = ranges.map(|range| self.longest_prefix(query, len + 1, span + 1, range)).fold(best, Match::max);
+            (suffixes, len, span) = (first, len + 1, span + 1);
         }
-        Match { len, start: suffixes[0] as usize }
+        best.max(Match { len, start: suffixes[0] as usize, span })
     }
 }
 
@@ -222,9 +249,22 @@ mod tests {
                 let agree = |&(&one, &other): &(&u8, &u8)| bases(one).iter().any(|base| bases(other).contains(base));
                 index.text[start..].iter().zip(&query).take_while(agree).count()
             };
-            let found = index.longest_prefix(&query, 0, &index.suffixes);
+            let found = index.longest_prefix(&query, 0, 0, &index.suffixes);
             assert_eq!([found.len, len_at(found.start)], [(0..index.text.len()).map(len_at).max().unwrap(); 2]);
         }
+    }
+
+    #[test]
+    fn an_indel_may_be_left_out_whole_but_not_in_part() {
+        let rng = &mut Rng::new(3, "test");
+        let [left, right] = [300, 300].map(|len| random_letters(rng, b"ACT", len));
+        let cuts = |genome: &[u8], contig: &[u8]| {
+            let [genome, contig] = [genome, contig].map(|middle| [&left, middle, &right].concat());
+            let reversed = reverse_complement(&contig).collect();
+            Score::of(&[contig, reversed], &[genome]).unwrap().cuts
+        };
+        assert_eq!([cuts(b"gggg", b"GGGG"), cuts(b"gggg", b"")], [0, 0]);
+        assert!(cuts(b"gggg", b"GG") >= 2 && cuts(b"GGGG", b"") >= 2);
     }
 
     #[test]

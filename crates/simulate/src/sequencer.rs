@@ -5,9 +5,11 @@ use std::ops::Range;
 use anyhow::Result;
 use thresh_dna::LETTERS;
 
+use crate::plant::gc_efficiency;
+use crate::plant::qualities::miscall_by_quality;
 use crate::random::{Binomial, Rng};
 use crate::strand::reverse_complement;
-use crate::{Genome, Recipe, Shard};
+use crate::{Alleles, Genome, PlantRecipe, Recipe, Shard};
 
 /// Illumina's TruSeq adapter with one index, which a read runs into after a short insert. After the adapter there is no
 /// signal, which two-colour sequencers call as G.
@@ -32,6 +34,17 @@ pub struct Read {
     pub letters: Vec<u8>,
     /// The positions at which the call was wrong.
     pub miscalls: Vec<usize>,
+    /// The quality scores. They are empty unless the errors were drawn from them.
+    pub qualities: Vec<u8>,
+}
+
+impl Read {
+    /// Replaces a letter by a wrong one, which is an N one time in a hundred.
+    pub fn miscall(&mut self, at: usize, rng: &mut Rng) {
+        let mut others = LETTERS.into_iter().filter(|&other| other != self.letters[at]);
+        self.letters[at] = if rng.bernoulli(0.01) { b'N' } else { others.nth(rng.index(3)).expect("three are left") };
+        self.miscalls.push(at);
+    }
 }
 
 impl Simulation {
@@ -59,7 +72,8 @@ impl Simulation {
 
     /// The number of pairs of reads.
     pub fn pairs(&self) -> u64 {
-        (self.recipe.genome_size as f64 * self.recipe.coverage / (2 * self.recipe.read_length) as f64) as u64
+        let nuclear = self.recipe.genome_size as f64 * self.recipe.coverage / (2 * self.recipe.read_length) as f64;
+        (nuclear / (1.0 - self.recipe.plant.map_or(0.0, |plant| plant.organelles))) as u64
     }
 
     /// Computes all reads in memory, with the two reads of each pair side by side.
@@ -79,13 +93,40 @@ impl Simulation {
         let (mut buffer, mut mates) = (Vec::new(), <[Read; 2]>::default());
         for pair in pairs {
             let mut rng = self.fragments.child(pair);
-            let len = self.insert_len(&mut rng);
-            let (chromosome, start) = self.place(pair, len, &mut rng);
-            let insert = self.genome.letters_into(chromosome, start..start + len, &mut buffer);
-            let forward = rng.index(2);
-            self.call_bases(insert.iter().copied(), &mut mates[forward], &mut rng);
-            self.call_bases(reverse_complement(insert), &mut mates[1 - forward], &mut rng);
+            let (insert, forward) = match &self.recipe.plant {
+                Some(plant) => self.plant_fragment(plant, pair, &mut buffer),
+                None => {
+                    let len = self.insert_len(&mut rng);
+                    let (chromosome, start) = self.place(pair, len, &mut rng);
+                    (self.genome.alleles_into(chromosome, start..start + len, Alleles::Both, &mut buffer), rng.index(2))
+                }
+            };
+            self.call_bases(insert.iter().copied(), forward, &mut mates[forward], &mut rng);
+            self.call_bases(reverse_complement(insert), 1 - forward, &mut mates[1 - forward], &mut rng);
             visit(pair, &mates);
+        }
+    }
+
+    /// Gives the fragment that a pair reads, and which mate reads it forwards.
+    fn plant_fragment<'a>(&self, plant: &PlantRecipe, mut pair: u64, buffer: &'a mut Vec<u8>) -> (&'a [u8], usize) {
+        let mut rng = self.fragments.child(pair).child(0);
+        // A PCR duplicate takes the fragment of an earlier pair, which may itself be a duplicate.
+        while rng.bernoulli(plant.duplicates) && pair > 0 {
+            pair = rng.below(pair);
+            rng = self.fragments.child(pair).child(0);
+        }
+        let len = self.insert_len(&mut rng);
+        let organelles = self.genome.organelles.as_ref().filter(|_| rng.bernoulli(plant.organelles));
+        loop {
+            let (sequence, start) = match organelles.map(|organelles| organelles.place(&mut rng)) {
+                Some((organelle, start)) => (self.genome.ploidy() + organelle, start),
+                None => self.place(pair, len, &mut rng),
+            };
+            let insert =
+                self.genome.alleles_into(sequence, start..start + len, Alleles::Haplotype(rng.below(2)), buffer);
+            if rng.bernoulli(gc_efficiency(insert, plant.gc_bias)) {
+                return (buffer, rng.index(2));
+            }
         }
     }
 
@@ -126,18 +167,18 @@ impl Simulation {
     }
 
     #[inline]
-    fn call_bases(&self, insert: impl Iterator<Item = u8>, Read { letters, miscalls }: &mut Read, rng: &mut Rng) {
-        let len = self.recipe.read_length;
+    fn call_bases(&self, insert: impl Iterator<Item = u8>, mate: usize, read: &mut Read, rng: &mut Rng) {
+        let (len, letters) = (self.recipe.read_length, &mut read.letters);
         letters.clear();
         letters.extend(insert.take(len));
         letters.extend(ADAPTER.iter().take(len - letters.len()));
         letters.resize(len, b'G');
-        miscalls.clear();
+        read.miscalls.clear();
+        if self.recipe.plant.is_some() {
+            return miscall_by_quality(read, mate, self.recipe.error_rate, rng);
+        }
         for _ in 0..self.miscalls.draw(rng) {
-            let at = rng.index(len);
-            let mut others = LETTERS.into_iter().filter(|&other| other != letters[at]);
-            letters[at] = if rng.bernoulli(0.01) { b'N' } else { others.nth(rng.index(3)).expect("three are left") };
-            miscalls.push(at);
+            read.miscall(rng.index(len), rng);
         }
     }
 }

@@ -98,7 +98,7 @@ impl TruthCounter {
         self.empty.totals()
     }
 
-    pub(crate) fn count(&self, Read { letters, miscalls }: &Read, totals: &mut Totals) {
+    pub(crate) fn count(&self, Read { letters, miscalls, .. }: &Read, totals: &mut Totals) {
         totals.reads += 1;
         totals.bases += letters.len() as u64;
         let is_split = miscalls.iter().any(|&at| letters[at] == b'N');

@@ -1,5 +1,8 @@
 //! Checks that a sample of contigs occurs in a simulated genome. The sample is indexed and the genome is computed block
 //! by block, so the memory that is needed does not grow with the genome.
+//!
+//! In a heterozygous genome, a contig must occur in one of the haplotypes. A contig that mixes their alleles is missed,
+//! so an assembly that collapses haplotypes needs [`crate::Score`] instead.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -82,13 +85,15 @@ fn search(genome: &Genome, contigs: &[Contig], shard: Shard, threads: usize) -> 
     let patterns = PatternSet::new(contigs.iter().map(|contig| &contig.letters[..]));
     // Blocks overlap by the longest contig, so each contig lies whole in the block where it starts.
     let longest = contigs.iter().map(|contig| contig.letters.len() as u64).max().unwrap_or(0);
-    let starts = pieces(shard.of(genome.chromosome_len()), BLOCK_BASES.max(longest));
-    let blocks = (0..genome.ploidy()).flat_map(|chromosome| {
-        starts.clone().map(move |starts| (chromosome, starts.start..genome.chromosome_len().min(starts.end + longest)))
+    // The bases that a haplotype lacks count towards a range, so those blocks overlap by more.
+    let overlap = longest * genome.haplotypes().count() as u64;
+    let blocks = genome.sequences().into_iter().flat_map(|(sequence, len)| {
+        let ranges = pieces(shard.of(len), BLOCK_BASES.max(longest)).map(move |it| it.start..len.min(it.end + overlap));
+        ranges.flat_map(move |range| genome.haplotypes().map(move |alleles| (sequence, range.clone(), alleles)))
     });
-    let search_block = |(chromosome, range)| {
+    let search_block = |(sequence, range, alleles)| {
         let mut found = Vec::new();
-        patterns.search(genome.letters_into(chromosome, range, &mut Vec::new()), |contig| found.push(contig));
+        patterns.search(genome.alleles_into(sequence, range, alleles, &mut Vec::new()), |contig| found.push(contig));
         found
     };
     let mut is_found = vec![false; contigs.len()];

@@ -10,6 +10,8 @@ use tempfile::TempDir;
 use thresh_simulate::{Args, ProbeKind, Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
 use xxhash_rust::xxh3::xxh3_64;
 
+mod plant;
+
 #[derive(Parser)]
 struct Command {
     #[command(flatten)]
