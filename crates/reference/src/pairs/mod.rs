@@ -3,7 +3,6 @@
 mod consensus;
 mod joins;
 mod recruit;
-mod votes;
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
@@ -14,7 +13,6 @@ use thresh_rules::{Coverage, Options};
 use self::consensus::Extension;
 use self::joins::Layout;
 use self::recruit::{AnchorIndex, Recruited};
-use self::votes::Votes;
 use crate::contigs::Contig;
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
@@ -31,8 +29,7 @@ pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<
         let index = AnchorIndex::<W>::new(&anchors);
         let library = index.sample_inserts(reads).library()?;
         let recruited = index.recruit(reads, &library);
-        let votes = Votes::if_asked_for(&anchors);
-        let extender = Extender { votes, anchors: &anchors, index: &index, library: &library, recruited: &recruited };
+        let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
 
         let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)])).collect();
         let layout = Layout::of(&anchors, &ends);
@@ -87,7 +84,6 @@ struct Extended {
 struct Extender<'a, const W: usize> {
     anchors: &'a Anchors<'a>,
     index: &'a AnchorIndex<'a, W>,
-    votes: Option<Votes<'a, W>>,
     library: &'a Library,
     /// The reads of each end.
     recruited: &'a [Vec<Recruited<'a>>],
@@ -104,12 +100,7 @@ impl<const W: usize> Extender<'_, W> {
             self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.library))
         });
         let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
-        let extension = match &self.votes {
-            Some(votes) => {
-                votes.extend(end, reads.collect(), self.library, rules.depth(anchors.coverage(end / 2)).is_deep())
-            }
-            None => consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller),
-        };
+        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
         let find = |at: i32| self.index.find(&with_tail[(at + rules.k as i32 - 1) as usize..]);
