@@ -42,7 +42,7 @@ pub(crate) fn run(context: &Context, mut assembly: Assembly) -> Result<Result<(C
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
 
-    let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions();
+    let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions(rules.copy_tenths);
     let pairing = Pairing {
         shortest_insert: library.shortest as u64,
         median_insert: library.median as u64,

@@ -1,7 +1,7 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge
-//! gaps themselves, so they need only one round. For single reads there are at most three rounds. The first
+//! gaps themselves, so they need only one round unless they are thin. For single reads there are at most three rounds. The first
 //! has a k that is small enough for ample coverage, and it measures that coverage. The middle one has the greatest k
 //! that still leaves few gaps. The last has the greatest k whose gaps can be filled by carried and rescued k-mers.
 //!
@@ -20,7 +20,10 @@ const GREATEST_K: usize = 127;
 const UNITIGS_K: usize = 31;
 
 /// The least k-mer coverage, in tenths, that leaves few gaps.
-const LEAST_K_FOR_PAIRS: usize = 31;
+/// Pairs that are too thin or too short for this k get a round at [`GAP_FILLING_K`] first. There are then too few mates
+/// to bridge all gaps, and such reads are few enough to count twice.
+const LEAST_K_WITH_FEW_GAPS: usize = 69;
+const GAP_FILLING_K: usize = 25;
 /// A graph for pairs needs this coverage of its k-mers, and 8 more for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
@@ -69,7 +72,13 @@ impl Options {
         let is_mostly_paired = 4 * facts.pairs >= facts.reads;
         let ks = || {
             if self.ks.is_empty() && is_mostly_paired {
-                vec![self.k_for_pairs(facts)]
+                let k = self.k_for_pairs(facts);
+                let has_many_gaps = (GAP_FILLING_K + LEAST_RISE..LEAST_K_WITH_FEW_GAPS).contains(&k);
+                // In a genome that is mostly repeats, unitigs at a small k are too short to span any gap.
+                let fills_gaps = || {
+                    SpectrumPeak::of(&(facts.sampled_spectrum)(GAP_FILLING_K)).is_none_or(|peak| peak.is_mostly_unique)
+                };
+                (has_many_gaps && fills_gaps()).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
             } else {
                 self.ks_of_rounds(facts)
             }
@@ -81,8 +90,11 @@ impl Options {
     /// more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
     fn k_for_pairs(&self, facts: &ReadFacts) -> usize {
         let (first, occurrences) = (self.first_k(facts.occurrences), facts.occurrences);
-        let least = first.min(LEAST_K_FOR_PAIRS);
-        let measure = |k| Some((k, SpectrumPeak::of(&(facts.sampled_spectrum)(k))?));
+        let least = first.min(GAP_FILLING_K);
+        let measure = |k| {
+            let spectrum = (facts.sampled_spectrum)(k);
+            Some((k, SpectrumPeak::of(&spectrum)?.of_thinner_part(&spectrum)))
+        };
         let Some((measured_k, peak)) = measure(first).or_else(|| measure(least)) else { return least };
         let coverage_at = |k| expected_coverage(peak, (measured_k, occurrences(measured_k)), (k, occurrences(k)));
         greatest_k(GREATEST_K, |k| k >= least && coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5)

@@ -60,6 +60,8 @@ pub(crate) struct SpectrumPeak {
     pub coverage_tenths: u64,
     /// The share of all occurrences that lie beyond the valley, in thousandths.
     pub true_permille: u64,
+    /// Whether most of those belong to the peak, rather than to repeats.
+    pub is_mostly_unique: bool,
 }
 
 impl SpectrumPeak {
@@ -84,8 +86,23 @@ impl SpectrumPeak {
         is_real.then(|| Self {
             valley,
             coverage_tenths: (10 * peak.occurrences / peak.kmers) as u64,
+            is_mostly_unique: 2 * peak.occurrences > beyond.occurrences,
             true_permille: (1000 * beyond.occurrences / Totals::of(spectrum, ..).occurrences) as u64,
         })
+    }
+
+    /// The same peak with the coverage of its thinner part, if it is wider than chance alone would make it. That is so
+    /// if many k-mers belong to one haplotype, or if coverage is uneven, and it is those k-mers that leave gaps.
+    pub fn of_thinner_part(self, spectrum: &Spectrum) -> Self {
+        // A sixth of the k-mers of one peak lie more than a standard deviation below its mean, and the variance of a
+        // count is its mean. Each count stands for the tenths that round to it.
+        let (sixth, mut passed) = (spectrum.at_least(self.valley) / 6, 0);
+        let low = spectrum.rows().filter(|&(count, _)| count >= self.valley).find_map(|(count, kmers)| {
+            passed += kmers;
+            (passed > sixth).then(|| 10 * count + 5 - 10 * (passed - sixth) / kmers)
+        });
+        let implied = low.map_or(u64::MAX, |tenths| tenths + (10 * tenths).isqrt() + 5);
+        Self { coverage_tenths: self.coverage_tenths.min(implied), ..self }
     }
 }
 

@@ -16,6 +16,10 @@ const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
 const INDEXED_KMERS: u64 = 1600;
 /// Fewer bubbles than this are no evidence of heterozygosity.
 const LEAST_ALLELES: u64 = 8;
+/// Below this depth of one copy, it takes more bubbles to show heterozygosity.
+const THIN_TENTHS: u64 = 90;
+/// Two sequences that differ at more sites than this are taken for subgenomes.
+const MOST_SITES_IN_10_KB: u64 = 140;
 
 /// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,8 +49,8 @@ impl DepthSurvey {
         self
     }
 
-    /// The depth of one copy, in tenths: that of the median k-mer of the long unitigs.
-    fn copy_tenths(&self) -> u64 {
+    /// The depth of the median k-mer of the long unitigs, in tenths.
+    fn usual_tenths(&self) -> u64 {
         let median = |depths: &Spectrum| {
             let (total, mut passed) = (depths.at_least(0), 0);
             depths.rows().find_map(|(tenths, kmers)| {
@@ -57,19 +61,36 @@ impl DepthSurvey {
         median(&self.long).or_else(|| median(&self.all)).unwrap_or(10)
     }
 
+    /// Whether the usual depth is that of one haplotype, as it is when most k-mers hold a heterozygous site.
+    ///
+    /// The k-mers that both haplotypes share then have twice that depth, and their share says how far apart the
+    /// haplotypes are. Nothing else tells such a diploid from an inbred tetraploid, so the two sequences are taken for
+    /// haplotypes only if they are closer than subgenomes usually are.
+    fn is_usual_depth_haploid(&self, k: usize) -> bool {
+        let usual = self.usual_tenths();
+        let [single, double] = [(50, 150), (150, 250)].map(|percents| within(&self.all, usual, percents));
+        let expected_share = (0..k).fold(1_000_000, |share, _| share * (10_000 - MOST_SITES_IN_10_KB) / 10_000);
+        // Uneven coverage also puts k-mers at twice the usual depth, but it makes no bubbles.
+        let has_bubbles = 20 * k as u64 * within(&self.substitutions, usual, (50, 150)) >= single;
+        has_bubbles && 1_000_000 * double > expected_share * (double + single / 2)
+    }
+
     /// The numbers of substitutions whose unitigs have about half of one copy's depth, and about all of it. The first
     /// are alleles. The second tell subgenomes or the copies of a repeat apart.
-    pub fn substitutions(&self) -> [u64; 2] {
-        let copy = self.copy_tenths();
-        let deeper_than = |percent: u64| self.substitutions.at_least(copy * percent / 100 + 1);
-        [deeper_than(35) - deeper_than(65), deeper_than(75) - deeper_than(135)]
+    pub fn substitutions(&self, copy_tenths: u64) -> [u64; 2] {
+        [(35, 65), (75, 135)].map(|percents| within(&self.substitutions, copy_tenths, percents))
     }
 
     /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all.
     pub fn rules(&self, options: &Options, k: usize, reads: u64, occurrences: u64) -> PairRules {
-        let [half_depth, full_depth] = self.substitutions();
+        let is_haploid = options.haplotypes != Haplotypes::Keep && self.is_usual_depth_haploid(k);
+        let copy_tenths = self.usual_tenths() * if is_haploid { 2 } else { 1 };
+        let [half_depth, full_depth] = self.substitutions(copy_tenths);
         let collapses = match options.haplotypes {
-            // By chance, up to a quarter as many single-copy unitigs have half of their expected depth as have all of it.
+            // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
+            Haplotypes::Auto if copy_tenths < THIN_TENTHS => {
+                half_depth >= LEAST_ALLELES && 2 * half_depth > 3 * full_depth
+            }
             Haplotypes::Auto => half_depth >= LEAST_ALLELES && 3 * half_depth > full_depth,
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
@@ -77,13 +98,18 @@ impl DepthSurvey {
         let kmers_per_read = (occurrences / reads.max(1)).max(1);
         PairRules {
             k,
-            copy_tenths: self.copy_tenths(),
+            copy_tenths,
             kmers_per_read,
             collapses,
             min_contig_len: options.min_contig_len,
             keeps_paths: options.gfa,
         }
     }
+}
+
+/// The total of a histogram between two percentages of a depth.
+fn within(histogram: &Spectrum, tenths: u64, (least, most): (u64, u64)) -> u64 {
+    histogram.at_least(tenths * least / 100 + 1) - histogram.at_least(tenths * most / 100 + 1)
 }
 
 pub(super) fn mean_tenths(unitig: Coverage) -> u64 {

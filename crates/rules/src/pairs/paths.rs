@@ -169,16 +169,17 @@ impl PairRules {
     }
 
     /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
-    /// written with its two extensions, whose whole lengths are given, and any other unitig as it is.
+    /// written with its two extensions, whose whole lengths are given. One that has been set aside is not written: the
+    /// extensions that ran into it have put a repeat into each of their contigs, and the other allele into theirs.
     ///
     /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
     /// repeat. Its reads then come from many copies, so their mates agree on nothing.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
         match role {
-            Role::NoAnchor | Role::Repeat => true,
+            Role::NoAnchor => true,
             Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= Depth::percent(60) && mates_agree,
-            Role::Allele => false,
+            Role::Repeat | Role::Allele => false,
         }
     }
 
