@@ -148,7 +148,10 @@ impl PairRules {
 
     /// Whether reads are placed in a unitig, and its ends are extended and joined.
     pub fn is_anchor(&self, unitig: Coverage) -> bool {
-        unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { LEAST_ANCHOR_KMERS }
+        // Heterozygous sites cut repeats into short unitigs that three or four haplotypes share, whose depth is too
+        // uncertain to tell them from two. A whole allele has k k-mers, and is still an anchor.
+        let least = if self.collapses { LEAST_ANCHOR_KMERS.max(self.k as u64 / 2) } else { LEAST_ANCHOR_KMERS };
+        unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
     }
 }
 
