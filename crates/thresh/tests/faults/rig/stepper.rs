@@ -80,7 +80,7 @@ impl Scheduler for Stepper {
 
 /// The graph's phases report no units of work, so their steps are the waits for other nodes.
 fn is_all_waits(phase: Phase) -> bool {
-    matches!(phase, Phase::LINK | Phase::JOIN | Phase::CLEAN)
+    matches!(phase.name(), "link" | "join" | "clean" | "extend" | "spell")
 }
 
 fn step() {
