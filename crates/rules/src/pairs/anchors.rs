@@ -86,12 +86,12 @@ impl DepthSurvey {
         let is_haploid = options.haplotypes != Haplotypes::Keep && self.is_usual_depth_haploid(k);
         let copy_tenths = self.usual_tenths() * if is_haploid { 2 } else { 1 };
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
+        // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
+        let outnumber =
+            if copy_tenths < THIN_TENTHS { 2 * half_depth > 3 * full_depth } else { 3 * half_depth > full_depth };
+        let is_heterozygous = half_depth >= LEAST_ALLELES && outnumber;
         let collapses = match options.haplotypes {
-            // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
-            Haplotypes::Auto if copy_tenths < THIN_TENTHS => {
-                half_depth >= LEAST_ALLELES && 2 * half_depth > 3 * full_depth
-            }
-            Haplotypes::Auto => half_depth >= LEAST_ALLELES && 3 * half_depth > full_depth,
+            Haplotypes::Auto => is_heterozygous,
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
@@ -100,6 +100,7 @@ impl DepthSurvey {
             k,
             copy_tenths,
             kmers_per_read,
+            is_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
             keeps_paths: options.gfa,

@@ -67,6 +67,8 @@ pub struct PairRules {
     pub copy_tenths: u64,
     /// The mean number of k-mers in a read, which is at least 1.
     pub kmers_per_read: u64,
+    /// Whether the graph shows the sample to be heterozygous.
+    pub is_heterozygous: bool,
     /// Whether alleles are collapsed.
     pub collapses: bool,
     /// The least length of a contig that is written.

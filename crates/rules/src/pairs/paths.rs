@@ -169,17 +169,20 @@ impl PairRules {
     }
 
     /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
-    /// written with its two extensions, whose whole lengths are given. One that has been set aside is not written: the
-    /// extensions that ran into it have put a repeat into each of their contigs, and the other allele into theirs.
+    /// written with its two extensions, whose whole lengths are given. A deep repeat is not written, since the
+    /// extensions that ran into it have put it into the contig of each copy. A repeat of ordinary depth may lie between
+    /// alleles that are not written themselves, so it is.
     ///
     /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
     /// repeat. Its reads then come from many copies, so their mates agree on nothing.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
+        let least_depth = Depth::percent(if self.is_heterozygous && !self.collapses { 30 } else { 60 });
         match role {
             Role::NoAnchor => true,
-            Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= Depth::percent(60) && mates_agree,
-            Role::Repeat | Role::Allele => false,
+            Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= least_depth && mates_agree,
+            Role::Repeat => !self.depth(unitig).is_deep(),
+            Role::Allele => false,
         }
     }
 
