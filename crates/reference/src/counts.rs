@@ -1,4 +1,4 @@
-//! Counts every k-mer of the reads, in ordinary hash maps behind locks.
+//! Counts every k-mer of the reads, in ordinary hash maps behind locks, and keeps the counts in sorted lists.
 
 use std::collections::HashMap;
 
@@ -11,51 +11,89 @@ use thresh_reads::Batch;
 use crate::reads::Reads;
 use crate::unitig::kmers;
 
-/// The number of hash maps. It is high enough that threads seldom wait for each other, and that growing one map needs
-/// little spare memory.
-const MAPS: usize = 256;
+/// The number of parts into which the k-mers are divided by a hash. It is high enough that threads seldom wait for each
+/// other, and that growing one map needs little spare memory.
+const PARTS: usize = 256;
+/// A hash map takes three times the memory of a sorted list, so one pass over the reads counts only about this many
+/// occurrences.
+const OCCURRENCES_PER_PASS: u64 = 1 << 30;
 
 /// The count of each canonical k-mer.
 pub struct Counts<const W: usize> {
-    maps: Vec<HashMap<Kmer<W>, u64, FixedState>>,
+    parts: Vec<Part<W>>,
+}
+
+/// Two sorted lists. Most k-mers are errors that are seen once, and those need no count.
+struct Part<const W: usize> {
+    singletons: Vec<Kmer<W>>,
+    repeated: Vec<(Kmer<W>, u64)>,
 }
 
 impl<const W: usize> Counts<W> {
     pub fn of(reads: &Reads, k: usize) -> Self {
-        let maps: Vec<Mutex<HashMap<_, _, _>>> = (0..MAPS).map(|_| Mutex::default()).collect();
-        let empty_bins = || vec![Vec::new(); MAPS];
-        reads.batches.par_iter().enumerate().for_each_init(empty_bins, |bins, (ordinal, batch)| {
-            for_each_kmer(batch, k, |kmer| bins[map_of(kmer)].push(kmer));
-            // Threads start at different maps, because they would otherwise queue for each map in turn.
-            for index in (0..MAPS).map(|step| (97 * ordinal + step) % MAPS) {
-                let mut map = maps[index].lock();
-                bins[index].drain(..).for_each(|kmer| *map.entry(kmer).or_default() += 1);
-            }
-        });
-        Self { maps: maps.into_iter().map(Mutex::into_inner).collect() }
+        Self::in_passes(reads, k, reads.summary.kmers(k).div_ceil(OCCURRENCES_PER_PASS).max(1) as usize)
+    }
+
+    fn in_passes(reads: &Reads, k: usize, passes: usize) -> Self {
+        let numbers: Vec<usize> = (0..PARTS).collect();
+        Self { parts: numbers.chunks(PARTS.div_ceil(passes)).flat_map(|wanted| count(reads, k, wanted)).collect() }
     }
 
     pub fn spectrum(&self) -> Spectrum {
-        let of_map = |map: &HashMap<_, _, _>| {
+        let of_part = |part: &Part<W>| {
             let mut spectrum = Spectrum::default();
-            map.values().for_each(|&count| spectrum.add(count, 1));
+            spectrum.add(1, part.singletons.len() as u64);
+            part.repeated.iter().for_each(|&(_, count)| spectrum.add(count, 1));
             spectrum
         };
-        self.maps.par_iter().map(of_map).reduce(Spectrum::default, |mut all, part| {
+        self.parts.par_iter().map(of_part).reduce(Spectrum::default, |mut all, part| {
             all.merge(&part);
             all
         })
     }
 
     /// Every k-mer of the reads, with its count.
-    pub fn iter(&self) -> impl ParallelIterator<Item = (Kmer<W>, u64)> {
-        self.maps.par_iter().flat_map_iter(|map| map.iter().map(|(&kmer, &count)| (kmer, count)))
+    pub fn iter(&self) -> impl Iterator<Item = (Kmer<W>, u64)> {
+        self.parts
+            .iter()
+            .flat_map(|part| part.singletons.iter().map(|&kmer| (kmer, 1)).chain(part.repeated.iter().copied()))
     }
 
     /// The count of a canonical k-mer.
     pub fn get(&self, kmer: Kmer<W>) -> u64 {
-        self.maps[map_of(kmer)].get(&kmer).copied().unwrap_or(0)
+        let Part { singletons, repeated } = &self.parts[part_of(kmer)];
+        match repeated.binary_search_by_key(&kmer, |&(kmer, _)| kmer) {
+            Ok(found) => repeated[found].1,
+            Err(_) => singletons.binary_search(&kmer).is_ok().into(),
+        }
     }
+}
+
+/// Counts the k-mers of some consecutive parts, in one pass over the reads.
+fn count<const W: usize>(reads: &Reads, k: usize, wanted: &[usize]) -> Vec<Part<W>> {
+    let maps: Vec<Mutex<HashMap<_, u64, FixedState>>> = wanted.iter().map(|_| Mutex::default()).collect();
+    let empty_bins = || vec![Vec::new(); maps.len()];
+    reads.batches.par_iter().enumerate().for_each_init(empty_bins, |bins, (ordinal, batch)| {
+        for_each_kmer(batch, k, |kmer| {
+            if let Some(bin) = bins.get_mut(part_of(kmer).wrapping_sub(wanted[0])) {
+                bin.push(kmer);
+            }
+        });
+        // Threads start at different maps, because they would otherwise queue for each map in turn.
+        for index in (0..maps.len()).map(|step| (97 * ordinal + step) % maps.len()) {
+            let mut map = maps[index].lock();
+            bins[index].drain(..).for_each(|kmer| *map.entry(kmer).or_default() += 1);
+        }
+    });
+    let sorted = |map: Mutex<HashMap<_, _, _>>| {
+        let mut all: Vec<(Kmer<W>, u64)> = map.into_inner().into_iter().collect();
+        all.sort_unstable();
+        let mut singletons: Vec<_> = all.extract_if(.., |&mut (_, count)| count == 1).map(|(kmer, _)| kmer).collect();
+        singletons.shrink_to_fit();
+        all.shrink_to_fit();
+        Part { singletons, repeated: all }
+    };
+    maps.into_par_iter().map(sorted).collect()
 }
 
 /// Visits every occurrence of a k-mer, in canonical form.
@@ -68,6 +106,20 @@ fn for_each_kmer<const W: usize>(batch: &Batch, k: usize, mut visit: impl FnMut(
     }
 }
 
-fn map_of<const W: usize>(kmer: Kmer<W>) -> usize {
-    kmer.digest() as usize % MAPS
+fn part_of<const W: usize>(kmer: Kmer<W>) -> usize {
+    kmer.digest() as usize % PARTS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_number_of_passes_changes_no_count() {
+        let letters: Vec<u8> = (0..3000).map(|at| b"ACGT"[thresh_dna::mix(at % 2000) as usize % 4]).collect();
+        let reads = Reads::from_letters([letters]);
+        let [one, seven] = [1, 7].map(|passes| Counts::<1>::in_passes(&reads, 21, passes));
+        assert!(one.iter().eq(seven.iter()) && one.iter().all(|(kmer, count)| seven.get(kmer) == count));
+        assert_eq!(seven.spectrum().rows().collect::<Vec<_>>(), [(1, 1020), (2, 980)]);
+    }
 }

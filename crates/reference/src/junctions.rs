@@ -70,6 +70,11 @@ impl<const W: usize> Junctions<W> {
     /// Groups the ends of `paths` paths. `inward` returns the first k-mer of a walk that enters a path by the given
     /// end.
     pub fn of(paths: usize, k: usize, inward: impl Fn(End) -> Kmer<W> + Sync) -> Self {
+        Self::part_of(paths, k, inward, (0, 1))
+    }
+
+    /// Like [`Junctions::of`], but for one of several parts into which a hash divides the junctions.
+    pub fn part_of(paths: usize, k: usize, inward: impl Fn(End) -> Kmer<W> + Sync, (part, parts): (u64, u64)) -> Self {
         let locate = |end| {
             let reverse = inward(end).prefix(k - 1);
             let forward = reverse.reverse_complement(k - 1);
@@ -80,7 +85,8 @@ impl<const W: usize> Junctions<W> {
             };
             EndAtJunction { junction: forward.min(reverse), end, side }
         };
-        let mut ends: Vec<_> = (0..2 * paths).into_par_iter().map(End).map(locate).collect();
+        let is_wanted = |end: &EndAtJunction<W>| end.junction.digest() % parts == part;
+        let mut ends: Vec<_> = (0..2 * paths).into_par_iter().map(End).map(locate).filter(is_wanted).collect();
         ends.par_sort_unstable();
         Self(ends)
     }

@@ -58,7 +58,7 @@ impl<const W: usize> Table<W> {
     fn graph_kmers(&self) -> Vec<CountedKmer<W>> {
         let is_solid = |counted: &CountedKmer<W>| counted.count >= self.rules.min_count;
         let in_reads = self.counts.iter().map(|(kmer, count)| CountedKmer { kmer, count });
-        let carried = self.carried.par_iter().map(|&kmer| CountedKmer { kmer, count: self.counts.get(kmer) });
+        let carried = self.carried.iter().map(|&kmer| CountedKmer { kmer, count: self.counts.get(kmer) });
         in_reads.filter(is_solid).chain(carried.filter(|counted| !is_solid(counted))).collect()
     }
 

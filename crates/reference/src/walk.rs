@@ -6,8 +6,11 @@ use rayon::prelude::*;
 use thresh_dna::Kmer;
 use thresh_rules::sort_key;
 
-use crate::junctions::{End, Junctions};
+use crate::junctions::{End, EndAtJunction, Junctions};
 use crate::unitig::Unitig;
+
+/// The ends of pieces are paired up in this many parts, one after another.
+const JUNCTION_PARTS: u64 = 8;
 
 /// A path that is part of one unitig.
 pub trait Piece<const W: usize>: Sync {
@@ -87,7 +90,7 @@ impl Partners {
 
     fn of<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Self {
         let partners: Vec<_> = (0..2 * pieces.len()).into_par_iter().map(|_| AtomicUsize::new(Self::NONE)).collect();
-        junctions(pieces, k).groups().for_each(|group| {
+        let pair_up = |group: &[EndAtJunction<W>]| {
             // An end that leads to itself is at a junction that is its own reverse complement.
             if let [a, b] = group
                 && a.leads_to(b)
@@ -96,7 +99,12 @@ impl Partners {
                 partners[a.end.index()].store(b.end.index(), Relaxed);
                 partners[b.end.index()].store(a.end.index(), Relaxed);
             }
-        });
+        };
+        // The ends of all single k-mers at once would take more memory than anything else.
+        let inward = |end: End| pieces[end.path()].inward(end.is_last(), k);
+        for part in 0..JUNCTION_PARTS {
+            Junctions::part_of(pieces.len(), k, inward, (part, JUNCTION_PARTS)).groups().for_each(pair_up);
+        }
         Self(partners)
     }
 
