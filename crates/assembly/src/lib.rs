@@ -46,6 +46,7 @@ pub use crate::context::{Context, Node, Tuning};
 pub use crate::contigs::{Assembly, Statistics};
 pub use crate::count::{ServedShards, Tables};
 pub use crate::memory::{Workload, mebibytes};
+pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Phase, Progress};
 pub use crate::reads::{BatchStore, Reads, WorkStealing};
 use crate::stage::Stage;
@@ -56,12 +57,12 @@ pub use crate::trim::{TailCache, TrimmedReads};
 ///
 /// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
 /// library, the unitigs themselves are the contigs.
-pub fn assemble(context: &Context, tables: &Tables) -> Result<(Contigs, Assembly)> {
+pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<(Contigs, Assembly)> {
     let (series, mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
-        match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, graph)).run()? {
+        match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
             Ok(joined) => return Ok(joined),
             Err(unusable) => warnings.push(unusable.to_string()),
         }

@@ -2,11 +2,13 @@
 //!
 //! [`thresh_rules::pairs`] describes the steps, and [`thresh_pairs`] carries them out.
 
+use std::cell::{RefCell, RefMut};
+
 use serde::Serialize;
 use thresh_dna::with_width;
-use thresh_exchange::Result;
+use thresh_exchange::{Interrupted, Result};
 use thresh_graph::{Contigs, UnitigGraph};
-use thresh_pairs::{Batches, Figures, Joined, Step};
+use thresh_pairs::{Batches, Figures, Joined, Memo, Step};
 use thresh_report::Pairing;
 use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable};
@@ -24,18 +26,46 @@ const EXTEND: Phase = Phase::named("extend");
 /// The chains of joined unitigs are spelt out as contigs.
 const SPELL: Phase = Phase::named("spell");
 
+/// What one node remembers of this stage. The node passes the same value to each attempt at the assembly.
+#[derive(Default)]
+pub struct PairsMemo(RefCell<(u64, Memo)>);
+
+impl PairsMemo {
+    /// Forgets everything.
+    pub fn clear(&self) {
+        self.0.take();
+    }
+
+    /// A process runs one job, whose options are fixed. So the reads decide the graph, and all that is in the memo.
+    fn for_reads(&self, digest: u64) -> RefMut<'_, Memo> {
+        if self.0.borrow().0 != digest {
+            self.0.replace((digest, Memo::default()));
+        }
+        RefMut::map(self.0.borrow_mut(), |(_, memo)| memo)
+    }
+}
+
 /// The options that the contigs depend on, apart from those of the graph.
 pub(crate) fn options(options: &Options) -> impl Serialize {
     (options.haplotypes, options.min_contig_len, options.gfa)
 }
 
 /// Gives this node's share of the contigs, or the reason why the pairs cannot be used. The whole team must call this.
-pub(crate) fn run(context: &Context, mut assembly: Assembly) -> Result<Result<(Contigs, Assembly), Unusable>> {
+pub(crate) fn run(
+    context: &Context,
+    memo: &PairsMemo,
+    mut assembly: Assembly,
+) -> Result<Result<(Contigs, Assembly), Unusable>> {
     let (graph, k, summary) = (&assembly.graph, assembly.graph.k(), context.reads.summary);
     context.enter(k, ANCHOR);
     let survey = thresh_pairs::survey(context.team, graph)?;
     let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
-    let Joined { contigs, library, figures } = match join(context, graph, &rules)? {
+    let joined = join(context, graph, &rules, &memo.for_reads(context.reads.digest));
+    // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
+    if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
+        memo.clear();
+    }
+    let Joined { contigs, library, figures } = match joined? {
         Ok(joined) => joined,
         Err(unusable) => return Ok(Err(unusable)),
     };
@@ -62,19 +92,19 @@ pub(crate) fn run(context: &Context, mut assembly: Assembly) -> Result<Result<(C
     Ok(Ok((contigs, assembly)))
 }
 
-fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules) -> Result<Result<Joined, Unusable>> {
+fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) -> Result<Result<Joined, Unusable>> {
     let reads = &context.reads;
-    let get = |index: usize| reads.store.get(reads.share[index]).inspect(|_| context.progress.advance());
+    let get = |number| reads.store.get(number).inspect(|_| context.progress.advance());
     let pairs = (reads.summary.pairs / reads.batches.max(1) as u64 + 1) as usize * reads.share.len();
-    let batches = Batches { count: reads.share.len(), pairs, get: &get };
-    context.progress.expect(batches.count);
+    let batches = Batches { numbers: &reads.share, pairs, get: &get };
+    context.progress.expect(reads.share.len());
     let enter = |step| match step {
         Step::Recruit => {
             context.enter(rules.k, RECRUIT);
-            context.progress.expect(batches.count);
+            context.progress.expect(reads.share.len());
         }
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };
-    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, enter))
+    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, memo, enter))
 }

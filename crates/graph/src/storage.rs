@@ -20,7 +20,8 @@ impl RecordList {
         Self::with_priority(records, Priority::High, pool)
     }
 
-    pub(crate) fn with_priority(mut records: Vec<Word>, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
+    /// Like [`RecordList::new`], with another priority for staying in memory.
+    pub fn with_priority(mut records: Vec<Word>, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
         records.shrink_to_fit();
         Ok(Self { words: records.len(), cell: SpillCell::with_priority(records, priority, pool)? })
     }

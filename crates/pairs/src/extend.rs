@@ -9,9 +9,10 @@ use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 use thresh_rules::pairs::MOST_ANCHORS_BEHIND;
 
-use crate::anchors::{AnchorBucket, Anchors, Setting};
+use crate::anchors::{AnchorBucket, Anchors, Extension, Setting};
 use crate::consensus::Extender;
 use crate::index::{AnchorIndex, Answers};
+use crate::memo::ExtensionMemo;
 use crate::place::Recruits;
 use crate::read::Read;
 
@@ -30,14 +31,18 @@ impl<'a> Anchors<'a> {
         setting: Setting<'a>,
         index: &AnchorIndex<W>,
         recruits: &Recruits,
+        memo: &ExtensionMemo,
     ) -> Result<Self> {
-        let graph = setting.graph;
+        let (graph, recalled) = (setting.graph, memo.recall(team, setting)?);
         let extended = team.map(graph.buckets(), |bucket| {
-            let (unitigs, mut extended) = (graph.bucket(bucket)?, Vec::new());
+            let unitigs = graph.bucket(bucket)?;
             let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
+            let (known, mut new) = (recalled.take(bucket)?, Vec::new());
             recruits.for_each_part(team, bucket, |reads| {
-                extended.extend(extend_ends(setting, &unitigs, &mut anchors, reads, None))
+                new.extend(extend_ends(setting, &unitigs, &anchors, reads, None, &known))
             })?;
+            memo.remember(team, &new)?;
+            let extended = adopt(&mut anchors, known.into_iter().chain(new));
             Ok((SpillCell::new(anchors, team.pool())?, extended))
         })?;
         let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
@@ -52,6 +57,7 @@ impl<'a> Anchors<'a> {
         team: &Team,
         index: &AnchorIndex<W>,
         recruits: Recruits,
+        memo: &ExtensionMemo,
     ) -> Result<()> {
         let setting = self.setting;
         let tasks = self.buckets.iter().enumerate().zip(self.request_reads(team)?).collect();
@@ -78,14 +84,17 @@ impl<'a> Anchors<'a> {
             })
         })?;
 
+        let recalled = memo.recall(team, setting)?;
         let extended = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, anchors)| {
-            let (unitigs, bucket) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
+            let (unitigs, known, bucket) = (setting.graph.bucket(bucket)?, recalled.take(bucket)?, inbox.take(bucket)?);
             let (mut reads, mut coverages) = (Vec::new(), BTreeMap::<u64, Coverage>::new());
             for ([open, kmers, total_count], records) in bucket.records::<([u64; 3], &[Word])>() {
                 *coverages.entry(open).or_default() += Coverage { kmers, total_count };
                 reads.extend(Read::read_all(records));
             }
-            Ok(anchors.update(|anchors| extend_ends(setting, &unitigs, anchors, reads, Some(&coverages)))?)
+            let new = extend_ends(setting, &unitigs, &*anchors.read()?, reads, Some(&coverages), &known);
+            memo.remember(team, &new)?;
+            Ok(anchors.update(|anchors| adopt(anchors, known.into_iter().chain(new)))?)
         })?;
         self.find_paths(team, index, &extended)
     }
@@ -167,17 +176,23 @@ impl<'a> Anchors<'a> {
     }
 }
 
-/// Extends the ends of one bucket that have reads, and gives those whose extension is new. If the reads of an end were
-/// recruited by several anchors, `coverages` has the coverage of those together.
+/// Extends the ends of one bucket that have reads, except those whose extension is `known`. If the reads of an
+/// end were recruited by several anchors, `coverages` has the coverage of those together.
 fn extend_ends(
     setting: Setting,
     unitigs: &UnitigBucket,
-    anchors: &mut AnchorBucket,
+    anchors: &AnchorBucket,
     mut reads: Vec<Read>,
     coverages: Option<&BTreeMap<u64, Coverage>>,
-) -> Vec<u64> {
+    known: &[(u64, Extension)],
+) -> Vec<(u64, Extension)> {
     let first_end = anchors.first_end();
     let end_of = |read: &Read| read.header.end(first_end);
+    if !known.is_empty() {
+        let mut is_known = vec![false; 2 * anchors.unitigs().count()];
+        known.iter().for_each(|(end, _)| is_known[(end - first_end) as usize] = true);
+        reads.retain(|read| !is_known[(end_of(read) - first_end) as usize]);
+    }
     reads.sort_unstable_by(Read::compare);
     reads.dedup_by_key(|read| (end_of(read), read.header.signature()));
 
@@ -187,8 +202,16 @@ fn extend_ends(
         let caller =
             setting.rules.caller(coverages.map_or(anchors.unitig(end / 2).coverage, |together| together[&end]));
         let anchor = unitigs.get(end / 2).towards(UnitigEnd::from_number(end));
-        let (new, earlier) =
-            (extender.extend(anchor, reads, setting.library, caller), &mut anchors.end_mut(end).extension);
+        extended.push((end, extender.extend(anchor, reads, setting.library, caller)));
+    }
+    extended
+}
+
+/// Gives each end its new extension, unless the one that it has is better. Returns the ends that have changed.
+fn adopt(anchors: &mut AnchorBucket, extensions: impl Iterator<Item = (u64, Extension)>) -> Vec<u64> {
+    let mut extended = Vec::new();
+    for (end, new) in extensions {
+        let earlier = &mut anchors.end_mut(end).extension;
         if new.stop.replaces(new.bases.sequence().len(), earlier.bases.sequence().len()) {
             *earlier = new;
             extended.push(end);

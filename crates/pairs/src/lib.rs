@@ -26,6 +26,7 @@ mod consensus;
 mod extend;
 mod index;
 mod join;
+mod memo;
 mod place;
 mod read;
 mod spell;
@@ -37,6 +38,7 @@ use thresh_rules::pairs::{Library, PairRules, Unusable};
 pub use crate::anchors::survey;
 use crate::anchors::{Anchors, Setting};
 use crate::index::AnchorIndex;
+pub use crate::memo::Memo;
 pub use crate::place::Batches;
 use crate::place::PlacedReads;
 pub use crate::spell::Figures;
@@ -62,16 +64,18 @@ pub enum Step {
     Spell,
 }
 
-/// Joins the unitigs of a graph into contigs, or says why the pairs cannot be used.
+/// Joins the unitigs of a graph into contigs, or says why the pairs cannot be used. If the team is interrupted,
+/// each node should pass the same `memo` to the next attempt.
 pub fn contigs<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
     rules: &PairRules,
     batches: &Batches,
+    memo: &Memo,
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
     let index = AnchorIndex::<W>::build(team, graph, rules)?;
-    let (placed, inserts) = PlacedReads::place(team, &index, rules, batches)?;
+    let (placed, inserts) = PlacedReads::place(team, &index, rules, batches, memo)?;
     let library = match inserts.library() {
         Ok(library) => library,
         Err(unusable) => return Ok(Err(unusable)),
@@ -81,9 +85,9 @@ pub fn contigs<const W: usize>(
     let recruits = placed.recruit(team, setting, batches)?;
 
     announce(Step::Extend);
-    let mut anchors = Anchors::extend(team, setting, &index, &recruits)?;
+    let mut anchors = Anchors::extend(team, setting, &index, &recruits, &memo.first_extensions)?;
     anchors.join(team)?;
-    anchors.extend_open_ends(team, &index, recruits)?;
+    anchors.extend_open_ends(team, &index, recruits, &memo.second_extensions)?;
     drop(index);
     anchors.join(team)?;
 

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use thresh_dna::{Kmer, reverse_complement_word};
 use thresh_exchange::{Result, Team};
@@ -15,6 +16,7 @@ use thresh_rules::pairs::{InsertSample, LONGEST_READ, PairRules, Position, Recru
 
 use crate::anchors::Setting;
 use crate::index::{AnchorIndex, Answers};
+use crate::memo::{Memo, PlacedBatch};
 use crate::read::{Header, Read};
 
 /// The questions for one pair: the first and the last k-mer of one mate, and then those of the other.
@@ -24,18 +26,18 @@ const UNRESERVED_BYTES: usize = 4 << 20;
 
 /// This node's share of the reads. Each batch is in the share of exactly one node.
 pub struct Batches<'a> {
-    /// The number of batches in the share.
-    pub count: usize,
+    /// The number that each batch of the share has in the whole job.
+    pub numbers: &'a [usize],
     /// About how many pairs they hold.
     pub pairs: usize,
-    /// Reads one of them, given its position in the share.
+    /// Reads one of them, given its number.
     pub get: &'a (dyn Fn(usize) -> io::Result<Batch> + Sync),
 }
 
 /// Where the pairs of this node's batches lie in the anchors.
 pub(crate) struct PlacedReads {
-    /// For each batch, the answers to the questions of its pairs.
-    positions: Vec<SpillCell<Vec<u64>>>,
+    /// One for each batch of the share.
+    batches: Vec<Arc<PlacedBatch>>,
 }
 
 /// The reads that the ends of this node's anchors have recruited.
@@ -68,27 +70,31 @@ impl Recruits {
 }
 
 impl PlacedReads {
-    /// Looks up the reads of all nodes. Also gives the inserts of all pairs that lie within one anchor.
+    /// Looks up the reads that are not in the memo yet. Also gives the inserts of all pairs that lie within one anchor.
     pub fn place<const W: usize>(
         team: &Team,
         index: &AnchorIndex<W>,
         rules: &PairRules,
         batches: &Batches,
+        memo: &Memo,
     ) -> Result<(Self, InsertSample)> {
         let k = rules.k;
-        let placed = index.look_up(
+        let mut new = batches.numbers.to_vec();
+        new.retain(|number| !memo.batches.lock().contains_key(number));
+        let new_pairs = batches.pairs * new.len() / batches.numbers.len().max(1);
+        index.look_up(
             team,
-            (batches.count, QUESTIONS_PER_PAIR * batches.pairs),
-            |number, questions| {
+            (new.len(), QUESTIONS_PER_PAIR * new_pairs),
+            |task, questions| {
                 let mut lengths = Vec::new();
-                for read in (batches.get)(number)?.pairs().flatten().map(Usable::of) {
+                for read in (batches.get)(new[task])?.pairs().flatten().map(Usable::of) {
                     questions.ask(read.kmer(0, k))?;
                     questions.ask(read.kmer(read.len().saturating_sub(k), k))?;
                     lengths.push(read.len() as u16);
                 }
-                Ok(SpillCell::new(lengths, team.pool())?)
+                Ok((new[task], SpillCell::new(lengths, team.pool())?))
             },
-            |lengths, Answers(words)| {
+            |(number, lengths), Answers(words)| {
                 let mut sample = InsertSample::default();
                 for (pair, lengths) in words.chunks_exact(QUESTIONS_PER_PAIR).zip(lengths.into_inner()?.chunks_exact(2))
                 {
@@ -98,20 +104,22 @@ impl PlacedReads {
                         sample.add([first, second]);
                     }
                 }
-                Ok((SpillCell::with_priority(words, Priority::Low, team.pool())?, sample))
+                let positions = SpillCell::with_priority(words, Priority::Low, team.pool())?;
+                memo.batches.lock().insert(number, Arc::new(PlacedBatch { positions, inserts: sample }));
+                Ok(())
             },
         )?;
-        let (positions, samples): (_, Vec<_>) = placed.into_iter().unzip();
-        let own = samples.into_iter().fold(InsertSample::default(), InsertSample::merge);
-        Ok((Self { positions }, team.all_reduce(own, InsertSample::merge)?))
+        let batches: Vec<_> = batches.numbers.iter().map(|number| memo.batches.lock()[number].clone()).collect();
+        let own = batches.iter().map(|batch| batch.inserts.clone()).fold(InsertSample::default(), InsertSample::merge);
+        Ok((Self { batches }, team.all_reduce(own, InsertSample::merge)?))
     }
 
     /// Sends each read to the ends that recruit it.
     pub fn recruit(self, team: &Team, setting: Setting, batches: &Batches) -> Result<Recruits> {
         let layout = setting.graph.ids().layout(team, total(team, 8 * batches.pairs)?);
-        let tasks = self.positions.into_iter().enumerate().collect();
-        let (_, inbox) = all_to_all(team, layout, tasks, |(number, words), outbox| {
-            let (batch, words) = ((batches.get)(number)?, words.into_inner()?);
+        let tasks = batches.numbers.iter().zip(self.batches).collect();
+        let (_, inbox) = all_to_all(team, layout, tasks, |(&number, placed), outbox| {
+            let (batch, words) = ((batches.get)(number)?, placed.positions.read()?);
             for (pair, words) in batch.pairs().zip(words.chunks_exact(QUESTIONS_PER_PAIR)) {
                 let ([first, second], [a, b, c, d]) = (pair.map(Usable::of), positions(words));
                 send_recruits(setting, [first, second], [a, b], outbox)?;

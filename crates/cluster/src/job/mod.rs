@@ -18,7 +18,9 @@ mod reconcile;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use thresh_assembly::{Assembly, Checkpoints, Context, Node, ServedShards, Tables, TailCache, TrimmedReads, Tuning};
+use thresh_assembly::{
+    Assembly, Checkpoints, Context, Node, PairsMemo, ServedShards, Tables, TailCache, TrimmedReads, Tuning,
+};
 use thresh_exchange::Result;
 
 use self::checkpoints::DiskCheckpoints;
@@ -39,6 +41,7 @@ pub(crate) struct Cache {
     files: FileCache,
     tails: TailCache,
     tables: Tables,
+    pairs: PairsMemo,
 }
 
 /// Runs the job as far as this team can take it.
@@ -53,9 +56,11 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
-        let (contigs, Assembly { graph, statistics, .. }) = thresh_assembly::assemble(&stages, &cache.tables)?;
+        let (contigs, Assembly { graph, statistics, .. }) =
+            thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
         publish::publish(context, &reads, trimmed.trimming(), &contigs, &graph, &statistics)
+            .inspect(|_| cache.pairs.clear())
     })
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
+use thresh_pairs::Memo;
 use thresh_reads::Batch;
 use thresh_reference::Reads;
 use thresh_rules::{Haplotypes, Options};
@@ -91,6 +92,20 @@ fn any_team_gives_the_contigs_of_the_reference() {
 
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
+        }
+        if seed % 4 == 0 {
+            let mut memos: [Memo; 4] = Default::default();
+            let attempt = |memos: &[Memo], are_readable| {
+                crate::team::join_with_memos(memos, 64 << 10, &graph, &batches, are_readable, &options)
+            };
+            assert!(attempt(&memos, true) == expected);
+            assert!(
+                attempt(&memos, false) == expected,
+                "seed {seed}: a team that remembers everything needed the reads"
+            );
+            assert!(attempt(&memos[1..], true) == expected, "seed {seed}: after a node was lost");
+            memos[2] = Memo::default();
+            assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");
         }
         let [fasta, gfa] = expected.unwrap_or_default();
         crate::paths::check(&fasta, &gfa, k);

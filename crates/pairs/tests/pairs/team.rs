@@ -3,7 +3,7 @@
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{ContigList, Contigs, FastaWriter, GfaWriter, SequenceBuf};
-use thresh_pairs::{Batches, Joined};
+use thresh_pairs::{Batches, Joined, Memo};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
@@ -15,6 +15,19 @@ pub fn join(
     batches: &[Batch],
     options: &Options,
 ) -> Result<[Vec<u8>; 2], Unusable> {
+    join_with_memos(&Vec::from_iter((0..nodes).map(|_| Memo::default())), pool_bytes, graph, batches, true, options)
+}
+
+/// Like [`join`], with one node for each memo. Unless `are_readable`, every batch turns out to be empty.
+pub fn join_with_memos(
+    memos: &[Memo],
+    pool_bytes: u64,
+    graph: &thresh_reference::UnitigGraph,
+    batches: &[Batch],
+    are_readable: bool,
+    options: &Options,
+) -> Result<[Vec<u8>; 2], Unusable> {
+    let nodes = memos.len();
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
     let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
@@ -25,9 +38,11 @@ pub fn join(
         let graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
         let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k));
 
-        let share: Vec<_> = batches.iter().skip(team.rank()).step_by(nodes).collect();
-        let batches = Batches { count: share.len(), pairs: 500 * share.len(), get: &|index| Ok(share[index].clone()) };
-        let Joined { contigs, figures, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, drop))?
+        let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
+        let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
+        let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
+        let batches = Batches { numbers: &share, pairs: 500 * share.len(), get: &get };
+        let Joined { contigs, figures, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
         {
             Ok(joined) => joined,
             Err(unusable) => return Ok(Err(unusable)),
