@@ -9,6 +9,7 @@ use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
 use crate::context::Context;
+use crate::series::Sample;
 
 /// The graph of the latest round, and the figures for the report.
 pub struct Assembly {
@@ -33,6 +34,8 @@ pub struct Statistics {
     pub pairing: Option<Pairing>,
     /// What the user should know about the input.
     pub warnings: Vec<String>,
+    /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.
+    pub(crate) sample: Option<Sample>,
 }
 
 /// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.

@@ -27,12 +27,14 @@ mod context;
 mod contigs;
 mod count;
 mod filter;
+mod measure;
 mod memory;
 mod pairs;
 mod progress;
 mod reads;
 mod round;
 mod series;
+mod sketch;
 mod stage;
 mod trim;
 
@@ -45,6 +47,7 @@ pub use crate::checkpoint::{Checkpoint, Checkpoints};
 pub use crate::context::{Context, Node, Tuning};
 pub use crate::contigs::{Assembly, Statistics};
 pub use crate::count::{ServedShards, Tables};
+pub use crate::measure::{Lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Phase, Progress};
@@ -63,12 +66,16 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
-            Ok(joined) => return Ok(joined),
+            Ok((contigs, mut assembly)) => {
+                assembly.statistics.sample = series.sample.clone();
+                return Ok((contigs, assembly));
+            }
             Err(unusable) => warnings.push(unusable.to_string()),
         }
     }
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
+    assembly.statistics.sample = series.sample;
     Ok((Contigs::of_unitigs(&assembly.graph), assembly))
 }
 

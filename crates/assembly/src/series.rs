@@ -10,12 +10,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_pool::Buckets;
+use thresh_report::{ESTIMATE_KS, SpectrumAtK};
 use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, ReadFacts, RoundSpec, Sampling};
 use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::{load_value, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
+use crate::sketch::Sketch;
 use crate::stage::Stage;
 
 const SAMPLE: Phase = Phase::named("sample");
@@ -29,6 +31,17 @@ pub(crate) struct Series {
     pub with_pairs: Option<Vec<RoundSpec>>,
     /// Those that assemble the reads as single reads.
     pub without_pairs: Vec<RoundSpec>,
+    /// The sample from which they were chosen, if they needed one.
+    pub sample: Option<Sample>,
+}
+
+/// What is kept of the sample for the report.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    /// The argument of [`Sampling::new`].
+    pub centre_occurrences: u64,
+    pub spectra: Vec<SpectrumAtK>,
+    pub sketch: Sketch,
 }
 
 impl Series {
@@ -40,17 +53,21 @@ impl Series {
 /// Chooses the rounds. The whole team must call this.
 pub(crate) fn choose(context: &Context) -> Result<Series> {
     let (options, summary) = (context.options, context.reads.summary);
-    let choose = |spectra: Spectra| {
+    let choose = |(spectra, sketch): (Spectra, Sketch)| {
         let facts = ReadFacts {
             reads: summary.reads,
             pairs: summary.pairs,
             occurrences: &|k| summary.kmers(k),
             sampled_spectrum: &|k| spectra.at(k).clone(),
         };
-        Series { with_pairs: options.rounds_with_pairs(&facts), without_pairs: options.rounds(&facts) }
+        let sample = options.needs_sample().then(|| {
+            let at = |k| SpectrumAtK { k, spectrum: spectra.at(k).clone(), occurrences: summary.kmers(k) };
+            Sample { centre_occurrences: summary.kmers(CENTRE_LENGTH), spectra: ESTIMATE_KS.map(at).into(), sketch }
+        });
+        Series { with_pairs: options.rounds_with_pairs(&facts), without_pairs: options.rounds(&facts), sample }
     };
     if !options.needs_sample() {
-        return Ok(choose(Spectra::default()));
+        return Ok(choose(Default::default()));
     }
     Stage::first(context, ())
         .then("choose the rounds", (&options.ks, options.min_count), |()| sample(context).map(choose))
@@ -58,7 +75,7 @@ pub(crate) fn choose(context: &Context) -> Result<Series> {
         .run()
 }
 
-fn sample(context: &Context) -> Result<Spectra> {
+fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
     context.enter(0, SAMPLE);
     let (team, occurrences) = (context.team, context.reads.summary.kmers(CENTRE_LENGTH));
     let (sampling, nodes) = (Sampling::new(occurrences), team.size() as u64);
@@ -86,10 +103,12 @@ fn sample(context: &Context) -> Result<Spectra> {
             windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes).filter(|window| kept.is_needed(window)));
             Result::<()>::Ok(())
         })?;
-        Ok(Spectra::of(windows))
+        let sketch = Sketch::of(&windows);
+        Ok((Spectra::of(windows), sketch))
     };
-    let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Spectra::default(), Spectra::merge);
-    team.all_reduce(own, Spectra::merge)
+    let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
+    let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);
+    team.all_reduce(own, merge)
 }
 
 /// Bounds the traffic and the memory that a very frequent centre takes.

@@ -78,7 +78,7 @@ impl Chart {
     pub fn boxes(&mut self, class: &str, boxes: impl IntoIterator<Item = [(f64, f64); 2]>) {
         let outline = |corners: [(f64, f64); 2]| {
             let [(left, low), (right, high)] = corners.map(|corner| self.place(corner));
-            format!("M{left:.2} {low:.0}V{high:.1}H{:.2}V{low:.0}z", right.max(left + 0.5))
+            format!("M{left:.1} {low:.1}V{high:.1}H{:.1}V{low:.1}z", right.max(left + 0.5))
         };
         let outlines: String = boxes.into_iter().map(outline).collect();
         self.svg += &format!(r#"<path class="{class}" d="{outlines}"/>"#);
@@ -96,6 +96,22 @@ impl Chart {
         self.line(class, [(x, 0.0), (x, self.y.end)]);
         let (at, _) = self.place((x, 0.0));
         self.svg += &text(&format!("middle {class}"), at, TOP - 6.0, label);
+    }
+
+    /// A horizontal line across the chart, with a label above its left end.
+    pub fn level(&mut self, class: &str, y: f64, label: &str) {
+        self.line(class, [(0.0, y), (self.x.end, y)]);
+        let (_, at) = self.place((0.0, y));
+        self.svg += &text(class, LEFT + 4.0, at - 5.0, label);
+    }
+
+    /// Names the classes of boxes, in the upper right corner.
+    pub fn legend(&mut self, entries: &[(&str, &str)]) {
+        for (row, (class, label)) in entries.iter().enumerate() {
+            let y = TOP + 6.0 + 17.0 * row as f64;
+            self.svg += &format!(r#"<path class="{class}" d="M{} {y}h10v10h-10z"/>"#, RIGHT - 10.0);
+            self.svg += &text("end", RIGHT - 16.0, y + 9.0, label);
+        }
     }
 
     /// Returns the finished SVG element.

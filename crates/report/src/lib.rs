@@ -5,8 +5,15 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod assembly_cards;
+mod assembly_plots;
+mod assess;
 mod chart;
 mod estimate;
+mod html;
+mod job_cards;
+mod measurements;
+mod mixture;
 mod multiqc;
 mod page;
 mod plots;
@@ -17,23 +24,21 @@ mod trimming;
 
 use std::path::Path;
 
-use thresh_dna::Spectrum;
-
-pub use estimate::Estimate;
+pub use estimate::{ESTIMATE_KS, Estimate, SpectrumAtK};
+pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements};
 pub use run::*;
 pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.
 pub const FILES: [&str; 3] = ["run.json", "report.html", "thresh_mqc.json"];
 
-/// The name and text of each report on the assembly in `out_dir`. The spectrum is the first round's.
-pub fn render(out_dir: &Path, run: &Run, spectrum: &Spectrum) -> Vec<(&'static str, String)> {
-    let estimate = run.rounds.first().and_then(|round| Estimate::of(spectrum, round.k));
+/// The name and text of each report on the assembly in `out_dir`.
+pub fn render(out_dir: &Path, run: &Run, measurements: &Measurements) -> Vec<(&'static str, String)> {
     let name = sample_name(out_dir);
     let texts = [
         serde_json::to_string_pretty(run).expect("a run is plain data"),
-        page::page(&name, run, spectrum, estimate),
-        format!("{:#}", multiqc::table(&name, run, estimate)),
+        page::page(&name, run, measurements),
+        format!("{:#}", multiqc::table(&name, run)),
     ];
     FILES.into_iter().zip(texts.map(|text| text + "\n")).collect()
 }

@@ -1,26 +1,27 @@
-//! The charts of the report. Their size in bytes does not grow with the spectrum's tail, and grows by one box for each
-//! node.
+//! The charts of the spectrum, the time and the load. Their size in bytes does not grow with the spectrum's tail, and
+//! grows by one box for each node.
 
 use std::collections::BTreeMap;
 
 use thresh_dna::Spectrum;
 
 use crate::chart::{Axis, Chart};
-use crate::{Estimate, NodeLoad, Run, text};
+use crate::{NodeLoad, Run, text};
 
-const TALL: f64 = 250.0;
+/// The height of most charts.
+pub const TALL: f64 = 250.0;
 const SHORT: f64 = 160.0;
 const MOST_BARS: u64 = 240;
 
 /// Plots the k-mer spectrum, scaled to its coverage peak. The much higher counts of error k-mers run off the top.
-pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>) -> String {
-    let end = estimate.map_or(40, |it| (3.5 * it.coverage) as u64).max(min_count.saturating_mul(2)).min(1 << 48);
+pub fn spectrum(spectrum: &Spectrum, min_count: u64, depth: Option<f64>) -> String {
+    let end = depth.map_or(40, |depth| (3.5 * depth + 2.0) as u64).max(min_count.saturating_mul(2)).min(1 << 48);
     let width = end.div_ceil(MOST_BARS);
     let mut bars = BTreeMap::<u64, f64>::new();
     for (count, kmers) in spectrum.rows().take_while(|&(count, _)| count <= end) {
         *bars.entry(count - (count - 1) % width).or_default() += kmers as f64 / width as f64;
     }
-    let near_peak = bars.range(estimate.map_or(0, |it| (it.coverage / 2.0) as u64)..);
+    let near_peak = bars.range(depth.map_or(0, |depth| (depth / 2.0) as u64)..);
     let y = Axis::linear(1.25 * largest(near_peak.map(|(_, &kmers)| kmers)), text::count);
     let x = Axis::linear(end as f64 + 1.0, text::count);
     let mut chart = Chart::new("K-mer spectrum", TALL, "times seen", x, y);
@@ -28,7 +29,7 @@ pub fn spectrum(spectrum: &Spectrum, min_count: u64, estimate: Option<Estimate>)
     chart.boxes("weak", bars.range(..min_count).map(bar));
     chart.boxes("solid", bars.range(min_count..).map(bar));
     chart.mark("threshold", min_count as f64 - 0.5, &format!("min-count {min_count}"));
-    if let Some(Estimate { coverage, .. }) = estimate {
+    if let Some(coverage) = depth {
         let has_room = (coverage - min_count as f64).abs() > end as f64 / 8.0;
         chart.mark("guide", coverage, &if has_room { format!("{}×", text::rounded(coverage)) } else { String::new() });
     }
@@ -49,19 +50,6 @@ pub fn tail(spectrum: &Spectrum) -> String {
     let [x, y] = [hottest, distinct as f64].map(|end| Axis::logarithmic(end, text::count));
     let mut chart = Chart::new("The tail of the spectrum", TALL, "times seen, at least", x, y);
     curve(&mut chart, &points);
-    chart.finish()
-}
-
-/// Plots the Nx curve, from N0 to N100.
-pub fn nx(nx: &[u64]) -> String {
-    let points: Vec<_> = nx.iter().enumerate().map(|(percent, &len)| (percent as f64, len as f64)).collect();
-    let x = Axis::linear(100.0, |percent| format!("{percent}%"));
-    let y = Axis::logarithmic(largest(points.iter().map(|&(_, len)| len)), text::bases);
-    let mut chart = Chart::new("Nx curve", TALL, "share of the assembly in contigs at least this long", x, y);
-    curve(&mut chart, &points);
-    if let Some(&n50) = nx.get(50) {
-        chart.mark("guide", 50.0, &format!("N50 {}", text::bases(n50 as f64)));
-    }
     chart.finish()
 }
 
@@ -110,7 +98,8 @@ pub fn mean(values: &[f64]) -> f64 {
     values.iter().sum::<f64>() / values.len().max(1) as f64
 }
 
-fn curve(chart: &mut Chart, points: &[(f64, f64)]) {
+/// Draws a line with the area under it.
+pub fn curve(chart: &mut Chart, points: &[(f64, f64)]) {
     let floor = [points.last(), points.first()].into_iter().flatten().map(|&(x, _)| (x, 0.0));
     chart.line("area", points.iter().copied().chain(floor));
     chart.line("curve", points.iter().copied());

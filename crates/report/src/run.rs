@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 
-use crate::Trimming;
+use crate::{Estimate, Trimming};
 
 /// The options, totals, timings and faults of a finished job. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,12 +48,17 @@ pub struct Run {
     pub n50: u64,
     /// The length of the longest contig.
     pub longest_contig: u64,
-    /// The bases in one haplotype of all subgenomes, if the coverage is high enough to tell.
-    pub estimated_genome_size: Option<u64>,
+    /// The genome's size and heterozygosity, the coverage and the error rate, if the coverage is high enough to tell.
+    #[serde(flatten, serialize_with = "Estimate::serialize")]
+    pub estimate: Option<Estimate>,
+    /// The share of the genome's distinct 31-mers that are in the contigs, from a sample.
+    pub kmer_completeness: Option<f64>,
     /// A checksum of `contigs.fa`, or of the concatenation of its parts: its CRC-32.
     pub contigs_crc32: u32,
     /// N0, N1, ... N100: contigs of this length or more hold that percentage of `contig_bases`.
     pub nx: Vec<u64>,
+    /// L0, L1, ... L100: the fewest contigs that hold that percentage of `contig_bases`.
+    pub lx: Vec<u64>,
     /// The most frequent k-mers with their counts, most frequent first.
     pub hottest: Vec<(String, u64)>,
     /// The time from the start of the job until its contigs were published.

@@ -32,21 +32,29 @@ impl Run {
     }
 
     fn describe_genome(&self) -> String {
-        match self.estimated_genome_size {
-            Some(size) => format!("genome: estimated at {}", text::bases(size as f64)),
+        match self.estimate {
+            Some(estimate) => format!(
+                "genome: estimated at {}, {:.2}% heterozygous, covered {:.0} times by reads with {:.2}% errors",
+                text::bases(estimate.genome_size as f64),
+                100.0 * estimate.heterozygosity,
+                estimate.coverage,
+                100.0 * estimate.error_rate,
+            ),
             None => "genome: its size cannot be estimated, since the k-mer spectrum has no clear peak".to_owned(),
         }
     }
 
     fn describe_contigs(&self) -> String {
-        let of_genome = |size| format!(" ({} of the genome)", text::percent(self.contig_bases as f64 / size as f64));
+        let of_genome = |share| format!(" ({} of the genome)", text::percent(share));
+        let completeness = |share| format!(", k-mer completeness {}", text::percent(share));
         format!(
-            "contigs: {}, total {} bp{}, N50 {} bp, longest {} bp",
+            "contigs: {}, total {} bp{}, N50 {} bp, longest {} bp{}",
             exact(self.contigs),
             exact(self.contig_bases),
-            self.estimated_genome_size.map(of_genome).unwrap_or_default(),
+            self.share_of_genome().map(of_genome).unwrap_or_default(),
             exact(self.n50),
             exact(self.longest_contig),
+            self.kmer_completeness.map(completeness).unwrap_or_default(),
         )
     }
 
@@ -64,7 +72,7 @@ impl Run {
 impl Pairing {
     pub(crate) fn describe_inserts(&self) -> String {
         format!(
-            "inserts: median {} bp, nearly all from {} to {}; {}% of the mates face each other (FR); they made {}",
+            "inserts: median {} bp, nearly all from {} to {}; {}% of the mates face each other (FR); the pairs made {}",
             self.median_insert,
             self.shortest_insert,
             self.longest_insert,

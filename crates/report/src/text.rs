@@ -5,6 +5,15 @@ pub fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;").replace('\'', "&#39;")
 }
 
+/// Turns a line of the log into a sentence. One that begins with `k=` stays in lower case.
+pub fn sentence(line: &str) -> String {
+    let mut sentence = format!("{line}.");
+    if let Some(first) = sentence.get_mut(..1).filter(|_| !line.starts_with("k=")) {
+        first.make_ascii_uppercase();
+    }
+    sentence
+}
+
 /// Formats a number with all its digits, in groups of three.
 pub fn exact(number: u64) -> String {
     if number < 1000 { number.to_string() } else { format!("{},{:03}", exact(number / 1000), number % 1000) }

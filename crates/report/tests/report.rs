@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use thresh_dna::Spectrum;
 use thresh_reference::{Reads, assemble};
-use thresh_report::{Estimate, Fault, NodeLoad, PhaseTime, Round, Run};
+use thresh_report::{Estimate, Fault, Measurements, NodeLoad, PhaseTime, Round, Run, SpectrumAtK};
 use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
@@ -24,6 +24,10 @@ fn options() -> Options {
 
 fn spectrum_of(recipe: Recipe) -> Spectrum {
     assemble(&Reads::from_letters(Simulation::new(&recipe).unwrap().reads()), &options()).spectrum
+}
+
+fn estimate(spectrum: Spectrum) -> Option<Estimate> {
+    Estimate::of(&[SpectrumAtK { k: 31, occurrences: spectrum.occurrences(), spectrum }], None, 1)
 }
 
 fn empty_run() -> Run {
@@ -48,7 +52,9 @@ fn empty_run() -> Run {
         contig_bases: 0,
         n50: 0,
         longest_contig: 0,
-        estimated_genome_size: None,
+        estimate: None,
+        kmer_completeness: None,
+        lx: vec![],
         cpu_seconds: 0.0,
         peak_memory_bytes: 0,
         contigs_crc32: 0,
@@ -74,12 +80,14 @@ fn full_run(nodes: usize, name: &str) -> Run {
         ..NodeLoad::default()
     };
     Run {
-        pairing: None,
-        warnings: Vec::new(),
+        warnings: vec![name.into()],
         version: name.into(),
         sources: vec![name.into(); nodes],
         nodes,
         contigs: 5_000_000_017,
+        n50: 5_100,
+        longest_contig: 10_100,
+        lx: (0..=100).collect(),
         nx: (0..=100).map(|percent| 10_100 - 100 * percent).collect(),
         hottest: vec![(name.into(), 1 << 33)],
         wall_seconds: 9.0,
@@ -95,7 +103,8 @@ fn report(run: &Run, spectrum: &Spectrum) -> (String, Value, Value) {
     let dir = TempDir::new().unwrap();
     let out = dir.path().join("sample<1>");
     fs::create_dir(&out).unwrap();
-    let files = thresh_report::render(&out, run, spectrum);
+    let files =
+        thresh_report::render(&out, run, &Measurements { spectrum: spectrum.clone(), ..Measurements::default() });
     let read = |file| files.iter().find(|(name, _)| *name == file).unwrap().1.clone();
     let page = read("report.html");
     for broken in ["NaN", "inf", "http", "<script", "src=", "url(", "<1>"] {
@@ -110,8 +119,8 @@ fn the_estimates_are_near_the_truth() {
         [(Profile::Wheat, 40.0), (Profile::Noisy, 25.0), (Profile::Haploid, 90.0), (Profile::Clean, 30.0)]
     {
         let recipe = Recipe { coverage, ..Recipe::new(profile, 150_000, 3) };
-        let estimate = Estimate::of(&spectrum_of(recipe.clone()), 31).unwrap();
-        assert!((135e3..165e3).contains(&estimate.genome_size), "{profile:?}: {estimate:?}");
+        let estimate = estimate(spectrum_of(recipe.clone())).unwrap();
+        assert!((135_000..165_000).contains(&estimate.genome_size), "{profile:?}: {estimate:?}");
         assert!(
             (estimate.error_rate - recipe.error_rate).abs() < 0.1 * recipe.error_rate + 1e-5,
             "{profile:?}: {estimate:?}"
@@ -122,8 +131,8 @@ fn the_estimates_are_near_the_truth() {
 #[test]
 fn nothing_is_estimated_without_a_peak() {
     let thin = spectrum_of(Recipe { coverage: 1.5, ..Recipe::new(Profile::Wheat, 300_000, 3) });
-    assert_eq!(Estimate::of(&thin, 31), None);
-    assert_eq!(Estimate::of(&Spectrum::default(), 31), None);
+    assert_eq!(estimate(thin), None);
+    assert_eq!(estimate(Spectrum::default()), None);
 }
 
 #[test]
@@ -157,4 +166,32 @@ fn the_page_stays_small_with_a_thousand_nodes_and_a_long_tail() {
     (1..200_000).for_each(|row| spectrum.add(row * row, 1));
     let (page, ..) = report(&full_run(1_000, "count"), &spectrum);
     assert!(page.len() < 250_000, "{} bytes", page.len());
+}
+
+#[test]
+fn the_guide_describes_every_field_of_run_json() {
+    let (_, json, _) = report(&empty_run(), &Spectrum::default());
+    assert_eq!(json.get("estimated_genome_size"), Some(&Value::Null));
+    for field in json.as_object().unwrap().keys() {
+        assert!(include_str!("../../../docs/guide.md").contains(&format!("`{field}`")), "the guide lacks {field}");
+    }
+}
+
+#[test]
+fn organelles_do_not_count_towards_the_genome() {
+    let recipe = Recipe::new(Profile::Clean, 100_000, 1);
+    let mut spectrum = spectrum_of(recipe);
+    // The nuclear 31-mers have a depth of 32, and the organelle has twelve copies.
+    let (length, depth) = (4_000, 12 * 32);
+    spectrum.add(depth, length);
+    let mut measurements = Measurements { spectrum, ..Measurements::default() };
+    let kmers_total = measurements.spectrum.occurrences();
+    let size = |measurements: &Measurements| {
+        let mut run = Run { kmers_total, reads: kmers_total / 120, bases: kmers_total / 120 * 150, ..empty_run() };
+        run.assess(measurements);
+        run.estimate.unwrap().genome_size
+    };
+    assert!(size(&measurements) > 140_000);
+    measurements.depths.add(length, length / 3, depth as f64);
+    assert!((97_000..103_000).contains(&size(&measurements)));
 }

@@ -69,7 +69,7 @@ pub use crate::pairs::Haplotypes;
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 pub use crate::series::{ReadFacts, RoundSpec};
-pub use crate::thresholds::{LEAST_MIN_COUNT, Rules};
+pub use crate::thresholds::{LEAST_MIN_COUNT, Rules, SpectrumPeak};
 
 /// Everything that the result depends on, besides the reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

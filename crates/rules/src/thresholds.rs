@@ -52,7 +52,7 @@ impl Rules {
 
 /// Describes the genome's peak in a spectrum, and the valley that separates it from the errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct SpectrumPeak {
+pub struct SpectrumPeak {
     /// The count at the lowest point before the spectrum first rises. If no k-mer has any of several counts there, it
     /// is the first of them.
     pub valley: u64,

@@ -74,6 +74,11 @@ impl Window {
         self.centre
     }
 
+    /// The fifteen bases on each side of the middle one, if the read holds them all. With the centre, they identify a 31-mer.
+    pub fn arms_of_31mer(&self) -> Option<[u32; 2]> {
+        (self.radius >= 15).then(|| self.arms.map(|arm| arm as u32 & ((1 << 30) - 1)))
+    }
+
     /// The form in which it is sent.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [self.radius; Self::BYTES];

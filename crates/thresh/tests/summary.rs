@@ -48,3 +48,75 @@ fn pairs_that_are_not_mates_bring_a_warning() {
     }
     assert!(bench.read("out/run.json").contains("assembled as single reads"));
 }
+
+/// Simulates reads, assembles them, and gives `run.json`. Its warnings must be in the log and in the report too.
+fn run_on(simulation: &str, options: &str) -> Value {
+    let bench = Bench::new();
+    let files = bench.simulate(&format!("--files 2 {simulation}")).join(" ");
+    let log = log_of(&bench, &format!("assemble -t 2 -o out {options} {files}"));
+    let (run, page) = (bench.json("out/run.json"), bench.read("out/report.html"));
+    for warning in warnings(&run) {
+        assert!(log.lines().any(|line| line.contains("WARN") && line.contains(warning)), "{log}");
+        assert!(page.contains(&warning[1..].replace('\'', "&#39;")), "the report lacks {warning}");
+    }
+    assert_eq!(page.contains("No warnings"), warnings(&run).is_empty());
+    run
+}
+
+fn warnings(run: &Value) -> Vec<&str> {
+    run["warnings"].as_array().unwrap().iter().map(|warning| warning.as_str().unwrap()).collect()
+}
+
+#[test]
+fn healthy_samples_have_right_estimates_and_no_warnings() {
+    // The simulator counts both haplotypes of a diploid in its size and its coverage.
+    for (simulation, size, heterozygosity, coverage) in [
+        ("--genome-size 600k", 600e3, 0.0, 40.0),
+        ("--genome-size 600k --profile haploid --coverage 20 --unevenness 0.6", 600e3, 0.0, 20.0),
+        ("--genome-size 600k --profile diploid --coverage 25 --divergence 0.002", 300e3, 0.002, 50.0),
+        ("--genome-size 600k --profile diploid --coverage 15", 300e3, 0.005, 30.0),
+    ] {
+        let run = run_on(simulation, "");
+        let is_near = |field: &str, truth: f64, margin: f64| (run[field].as_f64().unwrap() - truth).abs() <= margin;
+        let is_right = is_near("estimated_genome_size", size, 0.1 * size)
+            && is_near("estimated_heterozygosity", heterozygosity, (0.3 * heterozygosity).max(0.0003))
+            && is_near("estimated_coverage", coverage, 0.1 * coverage)
+            && is_near("estimated_error_rate", 0.0018, 0.0004)
+            && is_near("kmer_completeness", 1.0 - 26.0 * heterozygosity, 0.05);
+        let figures = run.as_object().unwrap().iter().filter(|(_, value)| value.is_number());
+        assert!(is_right, "{simulation}: {:?}", figures.collect::<Vec<_>>());
+        assert_eq!(warnings(&run), [""; 0], "{simulation}");
+    }
+}
+
+#[test]
+fn each_cause_of_a_poor_assembly_has_its_warning() {
+    for (simulation, options, expected) in [
+        ("--coverage 10", "", "the coverage is low"),
+        ("--coverage 2", "", "has no peak"),
+        ("--error-rate 0.02", "", "the reads are noisy"),
+        ("--read-length 1000 --insert-size 1100", "", "an assembler for long reads"),
+        ("", "--single -k 31", "k=31 is too small"),
+        ("--coverage 20", "-k 127", "k=127 is too large"),
+        ("", "--min-count 16", "--min-count 16 discards"),
+        ("", "--single", "give them with -1 and -2"),
+        ("", "--single -k 31", "of the estimated genome of"),
+        ("", "--min-contig-len 20000", "try a lower --min-contig-len"),
+        ("--profile diploid", "--haplotypes keep", "both haplotypes were written"),
+        ("--read-length 125", "--single", "the contigs are short"),
+    ] {
+        let run = run_on(&format!("--genome-size 300k {simulation}"), options);
+        let warnings = warnings(&run);
+        assert!(warnings.iter().any(|it| it.contains(expected)), "{simulation} {options}: {warnings:?}");
+    }
+}
+
+#[test]
+fn the_kmers_of_contigs_that_are_left_out_are_missed() {
+    let run = run_on("--genome-size 300k --profile clean --coverage 8", "--single -k 31 --min-contig-len 8000");
+    let (share, completeness) = (run["contig_bases"].as_f64().unwrap() / 300e3, &run["kmer_completeness"]);
+    assert!(
+        (0.1..0.9).contains(&share) && (completeness.as_f64().unwrap() - share).abs() < 0.05,
+        "{share}, {completeness}"
+    );
+}

@@ -2,11 +2,10 @@
 
 use std::io;
 
-use thresh_dna::Spectrum;
 use thresh_exchange::{Interrupted, Result};
 use thresh_files::out::{CONTIGS, GRAPH, MANIFEST, SPECTRUM};
 use thresh_files::{Drafts, Entry};
-use thresh_report::Run;
+use thresh_report::{Measurements, Run};
 use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
@@ -26,7 +25,7 @@ pub(super) fn put_in_place(
     drafts: &Drafts,
     manifest: &Manifest,
     run: &Run,
-    spectrum: &Spectrum,
+    measurements: &Measurements,
 ) -> Result<()> {
     let (team, config) = (&*context.team, context.config());
     let (out, host, is_first) = (&config.out, &config.location.host, team.rank() == 0);
@@ -42,7 +41,8 @@ pub(super) fn put_in_place(
         }
         context.barrier()
     };
-    let files = if publishes { draft_small_files(context, drafts, manifest, run, spectrum) } else { Ok(Vec::new()) };
+    let files =
+        if publishes { draft_small_files(context, drafts, manifest, run, measurements) } else { Ok(Vec::new()) };
     let files = files.map_err(fail)?;
     let publish = || {
         if config.spec.serve {
@@ -86,11 +86,11 @@ fn draft_small_files(
     drafts: &Drafts,
     manifest: &Manifest,
     run: &Run,
-    spectrum: &Spectrum,
+    measurements: &Measurements,
 ) -> io::Result<Vec<Entry>> {
-    let mut files = vec![drafts.write(SPECTRUM, spectrum_tsv(spectrum).as_bytes())?];
+    let mut files = vec![drafts.write(SPECTRUM, spectrum_tsv(&measurements.spectrum).as_bytes())?];
     if context.team.rank() == 0 {
-        for (name, text) in thresh_report::render(&context.config().out, run, spectrum) {
+        for (name, text) in thresh_report::render(&context.config().out, run, measurements) {
             files.push(drafts.write(name, text.as_bytes())?);
         }
     }

@@ -42,11 +42,11 @@ pub(super) fn publish(
     let drafts = folder::drafts(context);
     let manifest = write_drafts(context, &drafts, contigs, graph)?;
     context.team.wait_for_self(context.node.store.sync())??;
-    let run = record::describe(context, reads, trimming, statistics, contigs, manifest[CONTIGS].crc32)?;
+    let (run, measurements) = record::describe(context, reads, trimming, statistics, contigs, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
         return Err(fail_without_contigs(context, &run));
     }
-    folder::put_in_place(context, &drafts, &manifest, &run, &statistics.tally.spectrum)?;
+    folder::put_in_place(context, &drafts, &manifest, &run, &measurements)?;
     confirm::remember(context, &manifest);
     Ok(())
 }

@@ -1,13 +1,13 @@
 //! Gathers the figures for `run.json` from all members of the team.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use thresh_assembly::{Statistics, mebibytes};
+use thresh_assembly::{Lengths, Statistics, mebibytes};
 use thresh_exchange::Result;
 use thresh_graph::Contigs;
-use thresh_report::{Estimate, NodeLoad, Run, Trimming};
+use thresh_report::{Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
@@ -16,10 +16,8 @@ use crate::job::ingest::Reads;
 use crate::protocol::messages::epoch_counter;
 use crate::rpc::VERSION;
 
-/// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
-const COMMON_LENGTHS: usize = 1024;
-
-/// Describes the finished run. The whole team must call this, but only rank 0 receives the figures for each node.
+/// Describes the finished run. The whole team must call this, but only rank 0 has the figures for each node, the
+/// estimates and the warnings that follow from them.
 pub(super) fn describe(
     context: &EpochContext,
     reads: &Reads,
@@ -27,9 +25,9 @@ pub(super) fn describe(
     statistics: &Statistics,
     contigs: &Contigs,
     contigs_crc32: u32,
-) -> Result<Run> {
+) -> Result<(Run, Measurements)> {
     let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
-    let lengths = team.all_reduce(own_lengths(context, contigs)?, add_lengths)?;
+    let (lengths, measurements) = thresh_assembly::measure(team, contigs, statistics)?;
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
@@ -39,8 +37,8 @@ pub(super) fn describe(
     per_node.sort_by_key(|load| load.node);
 
     let (run_stats, spectrum) = (node_context.run_stats.lock(), &statistics.tally.spectrum);
-    let nx = nx(&lengths);
-    Ok(Run {
+    let (nx, lx) = nx_and_lx(&lengths);
+    let mut run = Run {
         version: VERSION.to_owned(),
         options: spec.options.clone(),
         sources: node_context
@@ -66,7 +64,9 @@ pub(super) fn describe(
         contigs_crc32,
         n50: nx.get(50).copied().unwrap_or(0),
         longest_contig: nx.first().copied().unwrap_or(0),
-        estimated_genome_size: Estimate::of(spectrum, statistics.rounds[0].k).map(|it| it.genome_size as u64),
+        estimate: None,
+        kmer_completeness: None,
+        lx,
         nx,
         cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
         peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
@@ -75,7 +75,12 @@ pub(super) fn describe(
         phases: run_stats.phases.clone(),
         faults: node_context.job_update.borrow().faults.clone(),
         per_node,
-    })
+    };
+    drop(run_stats);
+    if team.rank() == 0 {
+        run.assess(&measurements);
+    }
+    Ok((run, measurements))
 }
 
 fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
@@ -127,35 +132,18 @@ fn own_peak_kibibytes() -> Option<u64> {
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }
 
-/// How many contigs have each length.
-type Lengths = BTreeMap<u64, u64>;
-
-fn own_lengths(context: &EpochContext, contigs: &Contigs) -> Result<Lengths> {
-    let empty = || (vec![0; COMMON_LENGTHS], Lengths::new());
-    let tallies = context.team.for_each(contigs.chunks().len(), empty, |(common, rare), chunk| {
-        for length in contigs.chunks()[chunk].read()?.contigs().map(|contig| contig.sequence.len()) {
-            *common.get_mut(length).unwrap_or_else(|| rare.entry(length as u64).or_default()) += 1;
-        }
-        Ok(())
-    })?;
-    let sparse = |common: Vec<u64>| (0..).zip(common).filter(|&(_, contigs)| contigs > 0).collect();
-    Ok(tallies.into_iter().flat_map(|(common, rare)| [sparse(common), rare]).fold(Lengths::new(), add_lengths))
-}
-
-fn add_lengths(mut all: Lengths, more: Lengths) -> Lengths {
-    more.into_iter().for_each(|(length, contigs)| *all.entry(length).or_default() += contigs);
-    all
-}
-
-/// N0 to N100: for each percentage, the greatest length such that contigs at least that long hold so much of the bases.
-fn nx(lengths: &Lengths) -> Vec<u64> {
+/// For each percentage of the bases from 0 to 100, the length and the number of the longest contigs that hold so much.
+fn nx_and_lx(lengths: &Lengths) -> (Vec<u64>, Vec<u64>) {
     let bases: u64 = lengths.iter().map(|(length, contigs)| length * contigs).sum();
-    let (mut nx, mut covered) = (Vec::new(), 0);
+    let (mut nx, mut lx, mut covered, mut longer) = (Vec::new(), Vec::new(), 0, 0);
     for (&length, contigs) in lengths.iter().rev() {
-        covered += length * contigs;
-        nx.resize((100 * covered / bases) as usize + 1, length);
+        for percent in nx.len() as u64..=100 * (covered + length * contigs) / bases {
+            nx.push(length);
+            lx.push(longer + (percent * bases - 100 * covered).div_ceil(100 * length));
+        }
+        (covered, longer) = (covered + length * contigs, longer + contigs);
     }
-    nx
+    (nx, lx)
 }
 
 #[cfg(test)]
@@ -164,7 +152,8 @@ mod tests {
 
     #[test]
     fn n50_is_the_length_at_which_half_of_the_bases_are_covered() {
-        let nx = nx(&Lengths::from([(10, 5), (20, 1), (30, 1)]));
+        let (nx, lx) = nx_and_lx(&Lengths::from([(10, 5), (20, 1), (30, 1)]));
         assert_eq!([nx[0], nx[30], nx[31], nx[50], nx[51], nx[100]], [30, 30, 20, 20, 10, 10]);
+        assert_eq!([lx[0], lx[30], lx[31], lx[50], lx[51], lx[100]], [0, 1, 2, 2, 3, 7]);
     }
 }

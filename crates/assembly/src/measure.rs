@@ -1,0 +1,97 @@
+//! Measures the finished contigs for the report, in one pass: their lengths, their depth and GC content, and which of the
+//! reads' k-mers they hold.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::Stretches;
+use thresh_exchange::{Result, Team};
+use thresh_graph::{Chunk, Contigs};
+use thresh_report::{ContigDepths, Measurements};
+use thresh_rules::Sampling;
+use thresh_table::Window;
+
+use crate::contigs::Statistics;
+use crate::series::Sample;
+
+/// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
+const COMMON_LENGTHS: usize = 1024;
+/// The depth and the GC content of a shorter contig are mostly chance.
+const LEAST_PLOTTED_LENGTH: usize = 200;
+
+/// How many contigs have each length.
+pub type Lengths = BTreeMap<u64, u64>;
+
+/// Measures the contigs of all nodes. The whole team must call this.
+pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Result<(Lengths, Measurements)> {
+    let sample = statistics.sample.as_ref();
+    let empty = || Tally { copies: vec![0; sample.map_or(0, |it| it.sketch.counts().len())], ..Tally::default() };
+    let start = || (empty(), vec![0; COMMON_LENGTHS]);
+    let parts = team.for_each(contigs.chunks().len(), start, |(tally, common), chunk| {
+        let chunk = contigs.chunks()[chunk].read()?;
+        tally.add_lengths_and_depths(&chunk, contigs.k(), common);
+        sample.inspect(|sample| tally.add_kmers(&chunk, sample));
+        Ok(())
+    })?;
+    let own = parts.into_iter().map(|(mut tally, common)| {
+        tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
+        tally
+    });
+    let Tally { lengths, depths, copies } = team.all_reduce(own.fold(empty(), Tally::merge), Tally::merge)?;
+    let measurements = Measurements {
+        spectrum: statistics.tally.spectrum.clone(),
+        sampled_spectra: sample.map(|it| it.spectra.clone()).unwrap_or_default(),
+        sampled_kmers: sample.into_iter().flat_map(|it| it.sketch.counts()).zip(copies).collect(),
+        variant_pairs: sample.map(|it| it.sketch.variant_pairs.clone()),
+        depths,
+    };
+    Ok((lengths, measurements))
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Tally {
+    lengths: Lengths,
+    depths: ContigDepths,
+    /// How often the contigs hold each k-mer of the sketch.
+    copies: Vec<u8>,
+}
+
+impl Tally {
+    fn add_lengths_and_depths(&mut self, chunk: &Chunk, k: usize, common_lengths: &mut [u64]) {
+        for contig in chunk.contigs() {
+            let length = contig.sequence.len();
+            *common_lengths.get_mut(length).unwrap_or_else(|| self.lengths.entry(length as u64).or_default()) += 1;
+            if length >= LEAST_PLOTTED_LENGTH {
+                // C and G are the two bases whose bits differ.
+                let gc = contig.sequence.words().map(|word| ((word ^ word >> 1) & (u64::MAX / 3)).count_ones());
+                let depth = contig.total_count as f64 / (length + 1 - k) as f64;
+                self.depths.add(length as u64, gc.map(u64::from).sum(), depth);
+            }
+        }
+    }
+
+    /// Samples the contigs in the same way as the reads were sampled.
+    fn add_kmers(&mut self, chunk: &Chunk, sample: &Sample) {
+        let (mut packed, mut spans) = (Vec::new(), Vec::new());
+        for contig in chunk.contigs() {
+            let start = 4 * packed.len() as u32;
+            spans.push(start..start + contig.sequence.len() as u32);
+            packed.extend_from_slice(contig.packed());
+        }
+        packed.resize(packed.len() + Stretches::PADDING, 0);
+        let sampling = Sampling::new(sample.centre_occurrences);
+        let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, |window| {
+            if let Some(kmer) = sample.sketch.find(&window) {
+                self.copies[kmer] = self.copies[kmer].saturating_add(1);
+            }
+            Ok::<_, std::convert::Infallible>(())
+        });
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        other.lengths.into_iter().for_each(|(length, contigs)| *self.lengths.entry(length).or_default() += contigs);
+        self.depths.merge(other.depths);
+        self.copies.iter_mut().zip(other.copies).for_each(|(own, more)| *own = own.saturating_add(more));
+        self
+    }
+}

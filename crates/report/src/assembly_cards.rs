@@ -1,0 +1,95 @@
+//! The first sections of the page, which show whether the assembly is good and what the reads were like.
+
+use crate::html::{card, table};
+use crate::text::{self, exact, percent};
+use crate::{COMPLETENESS_K, Measurements, Run, assembly_plots, plots};
+
+/// The cards on the contigs.
+pub fn assembly(run: &Run, measurements: &Measurements) -> String {
+    if run.contigs == 0 {
+        return card("Contig lengths", "There are no contigs. Try a lower -k, --min-count or --min-contig-len.", "");
+    }
+    [lengths(run), cumulative_length(run), completeness(run, measurements), depth_against_gc(run, measurements)]
+        .concat()
+}
+
+/// The cards on the reads.
+pub fn reads(run: &Run, measurements: &Measurements) -> String {
+    [inserts(run), trimming(run), spectra(run, measurements)].concat()
+}
+
+fn lengths(run: &Run) -> String {
+    let dashed =
+        if run.estimate.is_some() { " The dashed curve is NGx, which counts from the genome's size." } else { "" };
+    card(
+        "Contig lengths (Nx)",
+        &format!("The longest has {} bases.{dashed}", exact(run.longest_contig)),
+        &assembly_plots::nx(run),
+    )
+}
+
+fn cumulative_length(run: &Run) -> String {
+    let note = "A good assembly rises steeply, and ends near the size of the genome.";
+    card("Cumulative length", note, &assembly_plots::cumulative_length(run))
+}
+
+fn completeness(run: &Run, measurements: &Measurements) -> String {
+    let title = "The reads' k-mers in the contigs";
+    if measurements.sampled_kmers.is_empty() {
+        return card(
+            title,
+            "This needs a sample of the k-mers, which is taken unless -k and --min-count are both given.",
+            "",
+        );
+    }
+    let found =
+        run.kmer_completeness.map(|share| format!("The contigs hold {} of those beyond the errors. ", percent(share)));
+    let collapsed = run.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
+    let grey = match collapsed {
+        true => "Grey at half of the depth is the other allele. In the main peak it is lost sequence.",
+        false => "Grey on the far left is errors. In the main peak it is lost sequence.",
+    };
+    let note = format!("A sample of the {COMPLETENESS_K}-mers. {}{grey}", found.unwrap_or_default());
+    card(title, &note, &assembly_plots::kmers_in_contigs(&measurements.sampled_kmers, run.depth(COMPLETENESS_K)))
+}
+
+fn depth_against_gc(run: &Run, measurements: &Measurements) -> String {
+    let note = "Darker means more bases. One genome makes one cloud, with collapsed repeats above it. Organelles lie far \
+                above, and contaminants usually to one side.";
+    let copy_depth = run.rounds.last().and_then(|round| run.depth(round.k));
+    card("Depth against GC content", note, &assembly_plots::depth_against_gc(&measurements.depths, copy_depth))
+}
+
+fn inserts(run: &Run) -> String {
+    match &run.pairing {
+        Some(pairing) => {
+            card("Insert sizes", &text::sentence(&pairing.describe_inserts()), &assembly_plots::inserts(pairing))
+        }
+        None => card("Insert sizes", "No pairs were used.", ""),
+    }
+}
+
+fn trimming(run: &Run) -> String {
+    let Some(trimming) = run.trimming else { return card("Trimming", "The reads were not trimmed.", "") };
+    let rows = [
+        ["Adapters".into(), exact(trimming.adapter_reads), exact(trimming.adapter_bases)],
+        ["of which dimers".into(), exact(trimming.dimer_reads), "–".into()],
+        ["Poly-G tails".into(), exact(trimming.poly_g_reads), exact(trimming.poly_g_bases)],
+    ];
+    let note = format!("{:.2}% of the bases were trimmed.", 100.0 * trimming.bases() as f64 / run.bases.max(1) as f64);
+    card("Trimming", &note, &table("", ["Trimmed", "Reads", "Bases"], rows.into_iter()))
+}
+
+fn spectra(run: &Run, Measurements { spectrum, .. }: &Measurements) -> String {
+    let Some(round) = run.rounds.first() else { return String::new() };
+    let note = match run.estimate {
+        Some(_) => "All distinct k-mers, of which the grey are dropped. The dashed line is the depth of one copy.",
+        None => "No peak stands clear of the errors, so nothing is estimated.",
+    };
+    card(&format!("Spectrum at k = {}", round.k), note, &plots::spectrum(spectrum, round.min_count, run.depth(round.k)))
+        + &card(
+            "The whole tail",
+            "Distinct k-mers; far to the right are repeats and organelles.",
+            &plots::tail(spectrum),
+        )
+}

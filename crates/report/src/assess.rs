@@ -1,0 +1,182 @@
+//! Judges a finished assembly: makes the estimates, and warns of what is poor about it, with what to try.
+
+use crate::text::{self, exact, percent, rounded};
+use crate::{Estimate, Measurements, Run, SpectrumAtK};
+
+/// With less coverage than this, gaps between reads break contigs more often than repeats do.
+const LEAST_GOOD_COVERAGE: f64 = 15.0;
+/// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
+const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.7..=1.25;
+/// Illumina's reads have a few errors in a thousand bases.
+const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
+/// No short-read sequencer gives longer reads, even with overlapping mates merged.
+const LONGEST_SHORT_READ: f64 = 600.0;
+/// Below this N50, a choice that is known to shorten contigs is worth a warning.
+const MODEST_N50: u64 = 5000;
+/// Below this N50, most genes are in pieces.
+const POOR_N50: u64 = 1000;
+/// With a lower k-mer depth than this in the first round, a tenth of the genome's k-mers are not solid.
+const LEAST_GOOD_DEPTH: f64 = 4.0;
+/// A k is too small if one that is greater by so much would still have [`AMPLE_DEPTH`].
+const WORTHWHILE_RISE: usize = 30;
+const AMPLE_DEPTH: f64 = 10.0;
+
+impl Run {
+    /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
+    pub fn assess(&mut self, measurements: &Measurements) {
+        self.estimate = self.estimate_from(measurements);
+        self.kmer_completeness = measurements.completeness();
+        // Exact unitigs are not meant to be an assembly of the genome.
+        if self.options.unitigs {
+            return;
+        }
+        let causes =
+            [self.long_reads(), self.noisy_reads(), self.low_coverage(), self.unsuitable_k(), self.high_min_count()];
+        self.warnings.extend(causes.into_iter().flatten());
+        let effect = self.wrong_size().or_else(|| self.short_contigs());
+        self.warnings.extend(self.no_pairs().into_iter().chain(effect));
+    }
+
+    fn estimate_from(&self, measurements: &Measurements) -> Option<Estimate> {
+        let (first, last) = (self.rounds.first()?, self.rounds.last()?);
+        let whole =
+            || [SpectrumAtK { k: first.k, spectrum: measurements.spectrum.clone(), occurrences: self.kmers_total }];
+        let estimate = match &measurements.sampled_spectra[..] {
+            [] => Estimate::of(&whole(), None, self.trimmed_bases()),
+            sampled => Estimate::of(sampled, measurements.variant_pairs.as_ref(), self.trimmed_bases()),
+        }?;
+        let size = estimate.genome_size as f64;
+        let organelles = measurements.depths.bases_of_organelle_copies(estimate.depth(last.k, self.read_length()));
+        // If they seem to make most of the genome, the reads are not of one nucleus with its organelles.
+        Some(Estimate {
+            genome_size: if organelles < size / 2.0 { size - organelles } else { size } as u64,
+            ..estimate
+        })
+    }
+
+    fn trimmed_bases(&self) -> u64 {
+        self.bases - self.trimming.map_or(0, |trimming| trimming.bases())
+    }
+
+    /// The mean length of the reads after trimming, without the adapter dimers.
+    pub(crate) fn read_length(&self) -> f64 {
+        let reads = self.reads - self.trimming.map_or(0, |trimming| trimming.dimer_reads);
+        self.trimmed_bases() as f64 / reads.max(1) as f64
+    }
+
+    /// The mean count to expect of a single-copy k-mer.
+    pub(crate) fn depth(&self, k: usize) -> Option<f64> {
+        Some(self.estimate?.depth(k, self.read_length()))
+    }
+
+    /// The length of the contigs as a share of the estimated genome.
+    pub(crate) fn share_of_genome(&self) -> Option<f64> {
+        Some(self.contig_bases as f64 / self.estimate?.genome_size as f64)
+    }
+
+    fn long_reads(&self) -> Option<String> {
+        (self.read_length() > LONGEST_SHORT_READ).then(|| {
+            format!(
+                "the reads are {} long on average, but thresh is made for short reads and uses little of their length; \
+                 try an assembler for long reads, such as hifiasm or Flye",
+                text::bases(self.read_length())
+            )
+        })
+    }
+
+    fn noisy_reads(&self) -> Option<String> {
+        let rate = self.estimate?.error_rate;
+        (rate > GREATEST_GOOD_ERROR_RATE).then(|| {
+            format!(
+                "the reads are noisy, with about {} of their bases wrong; trim them by quality, as `fastp --cut_right` \
+                 does, and check them for contamination",
+                percent(rate)
+            )
+        })
+    }
+
+    fn low_coverage(&self) -> Option<String> {
+        let Some(Estimate { coverage, .. }) = self.estimate else {
+            let cause = "the k-mer spectrum has no peak, so the coverage is too low (under about 6x) or very uneven, or the \
+                         reads are very noisy; give more reads of one genome, 30x if you can";
+            return Some(cause.to_owned());
+        };
+        (coverage < LEAST_GOOD_COVERAGE).then(|| {
+            format!(
+                "the coverage is low, at about {coverage:.1}x, so gaps between reads break the contigs; give more reads, 30x \
+                 if you can"
+            )
+        })
+    }
+
+    fn unsuitable_k(&self) -> Option<String> {
+        let (&first, &last) = (self.options.ks.first()?, self.options.ks.last()?);
+        let (depth, greater) = (self.depth(first)?, last + WORTHWHILE_RISE);
+        if depth < LEAST_GOOD_DEPTH {
+            let depth = rounded(depth);
+            return Some(format!(
+                "k={first} is too large for these reads, which have each such k-mer only about {depth} times; leave out -k, \
+                 or begin with a smaller k"
+            ));
+        }
+        (greater <= 127 && self.depth(greater)? >= AMPLE_DEPTH && self.n50 < MODEST_N50).then(|| {
+            format!(
+                "k={last} is too small for these reads, whose coverage allows a k of {greater} or more that would tell \
+                 more repeats apart; leave out -k"
+            )
+        })
+    }
+
+    fn high_min_count(&self) -> Option<String> {
+        let (given, k) = (self.options.min_count?, self.rounds.first()?.k);
+        let depth = self.depth(k)?;
+        (given > 2 && given as f64 > depth / 2.0 && self.n50 < MODEST_N50).then(|| {
+            format!(
+                "--min-count {given} discards much of the genome, whose k-mers are seen about {} times at k={k}; leave it out",
+                rounded(depth)
+            )
+        })
+    }
+
+    fn no_pairs(&self) -> Option<String> {
+        (4 * self.pairs < self.reads && self.n50 < MODEST_N50).then(|| {
+            format!(
+                "{} of the reads were given as single reads; if they have mates, give them with -1 and -2 or \
+                 --interleaved, since pairs make contigs several times longer",
+                percent(1.0 - 2.0 * self.pairs as f64 / self.reads as f64)
+            )
+        })
+    }
+
+    fn wrong_size(&self) -> Option<String> {
+        let (estimate, share) = (self.estimate?, self.share_of_genome().filter(|it| !GOOD_SIZES.contains(it))?);
+        let collapsed = self.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
+        let advice = if share < 1.0 {
+            self.advice_on_repeats()
+        } else if estimate.heterozygosity > 0.001 && !collapsed {
+            "the sample is heterozygous and both haplotypes were written; give pairs and --haplotypes collapse to get one"
+        } else {
+            "look for contaminants in the report's chart of depth against GC, and for alleles that were written twice, \
+             which purge_dups or Redundans can remove"
+        };
+        let genome = text::bases(estimate.genome_size as f64);
+        Some(format!("the contigs add up to {} of the estimated genome of {genome}; {advice}", percent(share)))
+    }
+
+    fn short_contigs(&self) -> Option<String> {
+        let is_poor = self.n50 < POOR_N50 && self.contigs > 1;
+        is_poor.then(|| {
+            format!("the contigs are short, with an N50 of {} bp; {}", exact(self.n50), self.advice_on_repeats())
+        })
+    }
+
+    fn advice_on_repeats(&self) -> &'static str {
+        if !self.warnings.is_empty() || self.no_pairs().is_some() {
+            "see the warnings above for the likely cause"
+        } else if self.options.min_contig_len > thresh_rules::Options::DEFAULT.min_contig_len {
+            "try a lower --min-contig-len"
+        } else {
+            "the likely cause is repeats longer than the inserts, which only longer inserts or long reads can resolve"
+        }
+    }
+}

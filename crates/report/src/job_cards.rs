@@ -1,0 +1,111 @@
+//! The later sections of the page, which say how the job ran.
+
+use crate::html::{card, table};
+use crate::text::{self, exact, plural, rounded};
+use crate::{NodeLoad, Run, plots};
+
+/// The cards on time and on faults.
+pub fn time(run: &Run) -> String {
+    [timeline(run), phases(run), faults(run)].concat()
+}
+
+/// The cards with exact totals.
+pub fn details(run: &Run) -> String {
+    [hottest(run), totals(run), rounds(run), sources(run)].concat()
+}
+
+/// The cards on the load of each node.
+pub fn loads(run: &Run) -> String {
+    let plot = |title, measure: fn(&NodeLoad) -> f64, label: fn(f64) -> String| {
+        let values: Vec<_> = run.per_node.iter().map(measure).collect();
+        let busiest = run.per_node.iter().max_by(|a, b| measure(a).total_cmp(&measure(b)));
+        let Some(busiest) = busiest.filter(|load| measure(load) > 0.0) else { return card(title, "None.", "") };
+        let (most, node, host) = (measure(busiest), busiest.node, &busiest.host);
+        let note =
+            format!("Most: {}, {:.2}× the mean, on node {node} ({host}).", label(most), most / plots::mean(&values));
+        card(title, &note, &plots::load(title, &run.per_node, &values, label))
+    };
+    [
+        plot("Bytes received as owner", |load| load.received_bytes as f64, text::bytes),
+        plot("Table inserts", |load| load.inserts as f64, text::count),
+        plot("Peak memory", |load| load.peak_rss_bytes as f64, text::bytes),
+        plot("CPU time", |load| load.cpu_seconds, text::seconds),
+    ]
+    .concat()
+}
+
+fn timeline(run: &Run) -> String {
+    let note = if run.faults.is_empty() { "No fault disturbed the run." } else { "Red lines are the faults below." };
+    card("Time per phase", &format!("Gaps are spent gathering the nodes. {note}"), &plots::timeline(run))
+}
+
+fn phases(run: &Run) -> String {
+    let rows = run.phase_names().into_iter().map(|name| {
+        let wall = run.phases.iter().filter(|phase| phase.phase == name).map(|phase| phase.seconds).sum();
+        let mut busy: Vec<_> =
+            run.per_node.iter().filter_map(|it| Some((*it.busy_seconds.get(name)?, it.node))).collect();
+        busy.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let median = busy.get(busy.len() / 2).map_or("–".into(), |&(seconds, _)| text::seconds(seconds));
+        let slowest =
+            busy.last().map_or("–".into(), |&(seconds, node)| format!("{} (node {node})", text::seconds(seconds)));
+        [name.to_string(), text::seconds(wall), median, slowest]
+    });
+    let table = table("", ["Phase", "Wall time", "Median node", "Slowest node"], rows);
+    card("Phases", "A node's time leaves out its waiting at barriers.", &table)
+}
+
+fn faults(run: &Run) -> String {
+    if run.faults.is_empty() {
+        return String::new();
+    }
+    let rows = run.faults.iter().enumerate().map(|(index, fault)| {
+        let node = fault.node.map_or("–".into(), |node| node.to_string());
+        [(index + 1).to_string(), text::seconds(fault.at_seconds), fault.phase.clone(), node, fault.what.clone()]
+    });
+    let table = table("wide prose", ["Fault", "At", "Phase", "Node", "What happened"], rows);
+    card("Faults survived", "They cost time, and changed no result.", &table)
+}
+
+fn hottest(run: &Run) -> String {
+    let rows = run.hottest.iter().take(10).map(|(kmer, count)| {
+        [kmer.clone(), exact(*count), format!("{}%", rounded(100.0 * *count as f64 / run.kmers_total.max(1) as f64))]
+    });
+    let table = table("wide sequence", ["K-mer", "Times seen", "Share of all"], rows);
+    card(
+        "Hottest k-mers",
+        "A run of C or G is usually a dark cycle of the sequencer, and a short period a satellite.",
+        &table,
+    )
+}
+
+fn totals(run: &Run) -> String {
+    let totals = [
+        ("Reads", run.reads),
+        ("Pairs among them", run.pairs),
+        ("Bases read", run.bases),
+        ("K-mer occurrences", run.kmers_total),
+        ("Distinct k-mers", run.kmers_distinct),
+        ("Solid k-mers", run.kmers_solid),
+        ("Contigs", run.contigs),
+        ("Bases in contigs", run.contig_bases),
+    ];
+    let rows = totals.into_iter().map(|(name, total)| [name.to_string(), exact(total)]);
+    let note = format!("K-mers are the first round's. The CRC-32 of the contigs is {:08x}.", run.contigs_crc32);
+    card("Totals", &note, &table("", ["Of", "Exactly"], rows))
+}
+
+fn rounds(run: &Run) -> String {
+    let rows = run.rounds.iter().map(|round| {
+        [round.k as u64, round.min_count, round.kmers_solid, round.join_rounds.into(), round.contigs].map(exact)
+    });
+    let note = match run.options.unitigs {
+        true => "Every maximal unitig was written, with no cleaning.".into(),
+        false => format!("Contigs of {} bases or more were written.", run.options.min_contig_len),
+    };
+    card("Rounds", &note, &table("", ["k", "Min-count", "Solid k-mers", "Joining rounds", "Contigs"], rows))
+}
+
+fn sources(run: &Run) -> String {
+    let note = format!("Each batch of reads was kept on {}.", plural(run.copies, "node"));
+    card("Input", &note, &table("", ["Source"], run.sources.iter().map(|source| [source.clone()])))
+}
