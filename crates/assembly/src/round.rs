@@ -87,6 +87,10 @@ struct CountedTable<'a> {
     counted: &'a Counted,
 }
 
+fn place_of(partition: u64) -> Place {
+    Place { shard: (partition >> 32) as u32, partition: partition as u32 }
+}
+
 impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
         let Place { shard, partition } = self.plan.locate_junction(junction);
@@ -98,7 +102,12 @@ impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     }
 
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
-        let place = Place { shard: (partition >> 32) as u32, partition: partition as u32 };
+        let place = place_of(partition);
         self.table.resident(place.shard).open(place, visit)
+    }
+
+    fn prefetch(&self, partition: u64) {
+        let place = place_of(partition);
+        self.table.resident(place.shard).prefetch(place);
     }
 }

@@ -306,6 +306,7 @@ pub fn all_to_all<I: Send, T: Send>(
         team.map(idle.into_inner(), |mut outbox| outbox.flush()).map(drop)
     };
     let inbox = deliver(team, layout, fill)?;
+    inbox.buckets.seal();
     Ok((results, inbox))
 }
 

@@ -86,6 +86,11 @@ impl RecordBuckets {
         self.0.scan(index, |bytes| visit(bytes.as_chunks().0))
     }
 
+    /// Says that nothing more will be appended.
+    pub(crate) fn seal(&self) {
+        self.0.seal();
+    }
+
     pub(crate) fn sources(&self) -> impl Iterator<Item = Source<'_>> {
         self.non_empty().into_iter().map(|index| Source::Bucket(self, index))
     }

@@ -5,7 +5,10 @@
 //! is written to disk whenever it is full, and is then filled again. Records come back in no particular order.
 //!
 //! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
-//! pool. These buffers are not evicted, and together take at most an eighth of the pool or one disk block each.
+//! pool. Together these buffers take at most a quarter of the pool, or one disk block each. They are not evicted until the
+//! buckets are [sealed](Buckets::seal).
+//!
+//! Tasks are expected to read the buckets in ascending order. Each read therefore asks the disk for a later bucket too.
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +27,8 @@ const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, 128 << 10);
 const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
 /// How far ahead of a reader a spilled bucket is prefetched, so that the disk works while the reader does.
 const READ_AHEAD_BYTES: usize = 2 << 20;
+/// Reading a bucket prefetches the one that is so many further on, which is more than the usual number of threads.
+const READ_AHEAD_BUCKETS: usize = 8;
 /// Fresh memory is slow if it costs more than this, which is ten times the usual cost.
 const SLOW_NANOS_PER_BYTE: u128 = 2;
 
@@ -67,7 +72,7 @@ impl Buckets {
             pool: pool.clone(),
             priority: Priority::High,
             chunk_bytes: None,
-            write_buffer_bytes: (share / 8).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
+            write_buffer_bytes: (share / 4).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
             padding: 0,
             recycled: Mutex::default(),
             slow_allocations: AtomicIsize::new(0),
@@ -138,7 +143,7 @@ impl Buckets {
         }
         let reservation = self.pool.reserve(self.write_buffer_bytes)?;
         let mut buffer = self.new_chunk(self.write_buffer_bytes, reservation);
-        buffer.is_write_buffer = true;
+        buffer.role = Role::WriteBuffer;
         content.chunks.push(buffer);
         Ok(())
     }
@@ -164,7 +169,7 @@ impl Buckets {
     fn new_chunk(&self, capacity: usize, reservation: Reservation) -> Chunk {
         let is_bulk = self.chunk_bytes.is_some();
         let bytes = if is_bulk { Pages::touched_apart(capacity) } else { Pages::Allocated(vec![0; capacity]) };
-        Chunk { bytes, len: 0, padding: self.padding, is_write_buffer: false, reservation }
+        Chunk { bytes, len: 0, padding: self.padding, role: Role::Storage, reservation }
     }
 
     /// Whether most large chunks were slow to get, as they are in a virtual machine whose host has to find the pages.
@@ -172,14 +177,30 @@ impl Buckets {
         self.slow_allocations.load(Relaxed) > 0
     }
 
+    /// Says that nothing more will be appended, so that the write buffers can be evicted like any other chunk.
+    pub fn seal(&self) {
+        if !self.pool.is_short() {
+            return;
+        }
+        for shared in &self.buckets {
+            let mut content = shared.content.lock();
+            let Some(last) = content.chunks.last_mut() else { continue };
+            last.role = Role::Storage;
+            if !std::mem::replace(&mut content.is_registered, true) {
+                self.pool.register(shared, self.priority);
+            }
+        }
+    }
+
     /// Empties a bucket and gives all its records in memory. This suits buckets that are small beside the pool.
     pub fn take(&self, bucket: usize) -> io::Result<Bucket> {
+        self.read_ahead_of(bucket);
         let (mut chunks, spilled) = self.take_content(bucket);
         spilled.iter().skip(1).for_each(Extent::prefetch);
         for extent in spilled {
             let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
             extent.read(&mut chunk.bytes)?;
-            chunk.len = extent.len() - self.padding;
+            (chunk.len, chunk.role) = (extent.len() - self.padding, Role::ReadBuffer);
             chunks.push(chunk);
         }
         Ok(Bucket(chunks))
@@ -192,6 +213,7 @@ impl Buckets {
         mut visit: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.recycled.lock().clear();
+        self.read_ahead_of(bucket);
         // Chunks are taken one by one, so that the rest can still be evicted.
         let pop = || self.buckets[bucket].content.lock().chunks.pop();
         std::iter::from_fn(pop).filter(|chunk| chunk.len > 0).try_for_each(|chunk| visit(chunk.padded()))?;
@@ -201,6 +223,7 @@ impl Buckets {
     /// Like [`Buckets::drain`], but it leaves the records where they are. The bucket is locked meanwhile, so `visit`
     /// must not wait for other threads.
     pub fn scan(&self, bucket: usize, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        self.read_ahead_of(bucket);
         let content = self.buckets[bucket].content.lock();
         content.chunks.iter().filter(|chunk| chunk.len > 0).for_each(|chunk| visit(chunk.padded()));
         read_in_turn(&content.spilled, |padded| {
@@ -220,9 +243,23 @@ impl Buckets {
 
     /// Keeps the memory of a chunk that has been read for later appends, which spares them the page faults.
     pub fn recycle(&self, mut chunk: Chunk) {
-        if Some(chunk.bytes.len()) == self.chunk_bytes && !chunk.is_write_buffer {
+        if Some(chunk.bytes.len()) == self.chunk_bytes && chunk.role == Role::Storage {
             chunk.len = 0;
             self.recycled.lock().push(chunk);
+        }
+    }
+
+    /// Prefetches the start of a later bucket. Bulk buckets are so large that each reads ahead within itself instead.
+    fn read_ahead_of(&self, bucket: usize) {
+        let later = self.buckets.get(bucket + READ_AHEAD_BUCKETS).filter(|_| self.chunk_bytes.is_none());
+        let Some(content) = later.and_then(|later| later.content.try_lock()) else { return };
+        let mut bytes = 0;
+        for extent in &content.spilled {
+            extent.prefetch();
+            bytes += extent.len();
+            if bytes >= READ_AHEAD_BYTES / 2 {
+                break;
+            }
         }
     }
 
@@ -270,7 +307,7 @@ impl Evictable for Shared {
     fn try_evict(&self) -> io::Result<bool> {
         let Some(mut content) = self.content.try_lock() else { return Ok(false) };
         let Content { chunks, spilled, is_registered, .. } = &mut *content;
-        let mut evicted = chunks.len() - usize::from(chunks.last().is_some_and(|last| last.is_write_buffer));
+        let mut evicted = chunks.len() - usize::from(chunks.last().is_some_and(|last| last.role == Role::WriteBuffer));
         while evicted > 0 {
             // Small chunks are joined, since each write takes a whole block and a call of its own.
             let (mut first, mut bytes) = (evicted - 1, chunks[evicted - 1].len);
@@ -299,8 +336,18 @@ pub struct Chunk {
     bytes: Pages<u8>,
     len: usize,
     padding: usize,
-    is_write_buffer: bool,
+    role: Role,
     reservation: Reservation,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It keeps records until they are read or evicted.
+    Storage,
+    /// It collects records on their way to disk, and is not evicted.
+    WriteBuffer,
+    /// It holds records that one task has read from disk. The allocator reuses its memory for the next task.
+    ReadBuffer,
 }
 
 impl Chunk {
@@ -319,7 +366,7 @@ impl Chunk {
 /// about to promise that memory to others, so when it is short, the chunk's own pages are returned to the system.
 impl Drop for Chunk {
     fn drop(&mut self) {
-        if self.reservation.pool().is_short() {
+        if self.role != Role::ReadBuffer && self.reservation.pool().is_short() {
             self.bytes.discard();
         }
     }

@@ -88,6 +88,13 @@ impl<T: Spill> SpillCell<T> {
         Ok(Loaded::new(Arc::new(self.load(&extent)?)))
     }
 
+    /// Asks the disk for the value if it has been spilled, because it is about to be read.
+    pub fn prefetch(&self) {
+        if let Some(State { content: Content::Disk(extent), .. }) = self.0.state.try_lock().as_deref() {
+            extent.prefetch();
+        }
+    }
+
     /// Changes the value, which is then in memory if the pool has room for its new size. After an error it is lost.
     pub fn update<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> io::Result<R> {
         let (mut value, reservation) = self.take()?;

@@ -157,6 +157,11 @@ impl Shard {
         self.with_records::<W>(partition, |finder| visit(&mut |junction| finder.around(junction)))
     }
 
+    /// Asks the disk for a partition if it has been spilled, because it is about to be opened.
+    pub fn prefetch(&self, place: Place) {
+        self.partition(place).iter().for_each(|partition| partition.records.bytes.prefetch());
+    }
+
     /// Visits each partition that is asked about, with the indices of its queries.
     fn by_partition<T>(
         &self,

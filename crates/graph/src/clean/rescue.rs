@@ -18,6 +18,9 @@ use thresh_rules::{JunctionCounts, RescueStep, Rules, sort_key};
 use crate::piece::{self, Piece};
 use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
+/// How many partitions ahead of the walks the table is asked to prefetch.
+const PREFETCHED_PARTITIONS: usize = 4;
+
 /// What the search for bridges needs from the distributed k-mer table of a round.
 pub trait KmerTable<const W: usize>: Sync {
     /// The number of the partition that owns a junction, which may be given on either strand. All nodes must agree.
@@ -29,6 +32,9 @@ pub trait KmerTable<const W: usize>: Sync {
     /// Opens one of this node's partitions, and calls `visit` with a function that returns the counts of the k-mers at
     /// any junction of that partition.
     fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
+
+    /// Says that one of this node's partitions is about to be opened, so that it can be fetched from disk meanwhile.
+    fn prefetch(&self, _partition: u64) {}
 }
 
 /// The dead ends that one node holds.
@@ -135,7 +141,10 @@ impl<T: KmerTable<W>, const W: usize> Walker<'_, T, W> {
         let mut walks: Vec<Walk<W>> = bucket.records().collect();
         walks.sort_unstable_by_key(|walk| walk.partition);
         let mut output = HopOutput::default();
-        for walks in walks.chunk_by(|left, right| left.partition == right.partition) {
+        let by_partition = walks.chunk_by(|left, right| left.partition == right.partition);
+        let mut later = by_partition.clone().skip(PREFETCHED_PARTITIONS);
+        for walks in by_partition {
+            later.next().inspect(|later| self.table.prefetch(later[0].partition));
             self.table.open(walks[0].partition, |counts_at| {
                 walks.iter().for_each(|&walk| self.advance(walk, counts_at, &mut output))
             })?;
