@@ -82,7 +82,7 @@ fn disable_huge_pages() {
 mod tests {
     /// With large pages, this size would be rounded up to its class of 448 KiB.
     #[test]
-    fn the_allocator_was_built_with_the_flags_in_the_cargo_configuration() {
+    fn the_allocator_is_the_one_that_the_build_script_compiled() {
         // SAFETY: this only computes a size.
         assert!(unsafe { libmimalloc_sys::mi_good_size(400_000) } < 448 << 10);
     }
