@@ -9,8 +9,9 @@
 //! ```
 //!
 //! A family is two equal long terminal repeats (LTRs) round an internal region. It has subfamilies, and a copy differs
-//! from its subfamily by substitutions and indels in proportion to its age. The number of families is the same in a
-//! genome of any size, so they all grow with it. The largest has a sixteenth of all copies, or about 100,000 in 16 Gb.
+//! from its subfamily by substitutions and indels in proportion to its age. Of F families, the largest has one copy
+//! in every F^(1/3). F grows with the genome, but only up to 4,096, so the largest family has about 700 copies in 20 Mb
+//! and about 100,000 in 16 Gb.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -24,7 +25,7 @@ use crate::strand::reverse_complement_in_place;
 const TILE_BASES: u64 = 1 << 16;
 const ARRAY_BASES: u64 = 8192;
 const TARGET_SITE_BASES: u64 = 5;
-const FAMILIES: f64 = 4096.0;
+const MOST_FAMILIES: f64 = 4096.0;
 const SUBFAMILIES: u64 = 16;
 /// Substitutions per base between a subfamily and its family.
 const SUBFAMILY_AGE: f64 = 0.02;
@@ -35,6 +36,7 @@ const LONGEST_INDEL: u64 = 15;
 /// Computes any stretch of the chromosomes.
 pub struct Nucleus {
     recipe: Recipe,
+    family_count: f64,
     subfamily_substitutions: Binomial,
     drift: Binomial,
     ancestor: Rng,
@@ -77,6 +79,7 @@ impl Nucleus {
     pub fn new(recipe: &Recipe) -> Self {
         Self {
             recipe: recipe.clone(),
+            family_count: (recipe.genome_size as f64 / 1e6 * recipe.families_per_mb).clamp(4.0, MOST_FAMILIES),
             subfamily_substitutions: Binomial::new(WORD_BASES as usize, SUBFAMILY_AGE),
             drift: Binomial::new(WORD_BASES as usize, recipe.divergence / 2.0),
             ancestor: Rng::new(recipe.seed, "ancestor"),
@@ -150,7 +153,7 @@ impl Nucleus {
         let room = (TILE_BASES - len) as f64;
         while len < TILE_BASES {
             let rarity = rng.unit();
-            let family = (rarity * rarity * rarity * FAMILIES) as u64;
+            let family = (rarity * rarity * rarity * self.family_count) as u64;
             let origin = Origin::Transposon { family, subfamily: rng.below(SUBFAMILIES) };
             let (ltr, internal) = self.family_shape(family);
             // The last copy is cut short to fit, like the many truncated copies in a real genome.

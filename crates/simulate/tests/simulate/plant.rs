@@ -30,7 +30,7 @@ fn the_output_is_pinned_and_its_shards_add_up() {
     let options = "--profile plant --genome-size 240k --coverage 5 --probes 20";
     let whole = simulate(options);
     let all = [".fq", ".fa", ".bed"].into_iter().flat_map(|named| files(&whole, named)).map(text).collect::<String>();
-    assert_eq!(xxh3_64(all.as_bytes()), 0xc8ea598c632e475f, "every recorded benchmark input has changed");
+    assert_eq!(xxh3_64(all.as_bytes()), 0x2a96559fe3a5233b, "every recorded benchmark input has changed");
     let shards: Vec<_> = (0..3).map(|i| simulate(&format!("{options} -t 1 --shard {i}/3"))).collect();
     assert_eq!(sorted_reads(&shards), sorted_reads([&whole]));
     assert_eq!(Truth::sum(shards.iter().map(truth).collect()).unwrap(), truth(&whole));
