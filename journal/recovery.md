@@ -42,7 +42,7 @@ In the same sweep a death late in ingest cost nothing that could be seen, and on
 
 ## Limits
 
-- Spares are sent only for `--unitigs` with a given `--min-count`. A job that cleans or serves lookups needs the shard's
+- Spares are sent only for `--unitigs` (at first only with a given `--min-count`). A job that cleans or serves lookups needs the shard's
   counts too, which are far larger, so it rescans. Lookups in a lost node's shards waited 2.2 s for that, on 8 cores.
 - On one machine, the survivors inherit the lost node's cores. On separate hosts what remains of the job is slower by one
   part in fifteen as well.

@@ -48,3 +48,18 @@ On one machine the failure shows in memory more than in time, since a hot node g
 `skew` on 1,000 nodes takes 10.2 s without the remedies and 10.1 with them, and `hot` is 9% slower with them. On 8 nodes,
 `skew` took 2.48 s and `wheat` 2.58. `motif` cost 1.9 bytes a k-mer and hop, against the bar of 1.4,
 until junctions were [split in runs](hot-kmers.md#splitting-in-runs).
+
+## Light exchanges through the heads of rows
+
+A full exchange among 1,000 nodes costs 62,000 frames, however little it carries. A light one cost 2,000, but all of it
+passed through one root, which limited it to 4 MB. Nearly all shuffles of the graph are between that and 100 MB.
+
+A light exchange now goes to the first node of the sender's row, to the first node of the receiver's row, and to the
+receiver. That is 3,000 frames and three hops instead of four. Each of the 32 heads carries what the root did, so the limit is
+129 MB. The few records of reconciling and of the report go that way too.
+
+One round at k=111 on `wheat` at 20 Mb, with 1,000 nodes, took 177 CPU seconds before and 131 after, in one run each. The
+machine was busy, and an idle node's pings cost CPU time for as long as the run lasts, so that is only a rough figure. Wall times
+could not be compared. At 100 Mb, the sizes of the shuffles make every exchange of link, join, clean, extend and spell a
+light one. Full exchanges remain for ingest, the sample, the scatter, the checkpoint, the four large shuffles of
+anchoring, and publishing. About 180 light exchanges and reductions remain too, and they are the next thing to reduce.

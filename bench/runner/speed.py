@@ -116,10 +116,10 @@ def rerun(bench):
     yield Table(f"{reads.title}, k=63", bench.in_turns({"fresh": fresh[63], "rerun": again}))
 
 
-def losing(losses, bench, *options):
+def losing(losses, bench, *options, assembly=unitigs(31)):
     """Each loss is timed by the undisturbed runs so far, which go first in every turn."""
     reads, nodes, calm = bench.inputs.plain(), 16, []
-    run = partial(ours(bench, reads), "--log", "debug", *options, nodes=nodes)
+    run = partial(bench.assemble, reads, assembly, "--log", "debug", *options, nodes=nodes)
 
     def undisturbed():
         calm.append(run())
@@ -142,6 +142,12 @@ def loss(bench):
     worst = Loss("count", 0.8)
     others = [replace(worst, of_leader=True), replace(worst, silent=True), replace(worst, of_leader=True, silent=True)]
     yield losing(SWEEP + others, bench)
+
+
+def default_loss(bench):
+    """the default assembly loses one of 16 nodes and its disk, late in each of its longer phases"""
+    late = [Loss(phase, 0.9) for phase in ["count", "clean", "anchor", "extend"]]
+    yield losing([*late, Loss("spell", 0.5), Loss("clean", 0.9, of_leader=True)], bench, assembly=[])
 
 
 def rescan(bench):
@@ -179,4 +185,4 @@ def describe(name, loads, cores):
     )
 
 
-SUITES = [plain, gzip, delivered, long_k, uneven, large, slow, rerun, loss, rescan, lookups]
+SUITES = [plain, gzip, delivered, long_k, uneven, large, slow, rerun, loss, default_loss, rescan, lookups]
