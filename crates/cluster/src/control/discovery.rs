@@ -33,6 +33,8 @@ use crate::rpc::RpcClient;
 /// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
 const POLL_LIMIT: Duration = Duration::from_secs(1);
 const MOST_SLOWDOWN: u32 = 8;
+/// A group keeps its heartbeat interval when the network recovers, and takes seven of them to replace a leader.
+const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// Only this many nodes poll, so that a job of a thousand nodes does not open a million connections.
 const MOST_FOUNDERS: usize = 16;
 
@@ -110,6 +112,14 @@ impl Discovery {
         }
     }
 
+    /// A slow answer may only mean that the connection was new, or that a partition has just healed, so it asks again.
+    async fn poll_and_time(&self, node: usize, limit: Duration) -> Answer {
+        match self.poll(node, limit).await {
+            Answer::Present(_, time) if 2 * time > heartbeat_interval(0) => self.poll(node, limit).await,
+            answer => answer,
+        }
+    }
+
     async fn give_way_to_later_group(&self, own: GroupId) {
         let answers = join_all(self.leader.unheard_nodes().into_iter().map(|node| self.poll(node, POLL_LIMIT))).await;
         if answers.iter().any(|it| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own)) {
@@ -120,7 +130,7 @@ impl Discovery {
 
     async fn try_to_found(&self, limit: Duration) {
         let (nodes, before) = (self.config.spec.peers.len(), self.raft.latest_group());
-        let answers = join_all((0..nodes).map(|node| self.poll(node, limit))).await;
+        let answers = join_all((0..nodes).map(|node| self.poll_and_time(node, limit))).await;
         let own = self.presence();
         if own.has_leader || own.group != before {
             return;
@@ -133,7 +143,7 @@ impl Discovery {
             generation: 1 + present.map(|it| it.group.generation).fold(before.generation, u64::max),
             founder: self.config.incarnation,
             // Raft gives up on a heartbeat that is not answered within the interval.
-            heartbeat_interval: heartbeat_interval(nodes).max(2 * round_trip),
+            heartbeat_interval: heartbeat_interval(nodes).max(SLOWEST_HEARTBEAT.min(2 * round_trip)),
         };
         self.raft.found(group, voters).await;
     }

@@ -170,7 +170,8 @@ impl Follower {
             tokio::select! {
                 biased;
                 Some((route, answer)) = calls.next() => {
-                    if answer.is_ok() && route.via.is_none() {
+                    let is_reached = answer.as_ref().map_or_else(|error| error.kind() == ErrorKind::ConnectionRefused, |_| true);
+                    if is_reached && route.via.is_none() {
                         search.unanswered.remove(&route.to);
                     }
                     match answer {

@@ -3,6 +3,7 @@
 //! Once a second, the node syncs one byte to its disk, and has another host echo a block of data. It goes round a few
 //! other hosts, and reports the time that all but one of its last few probes exceeded. So one slow partner, or one
 //! stall, does not make it look sick. A job on a single host has nothing to compare, and does not probe.
+//! With two hosts, a slow link could be the fault of either, so only the disk is probed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,7 +57,9 @@ impl HealthMonitor {
             sleep_until(next + INTERVAL).await;
             next = Instant::now();
             let partners = partners(&config, &updates.borrow().view);
-            let Some(&partner) = partners.get(round % partners.len().max(1)) else { continue };
+            if !updates.borrow().view.spans_hosts {
+                continue;
+            }
             let disk = async {
                 if timeout(INTERVAL, sync.get_or_insert_with(|| sync_one_byte(&platform))).await.is_ok() {
                     sync = None;
@@ -64,7 +67,12 @@ impl HealthMonitor {
                 next.elapsed()
             };
             // A probe that fails at once counts as quick. Failures are reported by the work that meets them.
-            let network = rpc.call_within(INTERVAL, partner, &echo).map(|_| next.elapsed());
+            let network = async {
+                if let Some(&partner) = partners.get(round % partners.len().max(1)) {
+                    let _ = rpc.call_within(INTERVAL, partner, &echo).await;
+                }
+                next.elapsed()
+            };
             let (disk, network) = tokio::join!(biased; disk, network);
             let mut probes = self.0.lock();
             probes.push_back(Health { disk: disk.min(INTERVAL), network: network.min(INTERVAL) });
@@ -83,12 +91,12 @@ fn sync_one_byte(platform: &Platform) -> BoxFuture<'static, ()> {
 
 /// Members of the team that are on other hosts, spread evenly round the ring of nodes from this one.
 fn partners(config: &Config, view: &View) -> Vec<usize> {
-    if !view.spans_hosts {
-        return Vec::new();
-    }
     let peers = &config.spec.peers;
     let mut others = view.members(peers.len());
     others.retain(|&node| host_part(&peers[node]) != host_part(&peers[config.node]));
+    if others.iter().all(|&node| host_part(&peers[node]) == host_part(&peers[others[0]])) {
+        return Vec::new();
+    }
     let (first, count) = (others.partition_point(|&node| node < config.node), others.len().min(MOST_PARTNERS));
     (0..count).map(|turn| others[(first + turn * others.len() / count) % others.len()]).collect()
 }

@@ -34,6 +34,7 @@ macro_rules! scenarios {
 scenarios! {
     a_job_starts_quickly_and_keeps_its_first_leader: 10,
     founding_survives_a_node_that_dies_at_any_moment: 150,
+    nodes_that_start_early_are_in_the_first_team: 20,
     a_seed_that_never_starts_is_replaced: 3,
     killed_leaders_are_succeeded_and_replaced: 3,
     broken_connections_depose_nobody: 3,
@@ -52,6 +53,7 @@ scenarios! {
     a_closing_is_not_acknowledged_until_full_disks_recover: 3,
     slow_disks_cause_no_elections: 6,
     delays_longer_than_the_election_time_out_cause_no_storm: 3,
+    a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
     the_first_of_two_hosts_may_come_back_empty: 20,
     only_one_side_of_a_partition_has_a_leader: 12,
     two_groups_that_coexist_lose_no_batch_and_become_one: 12,
@@ -73,6 +75,16 @@ fn a_job_starts_quickly_and_keeps_its_first_leader() -> Script {
     job.wait(seconds(5));
     assert_eq!((job.leaders_seen(), job.status().epoch), (1, 1));
     assert!(job.status().voters.iter().all(|&voter| voter < 5), "other nodes than the seeds vote");
+    job
+}
+
+fn nodes_that_start_early_are_in_the_first_team() -> Script {
+    let mut job = Script::new(&Vec::from_iter(0..8));
+    job.start(5..8);
+    job.wait(Duration::from_millis(fastrand::u64(500..3000)));
+    job.start_all();
+    job.await_whole_team();
+    assert_eq!(job.status().epoch, 1);
     job
 }
 
@@ -298,6 +310,21 @@ fn delays_longer_than_the_election_time_out_cause_no_storm() -> Script {
     job.kill([job.others(&[job.status().leader])[0]]);
     job.await_whole_team();
     job.heal();
+    job
+}
+
+/// The poll that finds the other node has waited for seconds, which says nothing about the network from then on.
+fn a_group_that_is_founded_as_a_partition_heals_is_not_slow() -> Script {
+    let mut job = Script::new(&[0, 1]);
+    job.partition(&[0]);
+    job.start_all();
+    job.wait(Duration::from_millis(fastrand::u64(20_000..30_000)));
+    job.heal();
+    job.await_whole_team();
+    let follower = job.others(&[job.status().leader]);
+    job.kill(follower.clone());
+    job.start(follower);
+    assert!(job.await_whole_team() < seconds(5));
     job
 }
 

@@ -160,6 +160,12 @@ impl World {
 
     /// Writes off the victims of a fault that is never mended, if the job can do without them.
     fn forsake(&mut self, blow: &Blow) -> bool {
+        // It takes three hosts to tell whose network is sick. With fewer, the job is slow for as long as that lasts.
+        if matches!(blow.kind, Kind::LossyLink | Kind::ThinLink)
+            && self.judge.workload.hosts.iter().all(|&host| host < 2)
+        {
+            return false;
+        }
         let victims = blow.ports.iter().copied().chain((blow.kind == Kind::BrokenLink).then_some(blow.other)).collect();
         if !self.voters.is_empty()
             && self.can_voters_spare(&victims)

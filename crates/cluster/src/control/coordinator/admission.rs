@@ -20,7 +20,9 @@ impl Coordinator {
             self.lose(node, "it was started for another job");
             return Err(Rejection::Refused(reason));
         }
-        if heartbeat.is_forwarded {
+        // Taking back a node that was lost to a broken link would break the team again. For any other node, a forwarded
+        // heartbeat may only mean that the leader is busy.
+        if heartbeat.is_forwarded && self.departures.contains_key(&node) {
             self.links.presume_broken(self.config.node, node);
         }
         let follower = self.followers.get_mut(&node).expect("it has been welcomed");
