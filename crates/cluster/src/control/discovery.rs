@@ -72,19 +72,24 @@ impl Discovery {
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
         let interval = heartbeat_interval(self.config.spec.peers.len());
+        // The latest group that this node has heard of, and since when it has had no sign of life from that.
         let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
         loop {
             let own = self.presence();
-            if own.has_leader || own.group != group {
-                (group, quiet_since) = (own.group, Instant::now());
+            if own.has_leader || own.group > group {
+                (group, quiet_since) = (group.max(own.group), Instant::now());
             }
             // A running group gets time to elect a leader. After that, nodes take turns, so that they seldom compete.
             let due = self.turn(&own).map(|turn| failover_time(group) + interval * turn as u32);
             let quiet = quiet_since.elapsed();
             if self.leader.is_in_office() {
-                self.give_way_to_later_group(group).await;
+                self.give_way_to_later_group(own.group).await;
             } else if !own.has_leader && !own.has_ended && due.is_some_and(|due| quiet >= due) {
-                self.try_to_found((quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT)).await;
+                if let Some(later) =
+                    self.try_to_found(group, (quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT)).await
+                {
+                    (group, quiet_since) = (later, Instant::now());
+                }
             }
             // The other nodes are usually started at the same moment, so the first polls follow each other quickly.
             let is_starting = !own.has_leader && group == GroupId::default();
@@ -128,24 +133,30 @@ impl Discovery {
         sleep(POLL_LIMIT).await;
     }
 
-    async fn try_to_found(&self, limit: Duration) {
-        let (nodes, before) = (self.config.spec.peers.len(), self.raft.latest_group());
+    /// If the poll shows a group that is later than `known`, that gets its time to elect a leader, and is returned.
+    async fn try_to_found(&self, known: GroupId, limit: Duration) -> Option<GroupId> {
+        let nodes = self.config.spec.peers.len();
         let answers = join_all((0..nodes).map(|node| self.poll_and_time(node, limit))).await;
         let own = self.presence();
-        if own.has_leader || own.group != before {
-            return;
-        }
         let present = answers.iter().filter_map(|it| if let Answer::Present(it, _) = it { Some(it) } else { None });
+        let newest = present.clone().map(|it| it.group).fold(known.max(own.group), GroupId::max);
+        // A voter that has been restarted does not wait for the group that has lost it.
+        let is_lost_voter =
+            own.group == GroupId::default() && self.voters_or_seeds(&own.last_voters.1).contains(&self.config.node);
+        if own.has_leader || newest > known && !is_lost_voter {
+            return Some(newest);
+        }
         let latest = present.clone().map(|it| &it.last_voters).max().unwrap_or(&own.last_voters);
         let last_voters = self.voters_or_seeds(&latest.1);
-        let Some((voters, round_trip)) = founding_voters(self.config.node, &answers, &last_voters) else { return };
+        let (voters, round_trip) = founding_voters(self.config.node, &answers, &last_voters)?;
         let group = GroupId {
-            generation: 1 + present.map(|it| it.group.generation).fold(before.generation, u64::max),
+            generation: newest.generation + 1,
             founder: self.config.incarnation,
             // Raft gives up on a heartbeat that is not answered within the interval.
             heartbeat_interval: heartbeat_interval(nodes).max(SLOWEST_HEARTBEAT.min(2 * round_trip)),
         };
         self.raft.found(group, voters).await;
+        Some(group)
     }
 }
 

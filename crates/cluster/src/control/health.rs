@@ -1,6 +1,8 @@
 //! Measures how quickly this node's disk and network respond, so that the leader can recognize a sick host.
 //!
-//! Once a second, the node syncs one byte to its disk, and has another host echo a block of data. It goes round a few
+//! Once a second, the node syncs one byte to its disk, and times the slowest of several round trips to another host. One
+//! carries a large block, which is slow on a thin link. The others are tiny, which shows loss: TCP repairs a loss within
+//! a large block at once, but notices that a lone packet is lost only after 200 ms. The node goes round a few
 //! other hosts, and reports the time that all but one of its last few probes exceeded. So one slow partner, or one
 //! stall, does not make it look sick. A job on a single host has nothing to compare, and does not probe.
 //! With two hosts, a slow link could be the fault of either, so only the disk is probed.
@@ -21,12 +23,14 @@ use crate::protocol::Request;
 use crate::protocol::messages::{Health, JobUpdate, View};
 use crate::rpc::RpcClient;
 
-/// The time between probes, which is also the most that one probe counts for.
+/// The time between probes, which is also the most that a sync or a round trip counts for.
 const INTERVAL: Duration = Duration::from_secs(1);
 const PROBES_REMEMBERED: usize = 5;
 const MOST_PARTNERS: usize = 4;
 /// A link of 20 Mbit/s takes 0.4 s to echo this much, and one of 1 Gbit/s takes 8 ms.
 const MOST_ECHO_BYTES: usize = 512 << 10;
+/// Where a fifth of all packets are lost, one of so many pings nearly always is.
+const PINGS: usize = 12;
 const PROBE_FILE: &str = "disk-probe";
 
 /// The results of the latest probes, oldest first.
@@ -68,10 +72,16 @@ impl HealthMonitor {
             };
             // A probe that fails at once counts as quick. Failures are reported by the work that meets them.
             let network = async {
-                if let Some(&partner) = partners.get(round % partners.len().max(1)) {
-                    let _ = rpc.call_within(INTERVAL, partner, &echo).await;
+                let Some(&partner) = partners.get(round % partners.len().max(1)) else { return Duration::ZERO };
+                let mut slowest = Duration::ZERO;
+                for request in
+                    [&echo].into_iter().chain([&Request::Ping; PINGS]).take_while(|_| next.elapsed() < INTERVAL / 2)
+                {
+                    let began = Instant::now();
+                    let _ = rpc.call_within(INTERVAL, partner, request).await;
+                    slowest = slowest.max(began.elapsed());
                 }
-                next.elapsed()
+                slowest
             };
             let (disk, network) = tokio::join!(biased; disk, network);
             let mut probes = self.0.lock();

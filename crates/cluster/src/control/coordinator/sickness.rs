@@ -1,6 +1,6 @@
 //! Finds hosts whose disk or network is far slower than the others', and leaves them out.
 //!
-//! A node is sick if its [probes](crate::control::health) take ten times as long as the median node's, and are slow in
+//! A node is sick if its [probes](crate::control::health) take five times as long as the median node's, and are slow in
 //! absolute terms too. So a load that slows all hosts alike makes none of them sick. A sick node is named at once. It
 //! is left out only when most of the team has been waiting for a while, so that it is likely to be costing time, and
 //! only if the others can keep two copies of each batch on two hosts.
@@ -11,9 +11,10 @@ use std::time::Duration;
 use super::{Coordinator, Effect};
 use crate::protocol::messages::{Health, Phase, Report, State};
 
-const TIMES_THE_MEDIAN: u32 = 10;
-/// A probe that is quicker than this is never a sign of sickness.
-const HEALTHY: Duration = Duration::from_millis(100);
+const TIMES_THE_MEDIAN: u32 = 5;
+/// Probes that are quicker than this are never a sign of sickness. A disk that does 20 operations a second takes
+/// 100 ms to sync, and a lost packet costs 200 ms.
+const HEALTHY: Health = Health { disk: Duration::from_millis(80), network: Duration::from_millis(180) };
 /// Nodes probe at different moments, so trouble that strikes all hosts shows on some first. A node must stand out for
 /// this long to be sick, and the team must have waited for as long before it is left out.
 const LEAST_WAIT: Duration = Duration::from_millis(1500);
@@ -82,7 +83,8 @@ impl Coordinator {
             let mut times: Vec<_> = self.followers.iter().map(|(&node, it)| (time(&it.report.health), node)).collect();
             times.sort_unstable();
             let Some(&(median, _)) = times.get(times.len().saturating_sub(1) / 2) else { break };
-            for (time, node) in times.into_iter().filter(|&(time, _)| time > HEALTHY.max(TIMES_THE_MEDIAN * median)) {
+            let limit = time(&HEALTHY).max(TIMES_THE_MEDIAN * median);
+            for (time, node) in times.into_iter().filter(|&(time, _)| time > limit) {
                 let host = &self.followers[&node].hello.location.host;
                 symptoms.insert(
                     node,

@@ -326,7 +326,7 @@ fn team_with_disks(millis: [u64; NODES], waiting: bool) -> Vec<usize> {
 fn a_sick_host_is_left_out_only_if_it_stands_out_and_the_team_is_waiting() {
     assert_eq!(team_with_disks([2, 400, 3, 2], true), [0, 2, 3]);
     assert_eq!(team_with_disks([2, 400, 3, 2], false), [0, 1, 2, 3]);
-    assert_eq!(team_with_disks([1, 80, 1, 1], true), [0, 1, 2, 3]);
+    assert_eq!(team_with_disks([1, 70, 1, 1], true), [0, 1, 2, 3]);
     assert_eq!(team_with_disks([300, 1000, 200, 400], true), [0, 1, 2, 3]);
 }
 
