@@ -60,10 +60,12 @@ impl HealthMonitor {
         for round in 0.. {
             sleep_until(next + INTERVAL).await;
             next = Instant::now();
-            let partners = partners(&config, &updates.borrow().view);
-            if !updates.borrow().view.spans_hosts {
+            // A supplier is known to be sick, and needs all of its link for its reads.
+            let view = updates.borrow().view.clone();
+            if !view.spans_hosts || view.suppliers.contains(&config.node) {
                 continue;
             }
+            let partners = partners(&config, &view);
             let disk = async {
                 if timeout(INTERVAL, sync.get_or_insert_with(|| sync_one_byte(&platform))).await.is_ok() {
                     sync = None;
@@ -103,7 +105,7 @@ fn sync_one_byte(platform: &Platform) -> BoxFuture<'static, ()> {
 fn partners(config: &Config, view: &View) -> Vec<usize> {
     let peers = &config.spec.peers;
     let mut others = view.members(peers.len());
-    others.retain(|&node| host_part(&peers[node]) != host_part(&peers[config.node]));
+    others.retain(|&node| !view.suppliers.contains(&node) && host_part(&peers[node]) != host_part(&peers[config.node]));
     if others.iter().all(|&node| host_part(&peers[node]) == host_part(&peers[others[0]])) {
         return Vec::new();
     }

@@ -82,7 +82,7 @@ impl Links {
     /// How long the links of the next team may be silent.
     pub fn timeout(&self, present: Duration, members: usize) -> Duration {
         let least = LEAST_LINK_TIMEOUT + LINK_TIMEOUT_PER_MEMBER * members as u32;
-        (present * (1 + u32::from(self.is_overloaded))).clamp(least, MOST_SLOWDOWN * least)
+        present.saturating_mul(1 + u32::from(self.is_overloaded)).clamp(least, MOST_SLOWDOWN * least)
     }
 }
 

@@ -130,6 +130,8 @@ pub(crate) struct Coordinator {
     last_arrival: Duration,
     client_seen: Duration,
     is_proposing: bool,
+    /// What the user is told once the view change that has been proposed is committed.
+    unannounced: Vec<String>,
     /// What is to be returned from the present call.
     effects: Vec<Effect>,
 }
@@ -161,6 +163,7 @@ impl Coordinator {
             last_arrival: now,
             client_seen: now,
             is_proposing: false,
+            unannounced: Vec::new(),
             effects: Vec::new(),
         };
         coordinator.take_state(now, state);
@@ -222,9 +225,7 @@ impl Coordinator {
         self.pause = pause;
 
         let ending = self.ending(now, faults.last());
-        if ending.is_none() {
-            self.effects.extend(faults.iter().map(|fault| Effect::Warn(format!("{}; carrying on", fault.what))));
-        }
+        self.unannounced = faults.iter().map(|fault| format!("{}; carrying on", fault.what)).collect();
         if let Some(command) = ending.map(Command::End).or(change) {
             self.is_proposing = true;
             self.effects.push(Effect::Propose(command));

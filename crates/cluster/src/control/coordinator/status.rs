@@ -47,6 +47,13 @@ impl Coordinator {
         voters.iter().filter(|_| is_left_out).find(is_suitable).copied()
     }
 
+    /// Whether so many voters have been restarted that the group can never commit again.
+    pub fn has_lost_quorum(&self, voters: &BTreeSet<VoterId>) -> bool {
+        let is_replaced =
+            |id: &&VoterId| self.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
+        self.state.outcome.is_none() && 2 * voters.iter().filter(is_replaced).count() >= voters.len()
+    }
+
     pub fn unheard_nodes(&self) -> Vec<usize> {
         (0..self.nodes()).filter(|node| !self.followers.contains_key(node)).collect()
     }

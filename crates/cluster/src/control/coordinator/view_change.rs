@@ -84,6 +84,7 @@ impl Coordinator {
         self.members = view.members(self.nodes()).into_iter().collect();
         (self.epoch_began, self.breakdown, self.reached) = (now, None, Default::default());
         self.lost.clear();
+        self.effects.extend(self.unannounced.drain(..).map(Effect::Warn));
         self.links.begin_epoch();
         self.deadline.begin_epoch();
         let is_resumed = is_adopted && !self.followers.is_empty();
@@ -145,11 +146,19 @@ impl Coordinator {
 
         let is_new = |node: &usize| !self.members.contains(node) || self.lost.contains(node);
         let is_supplier = |node: &usize| (is_new(node) || old.suppliers.contains(node)) && !self.is_fit(*node, &team);
+        let suppliers: Vec<usize> = team.keys().copied().filter(is_supplier).collect();
+        // Pings queue behind batches on a sick supplier's link, so links get the longest time-out while it is a member.
+        let timeout_so_far = match (suppliers.iter().any(|&node| self.sickness.is_sick(node)), old.suppliers.is_empty())
+        {
+            (true, _) => Duration::MAX,
+            (false, true) => old.link_timeout,
+            (false, false) => Duration::ZERO,
+        };
         let view = View {
             epoch: next_epoch(latest, self.config.incarnation),
             absent: (0..self.nodes()).filter(|node| !team.contains_key(node)).collect(),
-            suppliers: team.keys().copied().filter(is_supplier).collect(),
-            link_timeout: self.links.timeout(old.link_timeout, team.len()),
+            suppliers,
+            link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spans_hosts: self.spans_hosts(),
         };
         let mut outs =
