@@ -7,6 +7,9 @@
 //! 3. the last known voters that are silent are too few to be a quorum by themselves. A voter whose address refuses
 //!    connections is not silent: its process has ended, and its part in the old group has ended with it.
 //!
+//! Raft replaces a silent leader once its lease has run out, and founding waits for that. But if the leader's process is
+//! known to have ended, a voter founds a group at once, which is ten times as quick. The team runs on in either case.
+//!
 //! The third rule keeps the two sides of a partition from both having a leader. If two groups exist all the same,
 //! because old or empty disks have hidden who the voters were, the earlier one gives way when they meet. For that, a
 //! leader keeps polling the nodes that it does not hear from.
@@ -18,7 +21,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::follower::Contact;
 use super::leader::Leader;
@@ -74,13 +77,21 @@ impl Discovery {
         let interval = heartbeat_interval(self.config.spec.peers.len());
         // The latest group that this node has heard of, and since when it has had no sign of life from that.
         let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
+        let (mut contact, mut last_led) = (self.contact.clone(), GroupId::default());
         loop {
             let own = self.presence();
+            if own.has_leader {
+                last_led = own.group;
+            }
+            let is_leader_gone = contact.borrow().is_leader_gone;
+            let is_urgent =
+                is_leader_gone && own.group == last_led && own.group == group && group != GroupId::default();
             if own.has_leader || own.group > group {
                 (group, quiet_since) = (group.max(own.group), Instant::now());
             }
             // A running group gets time to elect a leader. After that, nodes take turns, so that they seldom compete.
-            let due = self.turn(&own).map(|turn| failover_time(group) + interval * turn as u32);
+            let grace = if is_urgent { Duration::ZERO } else { failover_time(group) };
+            let due = self.turn(&own).map(|turn| grace + interval * turn as u32);
             let quiet = quiet_since.elapsed();
             if self.leader.is_in_office() {
                 self.give_way_to_later_group(own.group).await;
@@ -91,9 +102,14 @@ impl Discovery {
                     (group, quiet_since) = (later, Instant::now());
                 }
             }
-            // The other nodes are usually started at the same moment, so the first polls follow each other quickly.
-            let is_starting = !own.has_leader && group == GroupId::default();
-            sleep(if is_starting { (quiet / 4).clamp(Duration::from_millis(2), interval) } else { interval }).await;
+            // The other nodes usually start, or find their leader gone, at the same moment. So the first polls are close.
+            let is_hurried = is_urgent || !own.has_leader && group == GroupId::default();
+            let pause = if is_hurried { (quiet / 4).clamp(Duration::from_millis(2), interval) } else { interval };
+            let _ =
+                timeout(pause, async { drop(contact.wait_for(|it| it.is_leader_gone && !is_leader_gone).await) }).await;
+            if contact.borrow().is_leader_gone && !is_leader_gone {
+                quiet_since = Instant::now();
+            }
         }
     }
 
@@ -101,7 +117,14 @@ impl Discovery {
     fn turn(&self, own: &Presence) -> Option<usize> {
         let voters = self.voters_or_seeds(&own.last_voters.1);
         let others = (0..self.config.spec.peers.len()).filter(|node| !voters.contains(node));
-        voters.iter().copied().chain(others).take(MOST_FOUNDERS).position(|node| node == self.config.node)
+        let former = Some(*self.contact.borrow()).filter(|it| it.is_leader_gone).and_then(|it| it.last_leader());
+        voters
+            .iter()
+            .copied()
+            .chain(others)
+            .filter(|&node| Some(node) != former)
+            .take(MOST_FOUNDERS)
+            .position(|node| node == self.config.node)
     }
 
     fn voters_or_seeds(&self, voters: &[usize]) -> Vec<usize> {
@@ -143,7 +166,10 @@ impl Discovery {
         // A voter that has been restarted does not wait for the group that has lost it.
         let is_lost_voter =
             own.group == GroupId::default() && self.voters_or_seeds(&own.last_voters.1).contains(&self.config.node);
-        if own.has_leader || newest > known && !is_lost_voter {
+        // If the job has ended for some voters, their group knows how, and must have its chance to tell the others.
+        let has_ended =
+            present.clone().any(|it| it.has_ended && it.group == own.group && it.group != GroupId::default());
+        if own.has_leader || has_ended || newest > known && !is_lost_voter {
             return Some(newest);
         }
         let latest = present.clone().map(|it| &it.last_voters).max().unwrap_or(&own.last_voters);

@@ -56,6 +56,8 @@ pub(crate) struct Contact {
     answered: Option<(Route, Instant)>,
     /// The version of that answer.
     version: u64,
+    /// Whether that leader's address has refused a connection since, which means that its process has ended.
+    pub is_leader_gone: bool,
     /// Whether the job is over for this node.
     pub has_ended: bool,
 }
@@ -65,9 +67,11 @@ impl Contact {
         self.answered.map(|(route, _)| route.to)
     }
 
-    /// The leader, unless its next answer is overdue.
+    /// The leader, unless it is gone or its next answer is overdue.
     pub fn leader(&self, config: &Config) -> Option<usize> {
-        self.answered.filter(|(_, time)| time.elapsed() < answer_limit(config)).map(|(route, _)| route.to)
+        self.answered
+            .filter(|(_, time)| !self.is_leader_gone && time.elapsed() < answer_limit(config))
+            .map(|(route, _)| route.to)
     }
 }
 
@@ -177,7 +181,7 @@ impl Follower {
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, version: latest.version, has_ended: false });
+                            self.contact.send_replace(Contact { answered, version: latest.version, ..Contact::default() });
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -188,6 +192,9 @@ impl Follower {
                             continue;
                         }
                         Ok(Response::NotLeader(Some(leader))) if leader < nodes => search.follow_hint(route.to, leader),
+                        Err(error) if error.kind() == ErrorKind::ConnectionRefused && last == Some(route) && route.via.is_none() => {
+                            self.contact.send_modify(|contact| contact.is_leader_gone = true);
+                        }
                         Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
                         Err(error) if error.kind() == ErrorKind::PermissionDenied && !has_met_stranger => {
                             tracing::warn!("{error}; give every node the same --secret-file");

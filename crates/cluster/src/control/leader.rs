@@ -274,7 +274,10 @@ impl Leader {
 
     /// Only voters hear of the leader from Raft. The others point to whoever answers their heartbeats.
     fn not_leader(&self) -> Response {
-        let leader = self.raft.group().and_then(|group| group.leader()).or(self.contact.borrow().leader(&self.config));
+        let contact = *self.contact.borrow();
+        let is_alive = |&node: &usize| !contact.is_leader_gone || contact.last_leader() != Some(node);
+        let leader =
+            self.raft.group().and_then(|group| group.leader()).filter(is_alive).or(contact.leader(&self.config));
         Response::NotLeader(leader.filter(|&leader| leader != self.config.node))
     }
 

@@ -114,7 +114,7 @@ fn killed_leaders_are_succeeded_and_replaced() -> Script {
     for _ in 0..10 {
         job.await_whole_team();
         job.kill([job.status().leader]);
-        assert!(job.await_status("there is a leader", |_| true) < FAILOVER);
+        assert!(job.await_status("there is a leader", |_| true) < Duration::from_millis(400));
     }
     job
 }

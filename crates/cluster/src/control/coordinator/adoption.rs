@@ -49,10 +49,13 @@ impl Coordinator {
             && self.state.incarnations.keys().all(is_accounted_for)
     }
 
-    /// Whether more nodes may be about to arrive. Those that are running already find a new leader much sooner.
+    /// Whether more nodes may be about to arrive. Those that are running already find a new leader much sooner, and if
+    /// they are most of the nodes, no latecomer can change which job it is.
     pub(super) fn is_gathering(&self, now: Duration) -> bool {
         let wait = if self.is_cold_start() { GATHERING } else { GATHERING / 5 };
-        self.followers.len() < self.nodes() && now < self.last_arrival + wait
+        let job = self.followers.values().find_map(|follower| follower.report.job);
+        let running = self.followers.values().filter(|follower| job.is_some() && follower.report.job == job).count();
+        self.followers.len() < self.nodes() && 2 * running <= self.nodes() && now < self.last_arrival + wait
     }
 
     /// The job to run. The error says why there is none yet, unless the nodes are merely gathering.
