@@ -96,9 +96,8 @@ impl Discovery {
             if self.leader.is_in_office() {
                 self.give_way_to_later_group(own.group).await;
             } else if !own.has_leader && !own.has_ended && due.is_some_and(|due| quiet >= due) {
-                if let Some(later) =
-                    self.try_to_found(group, (quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT)).await
-                {
+                let limit = (quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT);
+                if let Some(later) = self.try_to_found(group, limit).await {
                     (group, quiet_since) = (later, Instant::now());
                 }
             }
