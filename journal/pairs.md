@@ -46,6 +46,26 @@ that passes three anchors joins all three. It also gives alleles a natural place
 A second pass, in which an open end borrows the reads of the anchors behind it, adds 2% on `wheat` and 57% on `thin`, for
 a fourteenth of the first pass's extensions. A third added 2% on `thin`, and is not made.
 
+## Votes on the unitig graph
+
+The other way to extend an end compares no bases. Each read becomes a list of unitigs. A walk from the anchor enters the
+successor that most of the anchor's reads and mates have at a plausible distance, if it leads by 3 to 1. The prototype is
+`crates/reference/src/pairs/votes.rs` at commit `1ddcc2d`. It replaces only the extension, and keeps the anchors, the threading
+and the second pass. Both designs ran on the same graphs, before the [rule for flanks in tandem repeats](pairs-quality.md#other-inserts).
+
+| | `wheat` | `thin` |
+|---|---|---|
+| Consensus of bases, at the default k | 95.1 / 17,937 / 1.2 | 79.8 / 4,810 / 6.1 |
+| Votes, at the same k, with two needed at a branch | 85.4 / 10,459 / 1.3 | 76.0 / 2,782 / 12.8 |
+| With one needed | 88.5 / 13,139 / 8.8 | 82.0 / 3,896 / 49.7 |
+| With two, at the best of the smaller k that were tried | 87.9 / 14,743 / 0.4 (k=79; 14,587 at 63) | 73.7 / 3,014 / 14.9 (k=43) |
+| With two, following a unitig to its end whether or not the voters cover it | 86.2 / 10,686 / 6.5 | 75.9 / 2,811 / 86.7 |
+
+The consensus is kept. At their best k, votes give 18% less auNG and 7 points less genome on `wheat`, though with fewer cuts, and 37%
+less auNG with more cuts on `thin`. A mate can vote only where it has a whole k-mer without an error, which is 40 places
+of a 150-base read at k=111, whereas it votes on nearly all of its bases in the consensus. A walk also cannot cross a gap in the graph.
+Votes need every k-mer of a read to be looked up, and not just two. The prototype was not tuned for speed, so times were not compared.
+
 ## How many k-mers of a read to look up
 
 The trial looked up all 40 k-mers of each read. With only the first and the last, mutual hits scored 10,036 against
