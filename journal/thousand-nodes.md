@@ -62,4 +62,8 @@ One round at k=111 on `wheat` at 20 Mb, with 1,000 nodes, took 177 CPU seconds b
 machine was busy, and an idle node's pings cost CPU time for as long as the run lasts, so that is only a rough figure. Wall times
 could not be compared. At 100 Mb, the sizes of the shuffles make every exchange of link, join, clean, extend and spell a
 light one. Full exchanges remain for ingest, the sample, the scatter, the checkpoint, the four large shuffles of
-anchoring, and publishing. About 180 light exchanges and reductions remain too, and they are the next thing to reduce.
+anchoring, and publishing. About 180 light exchanges and reductions remained too. Gluing has since dropped those of
+its reductions that decide nothing, and the rest are the next thing to reduce.
+
+The whole default assembly of `wheat` at 20 Mb gave the same contigs on 1,000 nodes as on 8. The heads of rows peaked at 40
+to 47 MiB, and node 0 at 88.

@@ -20,6 +20,12 @@ use std::collections::BTreeMap;
 use crate::frame::Envelope;
 use crate::{Grid, Message};
 
+const COUNT_BYTES: usize = size_of::<u64>();
+
+fn empty_bundle() -> Vec<u8> {
+    vec![0; COUNT_BYTES]
+}
+
 /// Sorts the messages that pass through one node by where they go next.
 pub(crate) struct LightRouter {
     grid: Grid,
@@ -27,7 +33,7 @@ pub(crate) struct LightRouter {
     /// The bytes that the team has sent, as far as this node has heard.
     pub posted_bytes: u64,
     pub arrived: Vec<Message>,
-    /// The messages for each neighbour.
+    /// The bundle for each neighbour, with room for its number of bytes.
     onward: BTreeMap<usize, Vec<u8>>,
 }
 
@@ -56,14 +62,18 @@ impl LightRouter {
 
     /// The bundle for a neighbour.
     pub fn pack(&mut self, neighbour: usize) -> Vec<u8> {
-        [&self.posted_bytes.to_le_bytes()[..], &self.onward.remove(&neighbour).unwrap_or_default()].concat()
+        let mut bundle = self.onward.remove(&neighbour).unwrap_or_else(empty_bundle);
+        bundle[..COUNT_BYTES].copy_from_slice(&self.posted_bytes.to_le_bytes());
+        bundle
     }
 
     fn sort(&mut self, message: Envelope) {
         if message.to == self.rank {
             self.arrived.push(Message { from: message.from, tag: message.tag, bytes: message.bytes.to_vec() });
         } else {
-            message.write(self.onward.entry(self.grid.next_through_heads(self.rank, message.to)).or_default());
+            message.write(
+                self.onward.entry(self.grid.next_through_heads(self.rank, message.to)).or_insert_with(empty_bundle),
+            );
         }
     }
 }

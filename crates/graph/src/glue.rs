@@ -89,20 +89,25 @@ impl Gluing {
     /// Runs rounds until no piece has an open end. Returns the unitigs that were finished on this node, and the number
     /// of rounds that needed an exchange.
     pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(RecordBuckets, u32)> {
-        let layout = self.arrived.layout;
+        let mut layout = self.arrived.layout;
         let mut rounds = 0;
         loop {
-            let own = (self.arrived.words(), self.waiting.words());
-            let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
-            if moving == 0 {
-                assert_eq!(at_rest, 0, "every overlap is shared by two pieces");
-                return Ok((self.finished, rounds));
+            // A light exchange tells how much it has moved. While that is too much for one node, there is nothing to
+            // decide, and so no need for a reduction.
+            if self.arrived.team_bytes.is_none_or(|bytes| team.is_light_for_one(bytes)) {
+                let own = (self.arrived.words(), self.waiting.words());
+                let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
+                if moving == 0 {
+                    assert_eq!(at_rest, 0, "every overlap is shared by two pieces");
+                    return Ok((self.finished, rounds));
+                }
+                if team.is_light_for_one(((moving + at_rest) * size_of::<Word>()) as u64) {
+                    self.finish_on_one_node::<W>(team)?;
+                    return Ok((self.finished, rounds + 1));
+                }
+                layout = layout.with_volume(team, (moving + at_rest) as u64);
             }
             rounds += 1;
-            if team.is_light_for_one(((moving + at_rest) * size_of::<Word>()) as u64) {
-                self.finish_on_one_node::<W>(team)?;
-                return Ok((self.finished, rounds));
-            }
             (_, self.arrived) = shuffle::all_to_all(team, layout, self.arrived.non_empty(), |index, outbox| {
                 self.glue_bucket::<W>(&self.arrived.take(index)?, outbox)
             })?;

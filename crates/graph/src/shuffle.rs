@@ -210,7 +210,7 @@ pub struct Inbox {
     pub(crate) layout: BucketLayout,
     buckets: Arc<RecordBuckets>,
     /// The bytes that all nodes received. Only the light exchange reports this.
-    team_bytes: Option<u64>,
+    pub(crate) team_bytes: Option<u64>,
 }
 
 impl Inbox {
