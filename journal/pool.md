@@ -1,0 +1,111 @@
+# One pool of memory, in which everything can spill
+
+## The problem
+
+At `1e8ecc8` the k-mer table could spill and the graph could not ([memory.md](memory.md)). So a node had to predict the
+graph, from curve fits that assumed reads of 150 bases, and to keep room for it with four kinds of lease and five
+settings. When the prediction was too low, the job stopped halfway and asked for more memory, sometimes twice. Every new
+stage would have needed a fit of its own.
+
+## The design
+
+There is one rule: reserve from the node's pool, or spill. The pool has one setting, its size. It lives in a crate below
+the table and the graph, and a stage reaches it through its team.
+
+| Priority | What has it | When the pool is full |
+|---|---|---|
+| Working | Hash tables, and the bucket that a task has loaded | It evicts the other two. Tables stop growing at three quarters of the pool. |
+| High | Shuffles, unitigs, links, the index of anchors, contigs | It evicts the low, and then goes to disk itself. |
+| Low | Super-k-mers, counted shards, fragments | It goes to disk. |
+
+Nothing evicts its equals. A stage scans its data from end to end, so replacing one part of it by another, as LRU would,
+only adds writes. I did not try mapping the spill file and leaving all this to the kernel: mapped pages count as
+resident, so `--memory` could then be kept only by a cgroup.
+
+The graph's interface changed to match. A stage loads one bucket, and can no longer look up any unitig of its node at
+random. The prediction and all refusals after the start are gone. What is left of the model is a minimum, checked before
+anything is read, and one factor for `thresh plan`.
+
+A partition too large for its thread is counted in passes, as before. If even its solid k-mers do not fit, its junctions
+are now divided by hash and each part is compacted as a partition of its own, since gluing does not care how junctions
+were partitioned.
+
+## Measurements
+
+The machine had a load of 50 to 240 on 32 cores throughout. CPU times are from two builds run side by side, once each.
+Wall times say little. The input is the yardstick's `wheat` at 100 Mb, on 2 nodes of 4 threads, with the state on disk.
+
+**When nothing spills,** the contigs are the same and the cost is about 2%:
+
+| User CPU seconds | `1e8ecc8` | `a701eef` |
+|---|---|---|
+| Three rounds | 87.0 | 89.0 |
+| `--unitigs -k 31` | 22.1 | 22.5 |
+
+**In 800 MiB,** which is a byte for five bases, the default assembly with pairs gave the same contigs:
+
+    bench/run spill --megabases 100 --scratch DISK
+
+| Without a limit | With it | The nodes' peaks together | Written to the spill file | Read from it |
+|---|---|---|---|---|
+| 28.4 s | 42.3 s | 658 MiB, and 29 MiB of page cache on average | 6.4 GB | 11 GB |
+
+The peaks are the kernel's, and the spill file was kept out of the page cache. The saved reads were not. The ratio was
+1.5 in this run and in one more, and 2.1 in a run before the prefetching described below. CPU time grows from 75 s to 108 s.
+
+**This does not show that 500 Mb in 4 GB takes at most twice the time.** That job moves five times the bytes over the
+same disk, with four times the threads, and a busy machine flatters the ratio. This disk does 1.5 to 2.2 GB/s, so it
+needs about 45 s for 85 GB, while a quiet machine would assemble 500 Mb in about 25 s if its disk cost nothing. I expect
+2 to 2.5 times. The index of anchors and its lookups are about 40% of what is written, and are where to look first.
+
+**Near the minimum,** `bench/run limits --megabases 6 --seed 91` on `wheat`, `skew` and `motif` made 180 runs, about
+half with a node killed. None took more than 0.87 of its limit, and all that finished matched the reference. The only refusals
+were at the start, below the minimum. It is slow there: 100 Mb in 260M in all took three times the CPU time, mostly for
+counting in passes.
+
+**`thresh plan`** names 0.85 bytes for each base, and the overhead. With 1.6 Gbases on 3 nodes of 2 threads it named about 537 MiB:
+
+| Reads | 150 bases at 40x | 100 at 40x | 250 at 40x | 150 at 20x | 150 at 80x |
+|---|---|---|---|---|---|
+| Used by the default assembly, MiB | 479 | 523 | 499 | 661 | **323** |
+
+It cannot see the coverage, so at 80x it names two thirds too much.
+
+## Trade-offs
+
+**Merging a shard's super-k-mers.** One hash table for the whole shard takes five times the shard's size. `937c857`
+sorted the records by partition first and merged each partition in a small table. That needs little memory, but took 7%
+more CPU time for unitigs (25.5 s against 23.8). Since `8e83c77` the whole shard is merged at once if its table takes at
+most a sixteenth of the pool, and is sorted first otherwise.
+
+**Freeing disk space.** Each extent used to be punched out of the file when it was dropped, which locks the file, and
+the kernel read ahead into extents that nobody wanted. With a list of free ranges and no read-ahead but our own
+(`ea6d446`), one round at k=113 took 13.9 s instead of 18.2, against 7.0 without a limit.
+
+**Prefetching later buckets,** with write buffers twice as large, cut the times that a thread blocked from 101,000 to
+68,000. Its effect on wall time was lost in the noise.
+
+**The index of anchors** is not turned into hash tables when those would not fit. Its entries stay where they arrived,
+and a table is built for each use. With the recruited reads left in place too, that cut the writes from 8.0 to 6.2 GiB.
+
+## What I got wrong
+
+- **I let the table of super-k-mers take all the working memory.** The lists of solid k-mers were then refused, ordinary
+  partitions were cut into parts, and a job asked for 551M for its fragments where the old build finished in 250M.
+- **Freed memory is not free memory.** The chunks of different buckets share the allocator's pages. Emptying buckets one
+  by one while building tables took a node to 414 MiB of 400, with the pool within its limit. A chunk now returns its
+  pages to the system when the pool is short. Together with the change to the index, the peak fell to 334.
+- **A thread's overhead does not depend on k.** The old allowance of 10 MiB plus 4 for each further word was exceeded
+  at k=31 once the graph used all the pool, and was a third too large at k=127. It is 16 MiB for any k.
+
+## What is not counted
+
+These are covered by the overhead and the slack, by measurement and not by construction.
+
+- A task's copies of its bucket, and the block of records that it is about to send. Buckets are sized by the graph
+  before rescue, so they can be several times the usual size where rescue adds much.
+- The distinct super-k-mers of one partition, and their index, must be in memory together. They evict everything else,
+  and exceed the limit if that is not enough. Splitting hot minimizers keeps them to a few megabytes unless it is turned off.
+- Some lists with a few words for each unitig or anchor: the filter's flags, the labels of chains, and the sources of
+  connections. They are a few percent of the graph, but do not spill.
+- A batch larger than the default, and the page cache.
