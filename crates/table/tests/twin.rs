@@ -277,7 +277,7 @@ fn counts_are_exact_on_disk() {
 }
 
 #[test]
-fn a_bins_of_repeats_that_would_not_fit_is_condensed_and_counts_the_same() {
+fn bins_of_repeats_that_would_not_fit_are_merged_early_and_count_the_same() {
     let (batches, dir) = (hostile_batches(31, &mut Rng::with_seed(8)), tempfile::tempdir().unwrap());
     let plan = plan_from(&[], 31, 3_000_000, 1, Remedies::default());
     let shards: Vec<_> = (0..plan.shards() as u32).collect();
