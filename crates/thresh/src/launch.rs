@@ -26,6 +26,7 @@ use tracing::Level;
 
 use crate::args::Job;
 use crate::client::progress;
+use crate::exit::Transient;
 use crate::lock::FolderLock;
 use crate::resources::Resources;
 use crate::resume::{self, Attempt, FirstAttempt};
@@ -119,7 +120,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let tell_launcher = |outcome: &Outcome| {
         let mut outcome = outcome.clone();
-        if let Outcome::Failed(reason) | Outcome::BadInput(reason) = &mut outcome {
+        if let Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason) = &mut outcome {
             reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
         }
         // The launcher reads only the first line that any child writes, so a later write may fail.
@@ -207,7 +208,10 @@ impl Children {
                 self.processes[node] = (self.spawn(node, thresh_transport::listen(&self.peers[node])?)?, restarts + 1);
             }
         }
-        ensure!(are_any_left, "every node has died {} times; see the messages above", MOST_RESTARTS + 1);
+        ensure!(
+            are_any_left,
+            Transient(format!("every node has died {} times; see the messages above", MOST_RESTARTS + 1))
+        );
         Ok(())
     }
 }

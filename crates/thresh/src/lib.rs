@@ -8,13 +8,14 @@
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
 //! | `machine`, `allocation`, `memory`, `input_size` | The resources of this machine, and the size of the input |
-//! | `log` | Messages on standard error |
+//! | `log`, `exit` | Messages on standard error, and exit codes |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod allocation;
 mod args;
 mod client;
+mod exit;
 mod input_size;
 mod inputs;
 mod lanes;
@@ -61,7 +62,8 @@ Examples:
   On each of three hosts that share nothing, with its own rank and its own reads:
     thresh assemble --peers a:7000,b:7000,c:7000 --rank 0 --secret-file secret -o out lane0.fq.gz
 
-If a job is interrupted, run the same command again: it resumes.";
+If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or
+2 if the input or the options have to be changed first.";
 
 /// Assembles short reads into contigs on a cluster, and gives the same bytes whatever fails on the way.
 #[derive(Parser)]
@@ -118,10 +120,10 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::exit(101);
+        std::process::exit(exit::PANICKED);
     }));
     let result = run(cli.command, cli.log, hook).inspect_err(|error| eprintln!("error: {error:#}"));
-    std::process::exit(result.is_err().into());
+    std::process::exit(result.map_or_else(|error| exit::code(&error), |()| 0));
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {

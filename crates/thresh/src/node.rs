@@ -12,6 +12,7 @@ use tokio::runtime::Runtime;
 
 use crate::client::pipes::Pipes;
 use crate::client::progress;
+use crate::exit::Transient;
 use crate::lock::FolderLock;
 use crate::memory::AllocatorTuning;
 use crate::resume::Cleanup;
@@ -90,7 +91,8 @@ pub fn into_result(outcome: Outcome) -> Result<()> {
             tracing::info!("the job has succeeded, and its contigs are in {place}");
             Ok(())
         }
-        Outcome::BadInput(reason) | Outcome::Failed(reason) => Err(anyhow!(reason)),
+        Outcome::BadInput(reason) | Outcome::Refused(reason) => Err(anyhow!(reason)),
+        Outcome::Failed(reason) => Err(Transient(reason).into()),
     }
 }
 

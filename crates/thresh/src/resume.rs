@@ -78,7 +78,7 @@ impl Cleanup {
         match outcome {
             Outcome::Published(_) => !self.keep_state,
             Outcome::BadInput(_) => !self.keep_state && !self.is_resuming,
-            Outcome::Failed(_) => false,
+            Outcome::Refused(_) | Outcome::Failed(_) => false,
         }
     }
 

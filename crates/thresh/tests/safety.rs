@@ -169,7 +169,7 @@ fn a_serving_job_that_fails_keeps_its_contigs() {
         nodes.for_each(|pid| _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL));
         job.0.try_wait().unwrap().is_some()
     });
-    assert_eq!(job.0.wait().unwrap().code(), Some(1));
+    assert_eq!(job.0.wait().unwrap().code(), Some(75));
     bench.assert_same("out", "expected", "after the failure");
 }
 

@@ -241,7 +241,7 @@ fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     let failed = std::process::Command::new("sh").args(["-c", &script]).current_dir(bench.path("")).output().unwrap();
     let complaint = String::from_utf8_lossy(&failed.stderr);
     assert!(
-        failed.status.code() == Some(1) && complaint.contains("out on") && complaint.contains("too large"),
+        failed.status.code() == Some(75) && complaint.contains("out on") && complaint.contains("too large"),
         "{complaint}"
     );
     assert!(bench.list("out").iter().all(|name| !name.contains("contigs")));

@@ -197,7 +197,7 @@ impl Client {
             _ => None,
         };
         let latest = self.ask(&Request::JobUpdate, accept).await?;
-        if let Some(Outcome::Failed(reason) | Outcome::BadInput(reason)) = &latest.outcome {
+        if let Some(Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason)) = &latest.outcome {
             return Err(ClientError::Refused(format!("the job has failed: {reason}")));
         }
         Ok(self.job_update.lock().insert(latest).clone())

@@ -185,7 +185,7 @@ impl Follower {
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => {
-                            return Err(self.progress.report().published.map_or(Outcome::Failed(reason), Outcome::Published));
+                            return Err(self.progress.report().published.map_or(Outcome::Refused(reason), Outcome::Published));
                         }
                         Ok(Response::Introduce) => {
                             calls.push(self.send_heartbeat(route, true));
@@ -245,7 +245,7 @@ impl Follower {
             return Err(Outcome::Published(place));
         }
         if let Some(complaint) = other_version {
-            return Err(Outcome::Failed(complaint.to_owned()));
+            return Err(Outcome::Refused(complaint.to_owned()));
         }
         if seconds >= self.leaderless_limit() {
             return Err(Outcome::Failed(self.want_of_leader(search, seconds)));

@@ -120,7 +120,7 @@ impl Reporter {
     /// A failure is final, and so is a breakage unless a failure follows.
     pub fn set_state(&self, state: State) {
         let finality = |state: &State| match state {
-            State::Reached(Outcome::Failed(_) | Outcome::BadInput(_)) => 2,
+            State::Reached(Outcome::Failed(_) | Outcome::Refused(_) | Outcome::BadInput(_)) => 2,
             State::Broken { .. } => 1,
             _ => 0,
         };

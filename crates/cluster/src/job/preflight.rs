@@ -11,7 +11,7 @@ use crate::{duplicates, out};
 pub(super) fn check(context: &EpochContext) -> Result<()> {
     let (config, sources) = (context.config(), context.node.sources());
     // After `BadInput` the state is removed, and reads that clients have submitted would go with it.
-    let outcome = if sources.iter().any(Source::is_stream) { Outcome::Failed } else { Outcome::BadInput };
+    let outcome = if sources.iter().any(Source::is_stream) { Outcome::Refused } else { Outcome::BadInput };
     let warnings = duplicates::check(sources.iter().map(|source| &source.declared));
     let warnings = warnings.map_err(|reason| context.fail(outcome(reason)))?;
     if context.team.rank() == 0 {
@@ -19,7 +19,7 @@ pub(super) fn check(context: &EpochContext) -> Result<()> {
     }
     if config.spec.serve {
         let job = context.node.job_update.borrow().job;
-        out::ensure_replaceable(config, job).map_err(|error| context.fail(Outcome::Failed(error.to_string())))?;
+        out::ensure_replaceable(config, job).map_err(|error| context.fail(Outcome::Refused(error.to_string())))?;
     }
     Ok(())
 }

@@ -62,7 +62,10 @@ pub enum Outcome {
     Published(String),
     /// The input is at fault, so what has been saved of it is of no more use.
     BadInput(String),
-    /// The same command resumes, once what the message names has been seen to.
+    /// The input, the options or the user have ended the job, so the same command would fail again. What has been saved
+    /// is kept, since it may be all that there is of a stream.
+    Refused(String),
+    /// Nodes, disks or the network have failed. The same command resumes, once they work again.
     Failed(String),
 }
 

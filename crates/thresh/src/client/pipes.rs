@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{BatchDigests, Client, Outcome, SourceChecksum};
+use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, SourceChecksum};
 use thresh_reads::{Lane, Stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::submit::{measure, submit_all};
+use crate::exit::Transient;
 use crate::inputs::Pipe;
 use crate::state::{NodeDir, read_json};
 
@@ -98,7 +99,7 @@ impl Pipes {
             tokio::select! {
                 biased;
                 outcome = &mut job => break outcome?,
-                Some(fed) = tasks.join_next() => fed??,
+                Some(fed) = tasks.join_next() => fed?.map_err(transient_if_unanswered)?,
             }
         };
         // A node that has lost its note and rejoins a running job finds its stream closed. The job does not wait for the
@@ -108,6 +109,14 @@ impl Pipes {
             fed?.context("the contigs are those of the reads that were saved earlier")?;
         }
         Ok(outcome)
+    }
+}
+
+/// A job that does not answer has lost nodes or its network, which is no fault of the pipe's.
+fn transient_if_unanswered(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(ClientError::Unanswered(..)) => Transient(format!("{error:#}")).into(),
+        _ => error,
     }
 }
 

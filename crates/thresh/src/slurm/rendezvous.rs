@@ -19,6 +19,7 @@ use thresh_files::{Mark, MarkedFolder};
 
 use super::Step;
 use crate::args::NOWHERE;
+use crate::exit::Transient;
 use crate::state::{StateDir, read_json};
 
 const FOLDER_PREFIX: &str = "rendezvous-";
@@ -85,9 +86,11 @@ impl Rendezvous {
             }
             ensure!(
                 last_arrival.elapsed() <= self.limit,
-                "only {present} of {} tasks have come to {place}; OUT must be on a filesystem that all of them share. \
-                 For a separate job in each task, give --nodes",
-                self.tasks
+                Transient(format!(
+                    "only {present} of {} tasks have come to {place}; OUT must be on a filesystem that all of \
+                     them share. For a separate job in each task, give --nodes",
+                    self.tasks
+                ))
             );
             std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         }

@@ -59,7 +59,7 @@ fn a_client_that_dies_and_submits_again_counts_once() {
 fn the_job_does_not_finish_without_the_reads_of_a_client_that_dies_for_good() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(3) }.run();
     lose_a_client(&job);
-    job.fails_saying(&[STREAM, "still open"]);
+    job.gives_up_saying(&[STREAM, "still open"]);
 
     job.start_all();
     job.supply_stream();

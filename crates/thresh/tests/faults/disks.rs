@@ -126,7 +126,7 @@ fn a_job_whose_disks_are_all_full_says_so_and_resumes_once_there_is_room() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(3).without_stream() }.start();
     job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::Full)).collect());
     job.release_all();
-    job.fails_saying(&["space"]);
+    job.gives_up_saying(&["space"]);
 
     job.change(|script| script.disks.clear());
     job.start_all();

@@ -121,7 +121,7 @@ fn the_same_command_resumes_with_the_pipe_and_the_file_gone() {
     fs::create_dir_all(&obstacle).unwrap();
     pipe.write_all(SAMPLE.text(STREAM)).unwrap();
     drop(pipe);
-    launcher.fails_saying(&["cannot write", "run the same command again"]);
+    launcher.gives_up_saying(&["cannot write", "run the same command again"]);
     assert!(!place.0.path().join("out/contigs.fa").exists());
 
     fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();

@@ -35,7 +35,7 @@ fn it_names_the_batches_and_the_nodes_and_fails_after_the_stated_time() {
     let reason = job.await_pause("nodes 3-4 are missing");
     let batches = reason.strip_prefix("batches ").unwrap();
     assert!(batches.starts_with(|first: char| first.is_ascii_digit()) && batches.contains(STREAM), "{reason}");
-    job.fails_saying(&[&reason, "10 s"]);
+    job.gives_up_saying(&[&reason, "10 s"]);
     assert!(before_the_loss.elapsed() >= limit);
 
     job.start_all();
@@ -98,7 +98,7 @@ fn it_fails_if_both_copies_of_a_streamed_batch_are_corrupt() {
     job.kill(job.all());
     job.all().for_each(|node| job.corrupt(node));
     job.start_all();
-    job.fails_saying(&["batches", STREAM, "on no live node"]);
+    job.gives_up_saying(&["batches", STREAM, "on no live node"]);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_minority_of_the_nodes_says_whom_it_needs_and_fails() {
         job.run_until([survivor], Spot::JOIN);
         job.kill(job.all().filter(|&node| node != survivor));
         job.release_all();
-        job.fails_saying(&["nodes", "start them"]);
+        job.gives_up_saying(&["nodes", "start them"]);
     }
 }
 
@@ -124,7 +124,7 @@ fn a_draft_that_loses_text_is_not_published_and_the_same_command_resumes() {
     });
     fs::File::options().write(true).open(draft.path()).unwrap().set_len(bytes - 1).unwrap();
     job.release_all();
-    job.fails_saying(&["a draft breaks off", "run the same command again"]);
+    job.gives_up_saying(&["a draft breaks off", "run the same command again"]);
     job.start_all();
     job.succeeds();
 }

@@ -100,6 +100,6 @@ fn a_job_that_cannot_publish_again_fails_and_keeps_its_reads() {
     let mut job = serving(Setup { separate_outs: true, pause_limit: 10, ..Setup::nodes(2) });
     job.destroy(0);
     fs::remove_dir_all(job.out(0)).unwrap();
-    job.fails_saying(&[]);
+    job.gives_up_saying(&[]);
     assert!(SAMPLE.batches.iter().all(|batch| job.holders(batch.bytes()) == [1]));
 }

@@ -23,7 +23,7 @@ fn fails_with_swaps(swaps: Vec<(Vec<u8>, Vec<u8>)>, complaint: &str) {
     let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.start();
     job.change(|script| script.swaps = swaps);
     job.release_all();
-    job.fails_saying(&[complaint, "nothing is published"]);
+    job.gives_up_saying(&[complaint, "nothing is published"]);
 
     job.change(|script| script.swaps.clear());
     job.start_all();
@@ -72,7 +72,7 @@ fn a_changed_byte_is_noticed(setup: Setup) {
     let draft = File::options().write(true).open(draft.path()).unwrap();
     draft.write_all_at(b"?", draft.metadata().unwrap().len() - 1).unwrap();
     job.release_all();
-    job.fails_saying(&["does not hold what was written", "run the same command again"]);
+    job.gives_up_saying(&["does not hold what was written", "run the same command again"]);
 }
 
 #[test]

@@ -103,7 +103,7 @@ fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
 fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(5) }.start();
     job.run_until([1, 3], Spot::COUNT);
-    job.fails_saying(&["no headway"]);
+    job.gives_up_saying(&["no headway"]);
 }
 
 /// None can be left out, so the same team tries again. If the nodes wake by then, the job goes on.
@@ -116,7 +116,7 @@ fn hang(nodes: usize, hung: &[usize], do_they_wake: bool) {
         job.release_all();
         assert_eq!(job.succeeds().per_node.len(), nodes);
     } else {
-        job.fails_saying(&["no headway", "waiting for nodes 1", "--pause-limit"]);
+        job.gives_up_saying(&["no headway", "waiting for nodes 1", "--pause-limit"]);
     }
 }
 

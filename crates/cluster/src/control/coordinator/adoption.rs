@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::{Coordinator, Follower};
 use crate::config::host_part;
-use crate::protocol::job_state::{Command, JobManifest};
+use crate::protocol::job_state::{Command, JobManifest, Outcome};
 use crate::protocol::messages::GATHERING;
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
 
@@ -26,7 +26,7 @@ impl Coordinator {
         }
         manifest.closings().for_each(|(source, checksum)| known.close(source, checksum));
         if manifest.job == self.manifest().job || self.manifest().job == 0 {
-            self.failure = self.failure.take().or_else(|| contradiction(&manifest, &known));
+            self.failure = self.failure.take().or_else(|| contradiction(&manifest, &known).map(Outcome::Refused));
         }
         self.manifests.insert(known.job, known);
     }
@@ -34,7 +34,7 @@ impl Coordinator {
     /// Something that followers know of this job, and that its state lacks because an earlier group committed it.
     pub(super) fn forgotten_command(&mut self) -> Option<Command> {
         let known = self.manifests.get(&self.manifest().job)?;
-        self.failure = self.failure.take().or_else(|| contradiction(known, self.manifest()));
+        self.failure = self.failure.take().or_else(|| contradiction(known, self.manifest()).map(Outcome::Refused));
         let is_open = |(source, _): &(_, _)| self.manifest().source(*source).is_some_and(Source::is_open);
         let is_stop_forgotten = !self.state.is_stopping && self.followers.values().any(|it| it.hello.is_stopping);
         let closing = known.closings().find(is_open).map(|(source, checksum)| Command::Close(source, checksum));

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use super::Coordinator;
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Phase, Report, State};
 use crate::source::list_numbers;
 
@@ -97,7 +98,8 @@ impl Coordinator {
         };
         if retries > 0 && !has_new_suspect && stillness > long_limit(1) {
             let remedy = "repair or stop those nodes, or raise --pause-limit if the step is only slow, and run the same command again";
-            self.failure = Some(format!("no headway in a new epoch either; {}; {remedy}", complaint()));
+            self.failure =
+                Some(Outcome::Failed(format!("no headway in a new epoch either; {}; {remedy}", complaint())));
         } else if can_spare && (stillness > limit || lag > limit.max((now - self.epoch_began) / 2)) {
             // The lag must also exceed half of the epoch's age, since that work may have to be done again.
             for node in if stillness > limit { busy } else { self.deadline.laggards.clone() } {

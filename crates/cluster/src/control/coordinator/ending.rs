@@ -66,7 +66,7 @@ impl Coordinator {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
-        reached.or_else(|| self.failure.clone().or_else(|| self.exhaustion(now, latest_fault)).map(Outcome::Failed))
+        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(now, latest_fault).map(Outcome::Failed))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.

@@ -34,7 +34,7 @@ use self::liveness::Liveness;
 use self::sickness::Sickness;
 use self::view_change::Quarantine;
 use crate::config::Config;
-use crate::protocol::job_state::{Command, JobManifest, JobState};
+use crate::protocol::job_state::{Command, JobManifest, JobState, Outcome};
 use crate::protocol::messages::{Hello, Phase, Report, heartbeat_interval};
 
 pub(crate) enum Event {
@@ -118,7 +118,7 @@ pub(crate) struct Coordinator {
     /// What has made the present team give up, though it has lost no member.
     breakdown: Option<String>,
     /// Why the job is to fail at once.
-    failure: Option<String>,
+    failure: Option<Outcome>,
     pause: Option<String>,
     /// Since when the job has been pausing or changing its team without getting further than `furthest`.
     troubled_since: Option<Duration>,
@@ -184,7 +184,7 @@ impl Coordinator {
             Event::Committed(state) => self.take_state(now, state),
             Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.client_seen = now,
-            Event::Stop => self.failure = Some("stopped by a client".to_owned()),
+            Event::Stop => self.failure = Some(Outcome::Refused("stopped by a client".to_owned())),
         }
         self.decide(now);
         std::mem::take(&mut self.effects)

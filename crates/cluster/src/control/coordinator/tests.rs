@@ -143,7 +143,11 @@ impl Leader {
     }
 
     fn failure(&self) -> &str {
-        if let Some(Outcome::Failed(reason)) = &self.coordinator.state().outcome { reason } else { "" }
+        if let Some(Outcome::Failed(reason) | Outcome::Refused(reason)) = &self.coordinator.state().outcome {
+            reason
+        } else {
+            ""
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use thresh_report::Fault;
 
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::protocol::job_state::{JobState, ViewChange};
+use crate::protocol::job_state::{JobState, Outcome, ViewChange};
 use crate::protocol::messages::{State, View, next_epoch};
 
 /// A node's first quarantine. Each further one is twice as long, so that any job has the time to finish in the end.
@@ -75,7 +75,7 @@ impl Coordinator {
         let is_adopted = before.manifest.job != self.manifest().job;
         if is_adopted {
             Vec::from_iter(self.followers.keys().copied()).into_iter().for_each(|node| self.check_inputs(node));
-            self.failure = self.failure.take().or_else(|| self.objection_to_resuming());
+            self.failure = self.failure.take().or_else(|| self.objection_to_resuming().map(Outcome::Refused));
         }
         let view = &self.manifest().view;
         if view.epoch == before.manifest.view.epoch {

@@ -224,7 +224,7 @@ impl ReadError {
             ReadError::Input(error) if error.is_bad_content() => {
                 // `BadInput` has the job's state removed, which must not happen to a stream's acknowledged reads.
                 let has_streams = context.node.sources().iter().any(Source::is_stream);
-                let outcome = if has_streams { Outcome::Failed } else { Outcome::BadInput };
+                let outcome = if has_streams { Outcome::Refused } else { Outcome::BadInput };
                 context.fail(outcome(error.to_string()))
             }
             ReadError::Input(error) => Interrupted::Local(error.to_string()),

@@ -244,7 +244,7 @@ fn check_touched_files(
                     if sources.iter().any(Source::is_stream) { "by removing the state" } else { "with --force" };
                 let complaint =
                     format!("{source} has changed since this job began; restore it, or start afresh {means}");
-                return Err(context.fail(Outcome::Failed(complaint)));
+                return Err(context.fail(Outcome::Refused(complaint)));
             }
             unchanged.insert(finding);
         }

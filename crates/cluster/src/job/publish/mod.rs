@@ -76,6 +76,6 @@ fn fail_without_contigs(context: &EpochContext, run: &Run) -> Interrupted {
     let figures = NoContigs { reads, bases, k: *k, kmers, min_count: *min_count, solid: *solid, last_k: last.k };
     // After `BadInput` the state is removed. Streamed reads stay, since they may do with other options.
     let has_streamed_reads = reads > 0 && context.node.sources().iter().any(Source::is_stream);
-    let outcome = if has_streamed_reads { Outcome::Failed } else { Outcome::BadInput };
+    let outcome = if has_streamed_reads { Outcome::Refused } else { Outcome::BadInput };
     context.fail(outcome(figures.explain(&run.options)))
 }

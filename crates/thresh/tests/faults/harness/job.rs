@@ -391,9 +391,21 @@ impl Job {
     }
 
     /// Asserts that each running node ends with an error that contains all of `words`, and that nothing is published.
+    /// The exit code must say that the job is not worth retrying.
     #[track_caller]
     pub fn fails_saying(&mut self, words: &[&str]) {
-        self.nodes.values_mut().for_each(|node| node.fails_saying(words));
+        self.exits_saying(1, words);
+    }
+
+    /// The same for a job that is worth retrying.
+    #[track_caller]
+    pub fn gives_up_saying(&mut self, words: &[&str]) {
+        self.exits_saying(75, words);
+    }
+
+    #[track_caller]
+    fn exits_saying(&mut self, code: i32, words: &[&str]) {
+        self.nodes.values_mut().for_each(|node| node.exits_saying(code, words));
         assert!(!self.has_published());
         self.killed.extend(std::mem::take(&mut self.nodes).into_values());
     }

@@ -62,10 +62,21 @@ impl Process {
         assert_eq!(self.await_exit(), Some(0), "see {}", self.log.display());
     }
 
-    /// Asserts that the process ends with an error, and not a panic, that contains all of `words`.
+    /// Asserts that the process ends with an error that contains all of `words`, and that is not worth retrying.
     #[track_caller]
     pub fn fails_saying(&mut self, words: &[&str]) {
-        assert_eq!(self.await_exit(), Some(1), "see {}", self.log.display());
+        self.exits_saying(1, words);
+    }
+
+    /// The same for an error that is worth retrying.
+    #[track_caller]
+    pub fn gives_up_saying(&mut self, words: &[&str]) {
+        self.exits_saying(75, words);
+    }
+
+    #[track_caller]
+    pub(super) fn exits_saying(&mut self, code: i32, words: &[&str]) {
+        assert_eq!(self.await_exit(), Some(code), "see {}", self.log.display());
         let output = self.output();
         let error = output.lines().rfind(|line| line.starts_with("error: ")).unwrap();
         assert!(words.iter().all(|word| error.contains(word)), "expected {words:?} in {error:?}");

@@ -1,0 +1,40 @@
+//! The exit codes, by which a pipeline can tell whether to run a command again.
+//!
+//! An error counts as permanent unless it is marked as [`Transient`], or the system has run out of something. Clap
+//! itself exits with 2 if it cannot parse the command line.
+
+use std::io::{self, ErrorKind};
+
+/// The input, the options or the folders are at fault, and the same command would fail again.
+const REFUSED: i32 = 1;
+/// The machines or the network are at fault, and the same command resumes the job. This is `EX_TEMPFAIL` of sysexits.h.
+const TRY_AGAIN: i32 = 75;
+/// A bug in thresh. This is the code that Rust gives a panic.
+pub const PANICKED: i32 = 101;
+
+/// A failure that is worth retrying, with its reason.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Transient(pub String);
+
+/// Gives the exit code for a command that has failed.
+pub fn code(error: &anyhow::Error) -> i32 {
+    let is_shortage = |cause: &io::Error| {
+        use ErrorKind::{OutOfMemory, QuotaExceeded, StaleNetworkFileHandle, StorageFull, WouldBlock};
+        // Starting a process fails with `WouldBlock` when there are too many.
+        matches!(cause.kind(), OutOfMemory | QuotaExceeded | StaleNetworkFileHandle | StorageFull | WouldBlock)
+    };
+    let is_transient = error.chain().any(|it| it.is::<Transient>() || it.downcast_ref().is_some_and(is_shortage));
+    if is_transient { TRY_AGAIN } else { REFUSED }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_worth_retrying_and_a_missing_file_is_not() {
+        let code_of = |kind| code(&anyhow::Error::from(io::Error::from(kind)).context("cannot write"));
+        assert_eq!([code_of(ErrorKind::StorageFull), code_of(ErrorKind::NotFound)], [75, 1]);
+    }
+}
