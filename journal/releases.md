@@ -33,7 +33,8 @@ to "try again" would have had pipelines repeat hopeless jobs. So a third outcome
 with 1, and `Failed` exits with 75, which is `EX_TEMPFAIL`. Any other error is permanent unless it is known not to be.
 Each fault test that expects a failure names one of the two codes.
 
-Snakemake's `retries` cannot look at an exit code, so the example loops in its shell command.
+Snakemake's `retries` cannot look at an exit code, so the example loops in its shell command. Its test found
+that a log on a full disk made thresh panic, and so exit with 101. Such a log is now ignored.
 
 ## What was tried
 

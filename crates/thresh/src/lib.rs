@@ -122,8 +122,10 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
         report(panic);
         std::process::exit(exit::PANICKED);
     }));
-    let result = run(cli.command, cli.log, hook).inspect_err(|error| eprintln!("error: {error:#}"));
-    std::process::exit(result.map_or_else(|error| exit::code(&error), |()| 0));
+    let Err(error) = run(cli.command, cli.log, hook) else { std::process::exit(0) };
+    // The exit code has to be right even if the log is on a full disk.
+    let _ = writeln!(std::io::stderr(), "error: {error:#}");
+    std::process::exit(exit::code(&error));
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {

@@ -20,7 +20,9 @@ struct Prefixed(&'static [u8]);
 
 impl Write for Prefixed {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(&[self.0, message].concat()).map(|()| message.len())
+        // A log on a full disk must not end the job. The subscriber would report an error by `eprintln!`, which panics.
+        let _ = io::stderr().write_all(&[self.0, message].concat());
+        Ok(message.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -233,6 +233,16 @@ fn kept_state_serves_other_options_with_the_input_gone() {
 }
 
 #[test]
+fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
+    let bench = bench();
+    let code = |reads: &str| {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        bench.command(&format!("assemble {OPTIONS} --nodes 3 -o out {reads}")).stderr(full).status().unwrap().code()
+    };
+    assert_eq!([code("missing.fq"), code("0.fq")], [Some(1), Some(0)]);
+}
+
+#[test]
 fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     let bench = bench();
     let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
