@@ -43,7 +43,7 @@ impl<'a> Sequence<'a> {
     /// Returns the 32 bases that start at `at`, packed in a word. Positions outside the sequence get arbitrary bases,
     /// which lets this work without a branch.
     #[inline(always)]
-    pub(crate) fn window(self, at: isize) -> u64 {
+    pub fn window(self, at: isize) -> u64 {
         let start = std::hint::select_unpredictable(self.reversed, self.len as isize - 32 - at, at);
         let load = |index: isize| u64::from_le_bytes(self.words[(index as usize).min(self.words.len() - 1)]);
         let pair = u128::from(load(start >> 5)) | u128::from(load((start >> 5) + 1)) << 64;

@@ -11,7 +11,7 @@ use thresh_rules::pairs::MOST_ANCHORS_BEHIND;
 
 use crate::anchors::{AnchorBucket, Anchors, Extension, Setting};
 use crate::consensus::Extender;
-use crate::index::{AnchorIndex, Answers};
+use crate::index::{AnchorIndex, Answers, indexed_kmers};
 use crate::memo::ExtensionMemo;
 use crate::place::Recruits;
 use crate::read::Read;
@@ -142,33 +142,38 @@ impl<'a> Anchors<'a> {
     /// Looks up the extensions of some ends of each bucket, and notes their paths.
     fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex<W>, ends: &[Vec<u64>]) -> Result<()> {
         let Setting { graph, rules, .. } = self.setting;
-        let (k, questions) = (rules.k, 16 * ends.iter().map(Vec::len).sum::<usize>());
+        let (k, questions) = (rules.k, 20 * ends.iter().map(Vec::len).sum::<usize>());
         let found = index.look_up(
             team,
             (ends.len(), questions),
             |bucket, questions| {
                 let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
+                // For each end, the number of its probes and then the probes themselves.
+                let mut notes: Vec<i16> = Vec::new();
                 for &end in &ends[bucket] {
                     let anchor = unitigs.get(end / 2).towards(UnitigEnd::from_number(end));
                     let extension = anchors.end(end).extension.bases.sequence();
                     let mut whole = anchor.part(anchor.len() - (k - 1)..anchor.len());
                     whole.append(extension, 0..extension.len());
-                    for at in rules.probes(extension.len()) {
+                    let probes = rules.probes(indexed_kmers(whole.sequence(), k).map(|at| at as i32 + 1 - k as i32));
+                    notes.push(probes.len() as i16);
+                    for at in probes {
                         questions.ask(Some(whole.sequence().kmer((at + k as i32 - 1) as usize, k)))?;
+                        notes.push(at as i16);
                     }
                 }
-                Ok(())
+                Ok(SpillCell::new(notes, team.pool())?)
             },
-            |(), Answers(words)| Ok(SpillCell::new(words, team.pool())?),
+            |notes, Answers(words)| Ok((notes, SpillCell::new(words, team.pool())?)),
         )?;
-        team.map(self.buckets.iter_mut().zip(ends).zip(found).collect(), |((anchors, ends), found)| {
-            let words = found.into_inner()?;
+        team.map(self.buckets.iter_mut().zip(ends).zip(found).collect(), |((anchors, ends), (notes, words))| {
+            let (mut notes, words) = (notes.into_inner()?.into_iter(), words.into_inner()?);
             let mut found = Answers::positions(&words);
             Ok(anchors.update(|anchors| {
                 for &end in ends {
-                    let end = anchors.end_mut(end);
-                    let len = end.extension.bases.sequence().len();
-                    end.path = rules.path(len, &found.by_ref().take(rules.probes(len).count()).collect::<Vec<_>>());
+                    let count = notes.next().expect("each end has its number of probes") as usize;
+                    let probes: Vec<_> = notes.by_ref().take(count).map(i32::from).zip(&mut found).collect();
+                    anchors.end_mut(end).path = rules.path(&probes);
                 }
             })?)
         })?;

@@ -1,4 +1,4 @@
-//! A distributed hash table from the k-mers of the anchors to their positions.
+//! A distributed hash table from a quarter of the k-mers of the anchors to their positions.
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the bucket and so the node. Each bucket is a table with
 //! open addressing, small enough for the cache. Lookups are batched: one shuffle takes the questions to the buckets, and
@@ -9,7 +9,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{
     Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total,
 };
-use thresh_graph::{Unitig, UnitigGraph};
+use thresh_graph::{Sequence, Unitig, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{PairRules, Position, fingerprint};
 
@@ -47,18 +47,15 @@ impl<const W: usize> AnchorIndex<W> {
         let layout = BucketLayout::for_words(team, total(team, entries.iter().sum())?);
 
         let (_, inbox) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
-            let mut records = Vec::new();
             for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
-                let (coverage, mut at) = (anchor.coverage(k), 0);
+                let coverage = anchor.coverage(k);
                 let depth = rules.depth(coverage);
-                anchor.sequence.for_each_kmer::<W>(k, |forward, reverse| {
-                    if let Some(position) = Position::new(anchor.id, depth, at, coverage.kmers) {
-                        let (key, is_lesser) = fingerprint(forward, reverse);
-                        records.push([key, position.reversed_if(!is_lesser).to_word()]);
-                    }
-                    at += 1;
-                });
-                records.drain(..).try_for_each(|record| outbox.send_by_hash(record[0], &record))?;
+                for at in indexed_kmers(anchor.sequence, k) {
+                    let Some(position) = Position::new(anchor.id, depth, at as u64, coverage.kmers) else { continue };
+                    let kmer = anchor.sequence.kmer::<W>(at, k);
+                    let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+                    outbox.send_by_hash(key, &[key, position.reversed_if(!is_lesser).to_word()])?;
+                }
             }
             Ok(())
         })?;
@@ -120,6 +117,26 @@ impl<const W: usize> AnchorIndex<W> {
         }
         Ok(())
     }
+}
+
+/// Applies [`is_indexed`](thresh_rules::pairs::is_indexed) to up to 32 consecutive k-mers at once, given a word of their
+/// first bases and one of their last. Bit `2 * i` of the result is set if k-mer `i` is indexed.
+#[inline]
+pub(crate) fn indexed_bits(first_bases: u64, last_bases: u64, kmers: usize) -> u64 {
+    let differences = first_bases ^ last_bases;
+    differences & differences >> 1 & 0x5555_5555_5555_5555 >> (64 - 2 * kmers.min(32))
+}
+
+/// Where the indexed k-mers of a sequence start.
+pub(crate) fn indexed_kmers(sequence: Sequence, k: usize) -> impl Iterator<Item = usize> {
+    let kmers = (sequence.len() + 1).saturating_sub(k);
+    (0..kmers).step_by(32).flat_map(move |start| {
+        let [first, last] = [start, start + k - 1].map(|at| sequence.window(at as isize));
+        let bits = std::iter::successors(Some(indexed_bits(first, last, kmers - start)), |&bits| {
+            Some(bits & bits.wrapping_sub(1))
+        });
+        bits.take_while(|&bits| bits != 0).map(move |bits| start + bits.trailing_zeros() as usize / 2)
+    })
 }
 
 fn table_of(entries: &RecordBuckets, bucket: usize) -> Result<Vec<[u64; 2]>> {

@@ -12,14 +12,16 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Outbox, Record, Word, all_to_all, total};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::{Batch, PackedRead};
-use thresh_rules::pairs::{InsertSample, LONGEST_READ, PairRules, Position, Recruit, SIGNATURE_BASES, Signature};
+use thresh_rules::pairs::{
+    InsertSample, LONGEST_READ, PairRules, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature,
+};
 
 use crate::anchors::Setting;
-use crate::index::{AnchorIndex, Answers};
+use crate::index::{AnchorIndex, Answers, indexed_bits};
 use crate::memo::{Memo, PlacedBatch};
 use crate::read::{Header, Read};
 
-/// The questions for one pair: the first and the last k-mer of one mate, and then those of the other.
+/// The questions for one pair: the first and the last indexed k-mer of one mate, and then those of the other.
 const QUESTIONS_PER_PAIR: usize = 4;
 /// The memory that a task may take for recruited reads when the pool has none to give.
 const UNRESERVED_BYTES: usize = 4 << 20;
@@ -86,21 +88,24 @@ impl PlacedReads {
             team,
             (new.len(), QUESTIONS_PER_PAIR * new_pairs),
             |task, questions| {
-                let mut lengths = Vec::new();
+                let mut starts = Vec::new();
                 for read in (batches.get)(new[task])?.pairs().flatten().map(Usable::of) {
-                    questions.ask(read.kmer(0, k))?;
-                    questions.ask(read.kmer(read.len().saturating_sub(k), k))?;
-                    lengths.push(read.len() as u16);
+                    for start in read.outermost_indexed(k) {
+                        questions.ask(start.map(|at| read.kmer(at, k)))?;
+                        starts.push(start.unwrap_or_default() as u16);
+                    }
                 }
-                Ok((new[task], SpillCell::new(lengths, team.pool())?))
+                Ok((new[task], SpillCell::new(starts, team.pool())?))
             },
-            |(number, lengths), Answers(words)| {
-                let mut sample = InsertSample::default();
-                for (pair, lengths) in words.chunks_exact(QUESTIONS_PER_PAIR).zip(lengths.into_inner()?.chunks_exact(2))
+            |(number, starts), Answers(words)| {
+                let (mut sample, starts) = (InsertSample::default(), starts.into_inner()?);
+                for (pair, starts) in
+                    words.chunks_exact(QUESTIONS_PER_PAIR).zip(starts.chunks_exact(QUESTIONS_PER_PAIR))
                 {
-                    let ([a, b, c, d], place) =
-                        (positions(pair), |found, len: u16| rules.placements(found, len.into()).next());
-                    if let (Some(first), Some(second)) = (place([a, b], lengths[0]), place([c, d], lengths[1])) {
+                    let [a, b, c, d] = positions(pair);
+                    let place =
+                        |found, at: usize| rules.placements(found, [starts[at].into(), starts[at + 1].into()]).next();
+                    if let (Some(first), Some(second)) = (place([a, b], 0), place([c, d], 2)) {
                         sample.add([first, second]);
                     }
                 }
@@ -139,11 +144,14 @@ fn positions(words: &[u64]) -> [Found; QUESTIONS_PER_PAIR] {
     std::array::from_fn(|_| positions.next().flatten())
 }
 
-/// Sends what one read of a pair recruits, given where its first and its last k-mer were found.
+/// Sends what one read of a pair recruits, given where its two k-mers were found.
 #[inline]
 fn send_recruits(setting: Setting, [read, mate]: [Usable; 2], found: [Found; 2], outbox: &mut Outbox) -> Result<()> {
     let Setting { rules, library, .. } = setting;
-    for placement in rules.placements(found, read.len()) {
+    if found == [None; 2] {
+        return Ok(());
+    }
+    for placement in rules.placements(found, read.outermost_indexed(rules.k).map(Option::unwrap_or_default)) {
         for recruit in rules.recruits(library, placement, read.len()) {
             let (end, [sent, other], range, is_reversed, insert_start) = match recruit {
                 Recruit::Ahead { end, bases } => (end, [read, mate], read.len() - bases..read.len(), false, None),
@@ -194,9 +202,21 @@ impl<'a> Usable<'a> {
         if self.len() == 0 { 0 } else { self.word(0, SIGNATURE_BASES) }
     }
 
+    /// Where the two k-mers that are looked up start.
     #[inline]
-    fn kmer<const W: usize>(self, at: usize, k: usize) -> Option<Kmer<W>> {
-        (self.len() >= k).then(|| Kmer(std::array::from_fn(|word| self.word(at + 32 * word, 32))).prefix(k))
+    fn outermost_indexed(self, k: usize) -> [Option<usize>; 2] {
+        let Some(last_kmer) = self.len().checked_sub(k) else { return [None; 2] };
+        let (kmers, last_start) = (SEARCHED_KMERS.min(last_kmer + 1), (last_kmer + 1).saturating_sub(SEARCHED_KMERS));
+        let [first, last] = [0, last_start].map(|at| indexed_bits(self.word(at, 32), self.word(at + k - 1, 32), kmers));
+        [
+            (first != 0).then(|| first.trailing_zeros() as usize / 2),
+            last.checked_ilog2().map(|bit| last_start + bit as usize / 2),
+        ]
+    }
+
+    #[inline]
+    fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
+        Kmer(std::array::from_fn(|word| self.word(at + 32 * word, 32))).prefix(k)
     }
 
     /// Packs some of the bases, or their reverse complement, and gives the words that this fills.

@@ -7,7 +7,7 @@ mod recruit;
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::pairs::consensus::CONTEXT;
-use thresh_rules::pairs::{DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, PairRules, Role, Unusable};
+use thresh_rules::pairs::{DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, PairRules, Role, Unusable, is_indexed};
 use thresh_rules::{Coverage, Options};
 
 use self::consensus::Extension;
@@ -103,9 +103,11 @@ impl<const W: usize> Extender<'_, W> {
         let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
-        let find = |at: i32| self.index.find(&with_tail[(at + rules.k as i32 - 1) as usize..]);
-        let found: Vec<_> = rules.probes(extension.bases.len()).map(find).collect();
-        Extended { path: rules.path(extension.bases.len(), &found), extension }
+        let kmer_at = |at: i32| &with_tail[(at + rules.k as i32 - 1) as usize..][..rules.k];
+        let starts = (0..extension.bases.len() as i32).map(|last_base| last_base + 1 - rules.k as i32);
+        let probes = rules.probes(starts.filter(|&at| is_indexed(kmer_at(at)[0], kmer_at(at)[rules.k - 1])));
+        let found: Vec<_> = probes.into_iter().map(|at| (at, self.index.find(kmer_at(at)))).collect();
+        Extended { path: rules.path(&found), extension }
     }
 
     /// Extends an open end with the help of the anchors behind it, if there are any.

@@ -6,7 +6,8 @@ use rayon::prelude::*;
 use thresh_dna::Kmer;
 use thresh_reads::PackedRead;
 use thresh_rules::pairs::{
-    InsertSample, LONGEST_READ, Library, Placement, Position, Recruit, SIGNATURE_BASES, Signature, fingerprint,
+    InsertSample, LONGEST_READ, Library, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature,
+    fingerprint, is_indexed,
 };
 
 use super::consensus::Read;
@@ -31,7 +32,10 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
         let (k, unitigs) = (anchors.rules.k, &anchors.graph.unitigs);
         let entries = |id: usize| {
             let coverage = anchors.coverage(id);
-            (0..).zip(unitigs[id].kmers::<W>(k)).filter_map(move |(at, kmer)| {
+            let indexed = (0..)
+                .zip(unitigs[id].kmers::<W>(k))
+                .filter(move |(_, kmer)| is_indexed(kmer.base(0), kmer.base(k - 1)));
+            indexed.filter_map(move |(at, kmer)| {
                 let position = Position::new(id as u64, anchors.rules.depth(coverage), at, coverage.kmers)?;
                 let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
                 Some((key, position.reversed_if(!is_lesser).to_word()))
@@ -56,7 +60,10 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
 
     fn placements(&self, read: &[u8]) -> impl Iterator<Item = Placement> + use<W> {
         let rules = &self.anchors.rules;
-        rules.placements([0, read.len().saturating_sub(rules.k)].map(|at| self.find(&read[at..])), read.len())
+        let (all, is_wanted) =
+            (0..(read.len() + 1).saturating_sub(rules.k), |&at: &usize| is_indexed(read[at], read[at + rules.k - 1]));
+        let starts = [all.clone().take(SEARCHED_KMERS).find(is_wanted), all.rev().take(SEARCHED_KMERS).find(is_wanted)];
+        rules.placements(starts.map(|at| self.find(&read[at?..])), starts.map(Option::unwrap_or_default))
     }
 
     pub fn sample_inserts(&self, reads: &Reads) -> InsertSample {

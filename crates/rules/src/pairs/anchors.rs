@@ -156,6 +156,15 @@ impl PairRules {
     }
 }
 
+/// Whether a k-mer with this first and last base is one of those that are indexed and looked up.
+///
+/// That is a quarter of all k-mers, and the same ones on both strands. The index is then a quarter of the size, and a
+/// read still has such a k-mer within a few bases of each of its ends.
+#[inline]
+pub fn is_indexed(first_base: u8, last_base: u8) -> bool {
+    first_base ^ last_base == 3
+}
+
 /// Stands for a k-mer and its reverse complement in the index of the anchors. Also says whether `forward` is the lesser
 /// of the two.
 ///
@@ -194,9 +203,9 @@ impl Position {
         (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end: 2 * anchor + 1, before, after, depth })
     }
 
-    /// How many of the `kmers` of an anchor are in the index.
+    /// About how many of the `kmers` of an anchor are in the index.
     pub fn indexed(kmers: u64) -> u64 {
-        kmers.min(2 * INDEXED_KMERS)
+        kmers.min(2 * INDEXED_KMERS) / 4
     }
 
     /// Gives the position of the k-mer's reverse complement if `reverse` is set, and otherwise this one.

@@ -6,8 +6,8 @@
 //!
 //! 1. **Choose the anchors.** A [`DepthSurvey`] of all unitigs gives the depth of one copy of the genome, and says
 //!    whether the sample is heterozygous. The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds.
-//! 2. **Place the reads.** The first and the last k-mer of each read are looked up in the anchors, which gives a
-//!    [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
+//! 2. **Place the reads.** The first and the last [indexed](is_indexed) k-mer of each read are looked up in the anchors,
+//!    which gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
 //!    of short inserts that face inwards, the reads are assembled as single reads instead.
 //! 3. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
 //!    See [`PairRules::recruits`].
@@ -39,10 +39,10 @@ mod recruit;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint};
+pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint, is_indexed};
 pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
 pub use self::paths::{Connection, Hit, MOST_ANCHORS_BEHIND, Role, THREADING_ROUNDS, Verdict};
-pub use self::recruit::{LONGEST_READ, Placement, Recruit, SIGNATURE_BASES, Signature};
+pub use self::recruit::{LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature};
 
 /// What to do with the two alleles of a heterozygous site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,8 +14,9 @@ pub const THREADING_ROUNDS: usize = 2;
 /// The most anchors behind an open end that give it their reads for its second extension.
 pub const MOST_ANCHORS_BEHIND: usize = 5;
 
-/// Every so many k-mers of an extension are looked up. No anchor is short enough to lie between two of them.
-const STRIDE: usize = 16;
+/// The least distance between two k-mers of an extension that are looked up, unless one is the last. Hardly any anchor
+/// is short enough to lie between two of them.
+const STRIDE: i32 = 10;
 /// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
 /// ambiguous end stays open, and its other end can still be joined.
 const LONGEST_REPEAT_KMERS: u64 = 250;
@@ -80,21 +81,25 @@ pub enum Role {
 }
 
 impl PairRules {
-    /// The k-mers that are looked up for an extension of `len` bases. Each is given by where it starts, counted from the
-    /// first base of the extension, so the first ones begin in the anchor.
-    pub fn probes(&self, len: usize) -> impl Iterator<Item = i32> + Clone + use<> {
-        let k = self.k as i32;
-        let last = len.checked_sub(1).filter(|last| last % STRIDE != 0);
-        (0..len).step_by(STRIDE).chain(last).map(move |last_base| last_base as i32 + 1 - k)
+    /// Chooses the k-mers of an extension that are looked up, among those that are [indexed](super::is_indexed). Each is
+    /// given by where it starts, counted from the first base of the extension, so the first ones begin in the anchor.
+    pub fn probes(&self, indexed: impl Iterator<Item = i32>) -> Vec<i32> {
+        let (mut probes, mut passed_over) = (Vec::new(), None);
+        for at in indexed {
+            passed_over = probes.last().is_some_and(|&before| at - before < STRIDE).then_some(at);
+            probes.extend(passed_over.is_none().then_some(at));
+        }
+        probes.extend(passed_over);
+        probes
     }
 
-    /// The anchors that an extension of `len` bases runs through, given what was found for each of its probes.
+    /// The anchors that an extension runs through, given each of its probes with what was found for it.
     ///
     /// A unitig can consist of a single-copy part and a repeat, if the reads lack the branch between the two. The
     /// extensions of the repeat's other copies then match only part of it, and must not count as running through it.
     /// That test is left out when alleles are collapsed, since an extension may have the other allele of a site.
-    pub fn path(&self, len: usize, found: &[Option<Position>]) -> Vec<Hit> {
-        let hit = |(at, position): (i32, &Option<Position>)| {
+    pub fn path(&self, probes: &[(i32, Option<Position>)]) -> Vec<Hit> {
+        let hit = |&(at, position): &(i32, Option<Position>)| {
             let hit = position.map(|Position { end, before, after, depth }| Hit {
                 exit: end,
                 start: at - i32::from(before),
@@ -103,7 +108,7 @@ impl PairRules {
             });
             (at, hit)
         };
-        let probes = self.probes(len).zip(found).map(hit);
+        let probes = probes.iter().map(hit);
         let mut path: Vec<Hit> = Vec::new();
         let mut first_free_kmer = 1 - self.k as i32;
         for hit in probes.clone().filter_map(|(_, hit)| hit) {

@@ -1,8 +1,9 @@
 //! Which reads an end of an anchor collects for its extension.
 //!
 //! Here a *read* is the longest run of ACGT among its letters (the first, if several are equally long), cut to
-//! [`LONGEST_READ`] bases. Its first and its last k-mer are looked up. Each that is found gives a [`Placement`], and two
-//! equal placements count as one. Single reads are not placed.
+//! [`LONGEST_READ`] bases. The first [indexed](super::is_indexed) k-mer among its first [`SEARCHED_KMERS`] is looked up,
+//! and so is the last among its last. Each that is found gives a [`Placement`], and two equal placements count as one.
+//! Single reads are not placed.
 
 use thresh_dna::mix;
 
@@ -10,6 +11,8 @@ use super::{Library, PairRules, Position};
 
 /// Bases beyond this many are not used to extend anchors.
 pub const LONGEST_READ: usize = 400;
+/// How many k-mers at each end of a read are searched for one that is indexed.
+pub const SEARCHED_KMERS: usize = 32;
 /// The number of bases at the start of each mate from which a [`Signature`] is made.
 pub const SIGNATURE_BASES: usize = 12;
 
@@ -79,14 +82,14 @@ pub enum Recruit {
 }
 
 impl PairRules {
-    /// The placements of a read of `len` bases, given where its first and its last k-mer were found.
+    /// The placements of a read, given where its two k-mers were found, and at which of its bases they start.
     #[inline]
     pub fn placements(
         &self,
-        [first, last]: [Option<Position>; 2],
-        len: usize,
+        found: [Option<Position>; 2],
+        starts: [usize; 2],
     ) -> impl Iterator<Item = Placement> + use<> {
-        let (first, last) = (first.map(|it| self.place(it, 0)), last.map(|it| self.place(it, len - self.k)));
+        let [first, last] = [0, 1].map(|kmer| found[kmer].map(|position| self.place(position, starts[kmer])));
         // A distance from the far end of a long anchor is not exact, so either of the two may show that they agree.
         let agree =
             |a: Placement, b: Placement| a.end == b.end && (a.from_end == b.from_end || a.from_start == b.from_start);
