@@ -1,4 +1,4 @@
-//! A distributed hash table from a quarter of the k-mers of the anchors to their positions.
+//! A distributed hash table from half of the k-mers of the anchors to their positions.
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the bucket and so the node. Each bucket is a table with
 //! open addressing, small enough for the cache. Lookups are batched: one shuffle takes the questions to the buckets, and
@@ -123,8 +123,7 @@ impl<const W: usize> AnchorIndex<W> {
 /// first bases and one of their last. Bit `2 * i` of the result is set if k-mer `i` is indexed.
 #[inline]
 pub(crate) fn indexed_bits(first_bases: u64, last_bases: u64, kmers: usize) -> u64 {
-    let differences = first_bases ^ last_bases;
-    differences & differences >> 1 & 0x5555_5555_5555_5555 >> (64 - 2 * kmers.min(32))
+    (first_bases ^ last_bases) & 0x5555_5555_5555_5555 >> (64 - 2 * kmers.min(32))
 }
 
 /// Where the indexed k-mers of a sequence start.

@@ -5,10 +5,10 @@
 //! | Step | Who does the work | What travels |
 //! |---|---|---|
 //! | [`survey`] | Every node, for its own unitigs | Histograms of depth |
-//! | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 16 bytes for every fourth k-mer near an end of an anchor |
+//! | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 16 bytes for every second k-mer near an end of an anchor |
 //! | `PlacedReads::place` | The same owners | 16 bytes there and back, for two k-mers of each read |
 //! | `PlacedReads::recruit` | The node that holds each batch | About one read for each pair, to its anchor's owner |
-//! | `Anchors::extend` | The owner of each anchor | About every 13th k-mer of each extension, to be looked up |
+//! | `Anchors::extend` | The owner of each anchor | About every 14th k-mer of each extension, to be looked up |
 //! | `Anchors::join` | The same owners | Connections between anchors |
 //! | `Anchors::extend_open_ends` | The same owners | The reads of the few anchors behind an open end |
 //! | `Anchors::spell` | The owner of each chain | Each anchor once |

@@ -158,11 +158,11 @@ impl PairRules {
 
 /// Whether a k-mer with this first and last base is one of those that are indexed and looked up.
 ///
-/// That is a quarter of all k-mers, and the same ones on both strands. The index is then a quarter of the size, and a
-/// read still has such a k-mer within a few bases of each of its ends.
+/// That is half of all k-mers, and the same ones on both strands. The index is then half the size, and a
+/// read still has such a k-mer within a base or two of each of its ends.
 #[inline]
 pub fn is_indexed(first_base: u8, last_base: u8) -> bool {
-    first_base ^ last_base == 3
+    (first_base ^ last_base) % 2 == 1
 }
 
 /// Stands for a k-mer and its reverse complement in the index of the anchors. Also says whether `forward` is the lesser
@@ -205,7 +205,7 @@ impl Position {
 
     /// About how many of the `kmers` of an anchor are in the index.
     pub fn indexed(kmers: u64) -> u64 {
-        kmers.min(2 * INDEXED_KMERS) / 4
+        kmers.min(2 * INDEXED_KMERS) / 2
     }
 
     /// Gives the position of the k-mer's reverse complement if `reverse` is set, and otherwise this one.

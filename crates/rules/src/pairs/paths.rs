@@ -16,7 +16,7 @@ pub const MOST_ANCHORS_BEHIND: usize = 5;
 
 /// The least distance between two k-mers of an extension that are looked up, unless one is the last. Hardly any anchor
 /// is short enough to lie between two of them.
-const STRIDE: i32 = 10;
+const STRIDE: i32 = 13;
 /// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
 /// ambiguous end stays open, and its other end can still be joined.
 const LONGEST_REPEAT_KMERS: u64 = 250;
