@@ -73,6 +73,20 @@ The trial looked up all 40 k-mers of each read. With only the first and the last
 four lookups of 16 bytes. Only 0.9 mates and 0.3 overhangs a pair then travel, because most reads lie in repeats or far
 from an end. The index holds fingerprints and is separate from the k-mer table, which is freed before the pairs begin.
 
+**A smaller index.** The index is the largest thing that the pairs send and spill: 1.1 GB for 100 Mb. It can hold only
+the k-mers whose first and last base stand in some relation, if reads and extensions then ask for their outermost such
+k-mer. That shortens the reach of a pair by a few bases. `wheat` at 100 Mb, a fresh seed, 8 nodes on 32 quiet cores, three
+runs each in turn:
+
+| K-mers indexed | Anchoring, s | Whole job, s | Score | `deep` at 20 Mb | `thin` |
+|---|---|---|---|---|---|
+| All | 0.68 to 0.72 | 4.52 to 4.83 | 92.6 / 18,244 / 1.3 | 13,914 | 4,805 |
+| Half, which is kept | 0.57 to 0.59 | 4.48 to 4.75 | 92.4 / 18,124 / 1.3 | 13,747 | 4,716 |
+| A quarter, at `QUARTER` | 0.50 to 0.53 | 4.47 to 4.63 | 92.0 / 17,786 / 1.2 | 13,111 | 4,550 |
+
+The gain is clear in its own phase, and within the noise of the whole job. The same commit stopped searching for the seeds
+of mates that are already placed, which did not show in the time of extending and was taken out again.
+
 ## Wrong guesses
 
 - **I took the remaining disagreements for chimeric unitigs,** half unique and half repeat. Printing the true copy number

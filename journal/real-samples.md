@@ -55,6 +55,14 @@ short-read evidence tells such a diploid from a tetraploid whose subgenomes are 
 **The result there is poor:** 95.6 / 4,559 / 24.2 with a duplication of 1.16, on a 5 Mb diploid full of transposons,
 against 98.9 / 4,849 / 3.3 and 2.00 with both haplotypes kept. At 0.5% it is 96.1 / 6,480 / 7.1 and 1.09.
 
+## The simulated plant
+
+`plant` at 20 Mb is 0.5% heterozygous, with indels, GC bias and duplicates. Its long unitigs gave a copy's depth as 14.3,
+since many belong to one haplotype, and it scored 95.7 / 4,742 / 11.4 with a duplication of 1.23. The estimate is now moved
+to the middle of its peak, 16.0, which gives 95.2 / 6,224 / 14.8 and 1.11. Four rounds of setting alleles aside gave 7,298
+with 17.6 cuts, and were not kept. **So heterozygosity of 0.5% and more still costs several times the cuts of `outbred`.**
+Their cause has had no census yet, and is the next thing to look at.
+
 ## Thin and uneven coverage
 
 k follows from the coverage of the thinnest sixth of the k-mers rather than from the mean. That changes nothing for one

@@ -37,11 +37,6 @@ pub(crate) struct Extender {
     /// For each hash of a seed, the first of a list in `seeds`.
     slots: Box<[u16; 1 << SLOT_BITS]>,
     seeds: Vec<Seed>,
-    /// For each hash, the number of its seeds whose mates have not been placed. Nearly every mate is placed by its
-    /// first seed, and this spares the search for the others.
-    waiting: Box<[u16; 1 << SLOT_BITS]>,
-    /// For each read, where its seeds begin in `seeds`, and at last where those of the last read end.
-    first_seeds: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,15 +87,7 @@ impl Votes {
 impl Extender {
     pub fn new() -> Self {
         let slots = Box::new([NO_SEED; _]);
-        Self {
-            consensus: Vec::new(),
-            votes: Votes(Vec::new()),
-            voters: Vec::new(),
-            slots,
-            seeds: Vec::new(),
-            waiting: Box::new([0; _]),
-            first_seeds: Vec::new(),
-        }
+        Self { consensus: Vec::new(), votes: Votes(Vec::new()), voters: Vec::new(), slots, seeds: Vec::new() }
     }
 
     /// Extends an anchor that is given on the strand that runs out through the end. `reads` are in order, and no two
@@ -113,7 +100,7 @@ impl Extender {
 
         for position in SEED..end + library.longest as usize {
             seed = with_base(seed, self.consensus[position - 1]);
-            let mut next = if self.waiting[slot_of(seed)] == 0 { NO_SEED } else { self.slots[slot_of(seed)] };
+            let mut next = self.slots[slot_of(seed)];
             while next != NO_SEED {
                 let found = self.seeds[usize::from(next)];
                 self.seeds[usize::from(next)].is_tried |= found.bases == seed;
@@ -161,13 +148,9 @@ impl Extender {
         self.votes.0.clear();
         self.votes.0.resize(2 * LONGEST_READ + end + library.longest as usize, 0);
         self.voters.clear();
-        self.first_seeds.clear();
-        for slot in self.seeds.drain(..).map(|seed| slot_of(seed.bases)) {
-            (self.slots[slot], self.waiting[slot]) = (NO_SEED, 0);
-        }
+        self.seeds.drain(..).for_each(|seed| self.slots[slot_of(seed.bases)] = NO_SEED);
 
         for (number, read) in (0..=u8::MAX).zip(reads) {
-            self.first_seeds.push(self.seeds.len());
             if read.header.insert_start().is_none() {
                 self.votes.add(read, end as i32, 1);
                 self.voters.push(Voter { read: number, start: end as i32, mismatches: 0 });
@@ -177,7 +160,6 @@ impl Extender {
             let seeds = &read.words.as_flattened().as_chunks::<{ SEED / 4 }>().0[..read.header.len() / SEED];
             for (index, bases) in seeds.iter().copied().map(u32::from_le_bytes).enumerate().rev() {
                 if !is_periodic(bases) {
-                    self.waiting[slot_of(bases)] += 1;
                     let next = std::mem::replace(&mut self.slots[slot_of(bases)], self.seeds.len() as u16);
                     self.seeds.push(Seed {
                         bases,
@@ -189,7 +171,6 @@ impl Extender {
                 }
             }
         }
-        self.first_seeds.push(self.seeds.len());
         end
     }
 
@@ -205,10 +186,6 @@ impl Extender {
         let differs = |&at: &i32| read.base(at as usize) != self.consensus[(start + at) as usize];
         let mismatches = ((-start).max(0)..before_end).filter(differs).count();
         let is_placed = may_place(mismatches, before_end as usize);
-        if is_placed {
-            let own_seeds = self.first_seeds[usize::from(number)]..self.first_seeds[usize::from(number) + 1];
-            self.seeds[own_seeds].iter().for_each(|seed| self.waiting[slot_of(seed.bases)] -= 1);
-        }
         if is_placed && mismatches < MOST_MISMATCHES && before_end < len {
             self.votes.add(read, start, 1);
             self.voters.push(Voter { read: number, start, mismatches });

@@ -1,5 +1,7 @@
 //! Which unitigs are anchors, and how the place of a k-mer in one is described.
 
+use std::ops::RangeBounds;
+
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, Spectrum};
 
@@ -51,14 +53,13 @@ impl DepthSurvey {
 
     /// The depth of the median k-mer of the long unitigs, in tenths.
     fn usual_tenths(&self) -> u64 {
-        let median = |depths: &Spectrum| {
-            let (total, mut passed) = (depths.at_least(0), 0);
-            depths.rows().find_map(|(tenths, kmers)| {
-                passed += kmers;
-                (2 * passed > total).then_some(tenths)
-            })
-        };
-        median(&self.long).or_else(|| median(&self.all)).unwrap_or(10)
+        median(&self.long, ..).or_else(|| median(&self.all, ..)).unwrap_or(10)
+    }
+
+    /// Moves an estimate of one copy's depth to the middle of the peak that it lies in. In a heterozygous sample some
+    /// long unitigs belong to one haplotype, which makes the first estimate too low.
+    fn centred(&self, tenths: u64) -> u64 {
+        median(&self.all, tenths * 3 / 4 + 1..=tenths * 3 / 2).unwrap_or(tenths)
     }
 
     /// Whether the usual depth is that of one haplotype, as it is when most k-mers hold a heterozygous site.
@@ -95,6 +96,7 @@ impl DepthSurvey {
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
+        let copy_tenths = if is_heterozygous { self.centred(self.centred(copy_tenths)) } else { copy_tenths };
         let kmers_per_read = (occurrences / reads.max(1)).max(1);
         PairRules {
             k,
@@ -106,6 +108,16 @@ impl DepthSurvey {
             keeps_paths: options.gfa,
         }
     }
+}
+
+/// The median of the part of a histogram that lies in a range of depths.
+fn median(histogram: &Spectrum, range: impl RangeBounds<u64>) -> Option<u64> {
+    let rows = || histogram.rows().filter(|(tenths, _)| range.contains(tenths));
+    let (total, mut passed) = (rows().map(|(_, kmers)| kmers).sum::<u64>(), 0);
+    rows().find_map(|(tenths, kmers)| {
+        passed += kmers;
+        (2 * passed > total).then_some(tenths)
+    })
 }
 
 /// The total of a histogram between two percentages of a depth.
