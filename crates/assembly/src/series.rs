@@ -103,8 +103,7 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
             windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes).filter(|window| kept.is_needed(window)));
             Result::<()>::Ok(())
         })?;
-        let sketch = Sketch::of(&windows);
-        Ok((Spectra::of(windows), sketch))
+        Ok((Spectra::of(&mut windows), Sketch::of(&windows)))
     };
     let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
     let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);

@@ -25,16 +25,15 @@ pub(crate) struct Sketch {
 }
 
 impl Sketch {
-    /// Counts the k-mers of some windows. For each of their centres, they must include either every occurrence, or more
-    /// than [`MOST_CENTRE_OCCURRENCES`].
+    /// Counts the k-mers of windows that [`Spectra::of`](thresh_table::Spectra::of) has sorted.
     pub fn of(windows: &[Window]) -> Self {
-        let mut keys: Vec<_> = windows.iter().map(|window| (window.centre(), window.arms_of_31mer())).collect();
-        keys.sort_unstable();
         let mut sketch = Self::default();
-        for same_centre in keys.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() <= MOST_CENTRE_OCCURRENCES) {
-            let repeated = same_centre.chunk_by(|a, b| a == b).filter(|same| same.len() > 1);
-            let mut counted: Vec<_> = repeated.filter_map(|same| Some((same[0].1?, same.len() as u32))).collect();
-            sketch.kmers.extend(counted.iter().map(|&(arms, count)| (hash(same_centre[0].0, arms), count)));
+        let centres = windows.chunk_by(|a, b| a.centre() == b.centre());
+        for same_centre in centres.filter(|same| (2..=MOST_CENTRE_OCCURRENCES).contains(&same.len())) {
+            let kmers: Vec<_> = same_centre.iter().filter_map(Window::arms_of_31mer).collect();
+            let repeated = kmers.chunk_by(|a, b| a == b).filter(|same| same.len() > 1);
+            let mut counted: Vec<_> = repeated.map(|same| (same[0], same.len() as u32)).collect();
+            sketch.kmers.extend(counted.iter().map(|&(arms, count)| (hash(same_centre[0].centre(), arms), count)));
             // Two k-mers that differ in one base have one arm in common.
             for shared in 0..2 {
                 counted.sort_unstable_by_key(|(arms, _)| arms[shared]);

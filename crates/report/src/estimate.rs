@@ -27,7 +27,7 @@ const GREATEST_HETEROZYGOSITY: f64 = 0.016;
 /// The positions of a 31-mer at which a variant can be seen, which are those outside its centre.
 const VARIANT_POSITIONS: f64 = (USUAL_FIRST_K - CENTRE_LENGTH) as f64;
 /// The peak at half of the depth is not of alleles if it implies over so many times the heterozygosity that their pairs do.
-const GREATEST_EXCESS: f64 = 3.0;
+const GREATEST_EXCESS: f64 = 2.0;
 
 /// The spectrum of all k-mers of some length, or of a sample of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,11 +63,9 @@ impl Estimate {
     pub fn of(spectra: &[SpectrumAtK], variant_pairs: Option<&Spectrum>, bases: u64) -> Option<Self> {
         let (small, usual) = spectra.split_at(spectra.partition_point(|it| it.k < USUAL_FIRST_K));
         let (first, fit) = usual.iter().chain(small).find_map(|it| Some((it, it.fit_single_copy()?)))?;
-        let by_pairs =
-            variant_pairs.filter(|_| first.k == USUAL_FIRST_K).map(|pairs| first.paired_variants(fit, pairs));
-        let lower =
-            by_pairs.filter(|by_pairs| GREATEST_EXCESS * by_pairs < heterozygosity(fit.half, fit.single, first.k));
-        let has_alleles = lower.is_none();
+        let pairs = variant_pairs.filter(|_| first.k == USUAL_FIRST_K);
+        let most_heterozygosity = pairs.map_or(1.0, |pairs| first.paired_variants(fit, pairs));
+        let has_alleles = heterozygosity(fit.half, fit.single, first.k) <= GREATEST_EXCESS * most_heterozygosity;
         let fit = if has_alleles { fit } else { Mixture::fit(&first.spectrum, fit.depth, false) };
         let depth_at = |other: &SpectrumAtK| {
             let unspoilt = (1.0 - fit.erroneous).powf(other.k as f64 / first.k as f64 - 1.0);
@@ -79,7 +77,11 @@ impl Estimate {
         let genome_size = (last.occurrences as f64 * (1.0 - fit.erroneous) / fit.depth).max(1.0);
         Some(Self {
             genome_size: genome_size as u64,
-            heterozygosity: lower.unwrap_or_else(|| heterozygosity(fit.half, fit.single, last.k)),
+            heterozygosity: if has_alleles {
+                heterozygosity(fit.half, fit.single, last.k).min(most_heterozygosity)
+            } else {
+                most_heterozygosity
+            },
             coverage: bases as f64 / genome_size,
             error_rate: per_base(fit.erroneous, last.k),
         })
@@ -115,6 +117,7 @@ impl SpectrumAtK {
     }
 
     /// The pairs of variants that share one copy's depth, for each position at which they could have been seen.
+    /// Errors that recur in repeats make such pairs too, so this is an upper bound on the heterozygosity.
     fn paired_variants(&self, fit: Mixture, pairs: &Spectrum) -> f64 {
         let alleles = pairs.at_least(1) - pairs.at_least((1.4 * fit.depth) as u64 + 1);
         let single_copy_kmers = self.spectrum.occurrences() as f64 * (1.0 - fit.erroneous) * fit.single / fit.depth;

@@ -156,8 +156,8 @@ impl Default for Spectra {
 
 impl Spectra {
     /// Counts the k-mers of some windows. For each of their centres, they must include either every occurrence, or more
-    /// than [`MOST_CENTRE_OCCURRENCES`].
-    pub fn of(mut windows: Vec<Window>) -> Self {
+    /// than [`MOST_CENTRE_OCCURRENCES`]. The windows are left sorted, so that those with the same k-mer lie together.
+    pub fn of(windows: &mut [Window]) -> Self {
         windows.sort_unstable_by(Window::compare_outwards);
         // For each window, its radius and the radius up to which it equals the window before it.
         let mut radii = Vec::with_capacity(windows.len());
@@ -254,7 +254,7 @@ mod tests {
                 Ok::<_, ()>(())
             };
             Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, keep).unwrap();
-            let spectra = Spectra::of(windows);
+            let spectra = Spectra::of(&mut windows);
             for k in [15, 17, 31, 33, 63, 65, 67, 95, 125, 127] {
                 assert!(spectra.at(k).at_least(2) > 0);
                 assert_eq!(*spectra.at(k), naive_spectrum(&reads, sampling, k), "at k={k}");
