@@ -70,7 +70,7 @@ pub struct Assembly {
     #[arg(long, value_name = "N", default_value_t = 200)]
     min_contig_len: usize,
 
-    /// Whether the two alleles of a heterozygous site are collapsed into one contig, or both kept; `auto` decides from the pairs' graph
+    /// Write one allele of each heterozygous site, or both; `auto` collapses them if the sample is heterozygous. Needs pairs
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 
