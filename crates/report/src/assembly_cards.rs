@@ -54,7 +54,7 @@ fn completeness(run: &Run, measurements: &Measurements) -> String {
 }
 
 fn depth_against_gc(run: &Run, measurements: &Measurements) -> String {
-    let note = "Darker means more bases. One genome makes one cloud, with collapsed repeats above it. Organelles lie far \
+    let note = "Strong colour means many bases. One genome makes one cloud, with repeats above it. Organelles lie far \
                 above, and contaminants usually to one side.";
     let copy_depth = run.rounds.last().and_then(|round| run.depth(round.k));
     card("Depth against GC content", note, &assembly_plots::depth_against_gc(&measurements.depths, copy_depth))

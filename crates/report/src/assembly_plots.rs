@@ -67,7 +67,7 @@ pub fn kmers_in_contigs(kmers: &[(u32, u8)], depth: Option<f64>) -> String {
     chart.finish()
 }
 
-/// Plots the bases of the contigs as a heat map. Each shade stands for ten times as many bases as the next lighter one.
+/// Plots the bases of the contigs as a heat map. Each shade stands for ten times as many bases as the next fainter one.
 pub fn depth_against_gc(depths: &ContigDepths, copy_depth: Option<f64>) -> String {
     let depth_of = |bin: f64| (bin / DEPTH_BINS_PER_DOUBLING).exp2();
     let deepest = largest(depths.by_gc.keys().map(|&(_, bin)| depth_of(f64::from(bin) + 1.0)));
