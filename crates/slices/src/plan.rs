@@ -10,11 +10,12 @@ use std::ops::Range;
 use crate::lane::{FileState, LaneState};
 
 /// The first slice of a gzip file in a superstep has its history, and is inflated once. The others are inflated twice.
-/// Two threads on a file would thus use twice the CPU time for half as much speed again, which is not worth it.
+/// Two threads on a file would thus be only a quarter faster than one, which is not worth the CPU time.
 const FEWEST_SHARING_THREADS: usize = 3;
-/// How much text a slice has, in units of one that is inflated twice, if it is to take the same time.
-const UNITS_INFLATED_ONCE: u64 = 2;
-const UNITS_PLAIN: u64 = 4;
+/// How much text a slice has, in units of one that is inflated twice, if it is to take about the same time. One that is
+/// inflated once could be twice as large, but all others would then wait while it is parsed.
+const UNITS_INFLATED_ONCE: f64 = 1.5;
+const UNITS_PLAIN: f64 = 4.0;
 /// The bytes of text for each byte of a gzip file, until that has been measured. Too high a guess only makes the first
 /// superstep short.
 const FIRST_COMPRESSION_GUESS: f64 = 6.0;
@@ -75,9 +76,7 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) 
         for (file, end) in ends(&lane.files, per_file, slice_unit_bytes).into_iter().enumerate() {
             let state = &mut lane.files[file];
             let (start, units) = (std::mem::replace(&mut state.planned, end), state.units_before(per_file));
-            let boundary = |slice| {
-                start + (u128::from(end - start) * u128::from(state.units_before(slice)) / u128::from(units)) as u64
-            };
+            let boundary = |slice| start + ((end - start) as f64 * (state.units_before(slice) / units)) as u64;
             let ranges = (0..per_file).map(|slice| (ranks[slice * files + file], boundary(slice)..boundary(slice + 1)));
             let slice = |(rank, range): (_, Range<u64>)| Slice {
                 lane: index,
@@ -113,7 +112,7 @@ fn take_threads(readers: &[usize], free: &mut [usize], count: usize, files: usiz
 /// Returns the offset up to which each file of a lane is read in this superstep. At least one file moves on.
 fn ends(files: &[FileState], slices_per_file: usize, unit_bytes: u64) -> Vec<u64> {
     let furthest = |file: &FileState| {
-        let capacity = (file.units_before(slices_per_file) * unit_bytes) as f64 / file.compression();
+        let capacity = file.units_before(slices_per_file) * unit_bytes as f64 / file.compression();
         // The rest of the file is divided evenly, so that no short superstep is left over at its end.
         let left = file.size - file.planned;
         file.planned + left.div_ceil(((left as f64 / capacity - 0.1).ceil() as u64).max(1))
@@ -150,11 +149,11 @@ impl FileState {
     }
 
     /// Returns the units of text in the first `slices` slices of a superstep.
-    fn units_before(&self, slices: usize) -> u64 {
-        match slices as u64 {
-            0 => 0,
-            slices if self.is_gzip => UNITS_INFLATED_ONCE + slices - 1,
-            slices => UNITS_PLAIN * slices,
+    fn units_before(&self, slices: usize) -> f64 {
+        match slices {
+            0 => 0.0,
+            _ if self.is_gzip => UNITS_INFLATED_ONCE + (slices - 1) as f64,
+            _ => UNITS_PLAIN * slices as f64,
         }
     }
 }

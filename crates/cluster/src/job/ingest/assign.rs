@@ -1,20 +1,25 @@
 //! Decides how the missing batches of files are to be read. Every member works out the same assignment.
 //!
-//! There are two ways. If the files divide evenly among the members, each member reads its own and saves what it reads,
+//! There are two ways. If the files divide well among the members, each member reads its own and saves what it reads,
 //! without waiting for any other. That is the cheaper way. Otherwise the whole team reads the files together, in slices
 //! (see the crate `thresh-slices`), which shares out both the reading and the saving however few the files are.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use thresh_reads::PARALLEL_GZIP_THREADS;
+
 use super::inventory::BatchInventory;
 use crate::source::{FileFacts, Source, SourceId};
 
-/// Members read alone if none would get over this percentage of the mean load. Slices take 1.3 to 2.3 times the CPU
-/// time, so they would be no faster. Second copies are spread evenly, so no member then saves over 1.4 times the mean.
-const MOST_LOAD_PERCENT: u64 = 160;
-/// A load within this many batches of the mean counts as even too, since batches cannot be divided.
+/// Members read alone only if none would then save this many times the mean.
+const MOST_SAVED: f64 = 1.5;
+/// A load within this many batches of the mean counts as even, since batches cannot be divided.
 const SPARE_BATCHES: u64 = 2;
+/// How many threads that read gzip slices it takes to match one that reads a file alone: if each has a file to itself,
+/// and if they share files and so inflate them twice. Both include the waiting in supersteps (`journal/slices.md`).
+const THREADS_WITH_OWN_FILES: f64 = 1.6;
+const THREADS_SHARING_FILES: f64 = 4.0;
 
 /// Reading that one member does alone. A source is given by its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,45 +38,69 @@ pub(super) struct Assignment {
     pub tasks: Vec<Vec<ReadTask>>,
 }
 
-type Readable<'a> = (usize, &'a BatchInventory, &'a FileFacts);
+/// The team that is to read.
+pub(super) struct Members {
+    pub count: usize,
+    /// The fewest threads that any member has.
+    pub threads: usize,
+    /// Sick members that are in the team only for their reads. They read only what nobody else can.
+    pub suppliers: Vec<usize>,
+}
+
+/// A source with missing batches that some member can read.
+struct Readable<'a> {
+    index: usize,
+    source: &'a Source,
+    facts: &'a FileFacts,
+    inventory: &'a BatchInventory,
+    readers: Vec<usize>,
+}
+
+/// What one rank would read alone.
+#[derive(Clone, Default)]
+struct Load {
+    tasks: Vec<ReadTask>,
+    text_bytes: u64,
+    /// The number of files that it reads from their start.
+    whole_files: usize,
+}
 
 impl Assignment {
     /// Assigns all missing batches that some member can read. The sources in `unsliceable` have failed in slices.
-    ///
-    /// `suppliers` are sick members that are in the team only for their reads. They read only what nobody else can.
     pub fn new(
         sources: &[Source],
         inventories: &[BatchInventory],
         unsliceable: &BTreeSet<SourceId>,
-        ranks: usize,
-        suppliers: &[usize],
+        members: &Members,
     ) -> Self {
-        let readable =
-            inventories.iter().enumerate().filter(|(_, it)| !it.is_complete() && it.readers().next().is_some());
-        let readable = readable.filter_map(|(index, inventory)| Some((index, inventory, sources[index].facts()?)));
-        let can_be_sliced = |&(index, ..): &Readable| !unsliceable.contains(&sources[index].id);
-        let gains_by_slices = |&(_, inventory, facts): &Readable| match facts.batches {
-            Some(_) => false,
-            // A member that reads alone has only one thread for each uncompressed file of mates, and after a fault it
-            // has to inflate a compressed file again from its start.
-            None => !facts.is_compressed || !inventory.is_blank(),
-        };
+        let readable = sources.iter().zip(inventories).enumerate().filter_map(|(index, (source, inventory))| {
+            let (sick, fit): (Vec<_>, Vec<_>) = inventory.readers().partition(|rank| members.suppliers.contains(rank));
+            let readable = Readable {
+                index,
+                source,
+                facts: source.facts()?,
+                inventory,
+                readers: if fit.is_empty() { sick } else { fit },
+            };
+            (!inventory.is_complete() && !readable.readers.is_empty()).then_some(readable)
+        });
+        let can_be_sliced = |file: &Readable| !unsliceable.contains(&file.source.id);
+        // A member that reads alone has only one thread for each uncompressed file of mates, and after a fault it has
+        // to inflate a compressed file again from its start.
+        let needs_slices =
+            |file: &Readable| file.facts.batches.is_none() && (!file.facts.is_compressed || !file.inventory.is_blank());
         let (mut sliced, mut alone): (Vec<_>, Vec<_>) =
-            readable.partition(|it| can_be_sliced(it) && gains_by_slices(it));
+            readable.partition(|file| can_be_sliced(file) && needs_slices(file));
 
-        let (mut tasks, loads) = share_out(&mut alone, ranks, suppliers);
-        let spare =
-            SPARE_BATCHES * alone.iter().map(|&(index, ..)| sources[index].declared.batch_size).max().unwrap_or(0);
-        let most =
-            loads.iter().sum::<u64>() / (ranks - suppliers.len()).max(1) as u64 * MOST_LOAD_PERCENT / 100 + spare;
-        if loads.iter().any(|&load| load > most) {
-            sliced.extend(alone.extract_if(.., |it| can_be_sliced(it)));
-            (tasks, _) = share_out(&mut alone, ranks, suppliers);
+        // Files that cannot be divided are placed first, from the largest down.
+        alone.sort_by_key(|file| (file.facts.batches.is_some(), Reverse(file.facts.size)));
+        let mut loads = share_out(&alone, members.count);
+        if !is_saved_evenly(&alone, &loads, members) || are_slices_faster(&alone, &loads, members.threads) {
+            sliced.extend(alone.extract_if(.., |file| can_be_sliced(file)));
+            loads = share_out(&alone, members.count);
         }
-        Self {
-            sliced: sliced.into_iter().map(|(index, inventory, _)| (index, readers(inventory, suppliers))).collect(),
-            tasks,
-        }
+        let sliced = sliced.into_iter().map(|file| (file.index, file.readers)).collect();
+        Self { sliced, tasks: loads.into_iter().map(|load| load.tasks).collect() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -79,31 +108,105 @@ impl Assignment {
     }
 }
 
-fn readers(inventory: &BatchInventory, suppliers: &[usize]) -> Vec<usize> {
-    let (sick, fit): (Vec<_>, Vec<_>) = inventory.readers().partition(|rank| suppliers.contains(rank));
-    if fit.is_empty() { sick } else { fit }
-}
-
-/// Gives each task to the least loaded rank that can read its file. Returns each rank's tasks and bytes of text.
-fn share_out(files: &mut [Readable], ranks: usize, suppliers: &[usize]) -> (Vec<Vec<ReadTask>>, Vec<u64>) {
-    let (mut tasks, mut loads) = (vec![Vec::new(); ranks], vec![0; ranks]);
-    // Files that cannot be divided are placed first, from the largest down.
-    files.sort_by_key(|(_, _, facts)| (facts.batches.is_some(), Reverse(facts.size)));
-    for &(source, inventory, facts) in &*files {
-        let mut readers: BTreeSet<_> =
-            readers(inventory, suppliers).into_iter().map(|rank| (loads[rank], rank)).collect();
-        let mut assign = |task, bytes| {
+/// Gives each task to the least loaded rank that can read its file.
+fn share_out(files: &[Readable], ranks: usize) -> Vec<Load> {
+    let mut loads = vec![Load::default(); ranks];
+    for &Readable { index, source, facts, inventory, ref readers } in files {
+        let mut readers: BTreeSet<_> = readers.iter().map(|&rank| (loads[rank].text_bytes, rank)).collect();
+        let mut assign = |task, text_bytes, whole_files| {
             let (_, rank) = readers.pop_first().expect("the file has readers");
-            tasks[rank].push(task);
-            loads[rank] += bytes;
-            readers.insert((loads[rank], rank));
+            loads[rank].tasks.push(task);
+            loads[rank].text_bytes += 1 + text_bytes;
+            loads[rank].whole_files += whole_files;
+            readers.insert((loads[rank].text_bytes, rank));
         };
         match facts.batches {
             Some(batches) => inventory
                 .missing()
-                .for_each(|ordinal| assign(ReadTask::Batch { source, ordinal }, 1 + facts.size / batches)),
-            None => assign(ReadTask::Whole { source }, 1 + facts.likely_text_bytes),
+                .for_each(|ordinal| assign(ReadTask::Batch { source: index, ordinal }, facts.size / batches, 0)),
+            None => assign(
+                ReadTask::Whole { source: index },
+                facts.likely_text_bytes,
+                source.declared.files().files().count(),
+            ),
         }
     }
-    (tasks, loads)
+    loads
+}
+
+/// A member saves the first copy of all that it reads, and an equal part of the second copies of what the others read.
+fn is_saved_evenly(files: &[Readable], loads: &[Load], members: &Members) -> bool {
+    let savers = members.count.saturating_sub(members.suppliers.len()) as u64;
+    let total: u64 = loads.iter().map(|load| load.text_bytes).sum();
+    let most = loads.iter().map(|load| load.text_bytes).max().unwrap_or(0);
+    let spare = SPARE_BATCHES * files.iter().map(|file| file.source.declared.batch_size).max().unwrap_or(0);
+    savers < 2
+        || most <= total / savers + spare
+        || ((most + (total - most) / (savers - 1)) as f64) < MOST_SAVED * 2.0 * total as f64 / savers as f64
+}
+
+/// Compares the times that the compressed files would take. A time is given as the bytes that one thread inflates in it.
+fn are_slices_faster(files: &[Readable], loads: &[Load], threads: usize) -> bool {
+    let time_alone = |load: &Load| {
+        // A member with threads to spare inflates each file on several, which about doubles its speed.
+        let busy = load.whole_files * if threads >= PARALLEL_GZIP_THREADS * load.whole_files { 2 } else { 1 };
+        load.text_bytes as f64 / busy.min(threads) as f64
+    };
+    let alone = loads.iter().filter(|load| load.whole_files > 0).map(time_alone).fold(0.0, f64::max);
+    let readers: BTreeSet<_> = files.iter().flat_map(|file| &file.readers).collect();
+    let (all_threads, whole_files) = (readers.len() * threads, loads.iter().map(|load| load.whole_files).sum());
+    let speed =
+        (all_threads.min(whole_files) as f64 / THREADS_WITH_OWN_FILES).max(all_threads as f64 / THREADS_SHARING_FILES);
+    (loads.iter().map(|load| load.text_bytes).sum::<u64>() as f64) < alone * speed
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::source::{Declared, Pairing, SourceKind};
+
+    /// Returns whether equal lanes of gzip files, which every node can see, are read in slices.
+    fn are_sliced(lanes: u64, pairing: &Pairing, nodes: usize, threads: usize) -> bool {
+        let (size, modified) = (1 << 30, Duration::ZERO);
+        let facts = FileFacts {
+            size,
+            modified,
+            fingerprint: 0,
+            batches: None,
+            is_compressed: true,
+            likely_text_bytes: 5 * size,
+        };
+        let source = |id| {
+            let (name, pairing, kind) = (format!("{id}"), pairing.clone(), SourceKind::File(facts));
+            Source {
+                id,
+                declared: Declared { name, pairing, kind, batch_size: 8 << 20, identities: Vec::new() },
+                closed: None,
+            }
+        };
+        let sources: Vec<_> = (0..lanes).map(source).collect();
+        let inventory = |source| {
+            (0..nodes)
+                .map(|rank| BatchInventory::of(source, &[], false, rank, Some(modified)))
+                .reduce(BatchInventory::merge)
+                .unwrap()
+        };
+        let inventories: Vec<_> = sources.iter().map(inventory).collect();
+        let members = Members { count: nodes, threads, suppliers: Vec::new() };
+        !Assignment::new(&sources, &inventories, &BTreeSet::new(), &members).sliced.is_empty()
+    }
+
+    #[test]
+    fn slices_are_used_only_where_reading_alone_would_be_slow_or_uneven() {
+        let paired = Pairing::WithFile("mates".into());
+        for (lanes, nodes, threads) in [(8, 8, 4), (8, 16, 2), (400, 400, 4), (1, 1, 8), (1, 2, 2)] {
+            assert!(!are_sliced(lanes, &paired, nodes, threads), "{lanes} lanes on {nodes} x {threads}");
+        }
+        for (lanes, nodes, threads) in [(1, 3, 1), (1, 8, 4), (1, 400, 4), (8, 16, 1), (8, 64, 1), (1, 2, 32)] {
+            assert!(are_sliced(lanes, &paired, nodes, threads), "{lanes} lanes on {nodes} x {threads}");
+        }
+        assert!(!are_sliced(2, &Pairing::Single, 3, 1) && are_sliced(2, &Pairing::Single, 8, 4));
+    }
 }

@@ -19,7 +19,7 @@ use thresh_exchange::Result;
 use thresh_reads::Summary;
 use thresh_slices::AccessPoints;
 
-use self::assign::Assignment;
+use self::assign::{Assignment, Members};
 use self::files::FileReader;
 use self::inventory::BatchInventory;
 use crate::job::batch_writer::BatchWriter;
@@ -64,6 +64,8 @@ pub(super) struct FileCache {
 pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Reads> {
     context.enter(0, Phase::INGEST);
     let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
+    let threads = context.team.all_reduce(context.team.threads(), usize::min)?;
+    let members = Members { count: context.team.size(), threads, suppliers: context.suppliers() };
     let mut unsliceable = BTreeSet::new();
     loop {
         let sources = context.node.sources();
@@ -94,8 +96,7 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Re
                 return number_batches(context, &replicas, reconciled);
             }
         }
-        let assignment =
-            Assignment::new(&sources, &inventories, &unsliceable, context.team.size(), &context.suppliers());
+        let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
         if !assignment.is_empty() {
             context.reporter.set_state(State::Working);
             let reader = FileReader::new(context, &sources, &inventories, &files);
