@@ -38,9 +38,40 @@ runs gave the same digest.
 | Slices on 32 threads | 17.4 | 1.02 |
 
 So slices cost twice the CPU time, as [inflating on several threads](gzip.md) always has, and pay only where threads
-would otherwise be idle. `ingest/assign.rs` therefore lets nodes read alone when the lanes divide among them to within
-1.6 times the mean, and the planner splits a file only among three threads or more. Uncompressed pairs always go by
-slices, which need no second pass there. Uncompressed single reads, and so `--unitigs`, are read as before.
+would otherwise be idle. In a whole job on a quiet machine they also keep the threads only about two thirds busy. With
+eight lanes on 16 nodes of 2 threads, ingest took 1.27 s in slices (`94c7c43`) and 0.86 s with one reader for each lane.
+But the readers then saved 1.49 times the mean, against 1.06.
+
+`ingest/assign.rs` therefore lets nodes read alone unless one would save 1.5 times the mean, or slices would be faster by
+those figures. Uncompressed pairs always go by slices, which need no second pass there. Uncompressed single reads, and so
+`--unitigs`, are read as before.
+
+## Results
+
+The yardstick's `wheat`, on one quiet machine with 32 hardware threads and the files in memory. The two files are the 16
+joined, so each has eight gzip members; as one member each they took the same time to ingest. Wall seconds are the median
+(range) of three runs, or both of two. All runs of one assembly gave the same bytes. `bench/run delivered` repeats the
+first two rows with `thresh simulate`'s reads.
+
+| Default assembly | 16 gzip files | 2 gzip files | Ratio | Of which ingest | Most saved over the mean, from 2 |
+|---|---|---|---|---|---|
+| 100 Mb, 16 nodes | 5.22 (5.12 to 5.35) | 5.79 (5.77 to 5.82) | 1.11 | 0.86 and 1.50 | 1.01 |
+| 500 Mb, 64 nodes, `pigz -3` | 31.9, 27.9 | 31.7, 26.8 | 0.98 | 6.1 and 6.8 | 1.00 |
+| 100 Mb, 16 separate hosts, four runs | 7.40 (7.10 to 7.67) | 7.27 (7.19 to 7.33) | 0.98 | 1.79 and 1.74 | 1.01 |
+
+In the last two rows the 16 files are read in slices too. The hosts were virtual machines of 4 cores, 2 ms apart, and each
+had a copy of the files on its own disk. A file server has not been tried. With one host killed three quarters of the way
+through ingest, the others finished it in another 0.9 s.
+
+| `--unitigs -k 31`, 100 Mb, 8 nodes | `1e8ecc8`: wall, CPU | Now |
+|---|---|---|
+| 16 plain files | 1.95, 49 | 1.93, 48 |
+| 16 gzip files | 2.23, 52 | 2.27, 52 |
+| 2 gzip files | 4.41, 58 | 2.99, 66 |
+
+On 16 nodes, `strace` counted 1.02 times the two files' bytes being read.
+
+Pairing is not free. Ingest of the 16 plain files takes 0.55 s as pairs and 0.35 s as single reads, in a job of 4.7 s.
 
 ## Choices within the slices
 
@@ -61,6 +92,9 @@ slices, which need no second pass there. Uncompressed single reads, and so `--un
 
 ## What went wrong
 
+- At first, ingest of plain pairs took 0.70 s (`d43e2e7`). The planner gave the two files of a lane to different nodes, so
+  every second mate crossed the network, and each node saved a superstep's batches in one go. Each thread now reads a part
+  of both files, and saves between slices.
 - The two readers at a boundary must find the same deflate block. The search looked at four bytes at a time and stopped
   320 bytes before the end of the file, so a block right at that limit was found from one alignment and not from another.
   One seed in 150 showed it, as a needless fall-back to one reader.
