@@ -67,7 +67,7 @@ Every finished run of a build gave the same bytes.
 Each sick host was named after 6.3 to 8.8 s. The thin link misses its bar by up to 4 s: supplying its 80 MB took
 about 44 s, where the nominal rate would take 32. If the reads are on the slow disk too and not in the page cache, reading them takes what it takes:
 an earlier build needed 24.9 s with them cached, and 58.8 s in a run in which they seem not to have been.
-These runs came before the last change below, which affects only the death of a leader.
+These runs came before the last two changes below, which affect only large jobs and the death of a leader.
 
 ## What went wrong on the way
 
@@ -81,6 +81,8 @@ These runs came before the last change below, which affects only the death of a 
 - **A group founded as a partition healed** took the poll's 8 s for the round trip, and needed a minute to notice a loss.
 - **Trouble that strikes all hosts** shows on some first, which were evicted. A node must now stand out for 1.5 s.
 - **A new leader that had heard from nobody** took the running job for a new run, and let the next job's node in.
+- **Founders polled all nodes,** which at 1,000 nodes on a loaded machine delayed the start by up to a minute of
+  handshakes. They now poll the voters and 32 others.
 - **A killed leader cost 2 s,** against 0.1 s before, since stock Raft waits out its lease. The old code faked a transfer
   of leadership. Now a voter that finds the leader's address refusing connections founds a new group at once.
 

@@ -1,9 +1,10 @@
 //! Founds a Raft group when there is no leader: at the start of a run, and after most voters have been lost.
 //!
-//! A node that hears no leader polls all nodes. It founds a group among those that answer if
+//! A node that hears no leader polls the last known voters and up to 32 other nodes, which in most jobs is all of
+//! them. It founds a group among those that answer if
 //!
 //! 1. none of them hears a leader either;
-//! 2. they are a majority of the last known voters, or of all nodes, so they are likely to know the job's latest state;
+//! 2. they are a majority of the last known voters, or of all that were polled, so they are likely to know the job's latest state;
 //! 3. the last known voters that are silent are too few to be a quorum by themselves. A voter whose address refuses
 //!    connections is not silent: its process has ended, and its part in the old group has ended with it.
 //!
@@ -14,7 +15,7 @@
 //! because old or empty disks have hidden who the voters were, the earlier one gives way when they meet. For that, a
 //! leader keeps polling the nodes that it does not hear from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +39,10 @@ const POLL_LIMIT: Duration = Duration::from_secs(1);
 const MOST_SLOWDOWN: u32 = 8;
 /// A group keeps its heartbeat interval when the network recovers, and takes seven of them to replace a leader.
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
-/// Only this many nodes poll, so that a job of a thousand nodes does not open a million connections.
+/// Any node of a running job knows its leader and its voters, so a sample is enough. Polling a thousand nodes would
+/// cost as many handshakes, just when the founder is busy with theirs.
+const MOST_POLLED: usize = 32;
+/// Only this many nodes take turns to poll.
 const MOST_FOUNDERS: usize = 16;
 
 pub(crate) struct Discovery {
@@ -56,6 +60,12 @@ enum Answer {
     Present(Presence, Duration),
     Gone,
     Silent,
+}
+
+impl Answer {
+    fn presence(&self) -> Option<&Presence> {
+        if let Self::Present(presence, _) = self { Some(presence) } else { None }
+    }
 }
 
 impl Discovery {
@@ -147,6 +157,26 @@ impl Discovery {
         }
     }
 
+    /// Polls nodes that are spread over the job, and the latest voters that any of them knows of.
+    async fn poll_sample(&self, limit: Duration) -> BTreeMap<usize, Answer> {
+        let (nodes, mut answers) = (self.config.spec.peers.len(), BTreeMap::new());
+        let sample = (0..MOST_POLLED).map(|place| place * nodes / MOST_POLLED).chain([self.config.node]);
+        loop {
+            let wanted: BTreeSet<usize> = sample.clone().chain(self.latest_voters(&answers)).collect();
+            let new = wanted.into_iter().filter(|node| !answers.contains_key(node));
+            let more = join_all(new.map(|node| async move { (node, self.poll_and_time(node, limit).await) })).await;
+            if more.is_empty() {
+                return answers;
+            }
+            answers.extend(more);
+        }
+    }
+
+    fn latest_voters(&self, answers: &BTreeMap<usize, Answer>) -> Vec<usize> {
+        let heard = answers.values().filter_map(Answer::presence).map(|it| it.last_voters.clone());
+        self.voters_or_seeds(&heard.fold(self.manifest.last_voters(), Ord::max).1)
+    }
+
     async fn give_way_to_later_group(&self, own: GroupId) {
         let answers = join_all(self.leader.unheard_nodes().into_iter().map(|node| self.poll(node, POLL_LIMIT))).await;
         if answers.iter().any(|it| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own)) {
@@ -158,9 +188,9 @@ impl Discovery {
     /// If the poll shows a group that is later than `known`, that gets its time to elect a leader, and is returned.
     async fn try_to_found(&self, known: GroupId, limit: Duration) -> Option<GroupId> {
         let nodes = self.config.spec.peers.len();
-        let answers = join_all((0..nodes).map(|node| self.poll_and_time(node, limit))).await;
+        let answers = self.poll_sample(limit).await;
         let own = self.presence();
-        let present = answers.iter().filter_map(|it| if let Answer::Present(it, _) = it { Some(it) } else { None });
+        let present = answers.values().filter_map(Answer::presence);
         let newest = present.clone().map(|it| it.group).fold(known.max(own.group), GroupId::max);
         // A voter that has been restarted does not wait for the group that has lost it.
         let is_lost_voter =
@@ -171,8 +201,7 @@ impl Discovery {
         if own.has_leader || has_ended || newest > known && !is_lost_voter {
             return Some(newest);
         }
-        let latest = present.clone().map(|it| &it.last_voters).max().unwrap_or(&own.last_voters);
-        let last_voters = self.voters_or_seeds(&latest.1);
+        let last_voters = self.latest_voters(&answers);
         let (voters, round_trip) = founding_voters(self.config.node, &answers, &last_voters)?;
         let group = GroupId {
             generation: newest.generation + 1,
@@ -186,19 +215,23 @@ impl Discovery {
 }
 
 /// Applies the module's three rules. Gives the new group's voters, and the time within which most of them answered.
-fn founding_voters(founder: usize, answers: &[Answer], last: &[usize]) -> Option<(BTreeSet<VoterId>, Duration)> {
-    if answers.iter().any(|answer| matches!(answer, Answer::Present(it, _) if it.has_leader)) {
+fn founding_voters(
+    founder: usize,
+    answers: &BTreeMap<usize, Answer>,
+    last: &[usize],
+) -> Option<(BTreeSet<VoterId>, Duration)> {
+    if answers.values().filter_map(Answer::presence).any(|it| it.has_leader) {
         return None;
     }
-    let available = |node: usize| match answers.get(node)? {
+    let available = |node: usize| match answers.get(&node)? {
         Answer::Present(it, time) if !it.has_ended => {
             Some((VoterId { node, incarnation: it.incarnation }, &*it.host, *time))
         }
         _ => None,
     };
     available(founder)?;
-    let mut candidates: Vec<_> = (0..answers.len()).filter_map(available).collect();
-    let silent = last.iter().filter(|&&node| matches!(answers.get(node), Some(Answer::Silent))).count();
+    let mut candidates: Vec<_> = answers.keys().copied().filter_map(available).collect();
+    let silent = last.iter().filter(|&&node| matches!(answers.get(&node), Some(Answer::Silent))).count();
     let answering = last.iter().filter(|&&node| available(node).is_some()).count();
     if 2 * silent > last.len() || 2 * answering <= last.len() && 2 * candidates.len() <= answers.len() {
         return None;
@@ -233,7 +266,7 @@ mod tests {
                 _ => Answer::Present(presence, Duration::ZERO),
             }
         };
-        founding_voters(0, &Vec::from_iter(nodes.chars().map(answer)), last_voters).is_some()
+        founding_voters(0, &nodes.chars().map(answer).enumerate().collect(), last_voters).is_some()
     }
 
     #[test]
