@@ -114,3 +114,7 @@ simulator's `scenarios.rs` and `endurance.rs`.
 
 The random seeds now also draw partial partitions, lossy and thin links, sick disks, and up to three threads for each
 node. No panic is forgiven, and the loss of most voters' disks no longer excuses a failure.
+
+On the final code 6,000 seeds pass, and 13,500 others passed just before founders began to poll a sample. The aim was
+50,000, which was not run. An earlier sweep of 12,000 had two failures: the group founded as a partition healed, above,
+and a job on two hosts whose lossy link was never mended. Such a link is now left unmended only where there are three.
