@@ -18,19 +18,20 @@ heavily loaded machine, when this was written.
 | *S. aureus* | 2x150 | 246 / 0.0 / 0 | 178 / 1.5 / 0 | 105 / 11.9 / 3 | 274 / 2.8 / 0 |
 | *V. cholerae* | 2x150 | 228 / 0.0 / 0 | – | 185 / 9.9 / 3 | 202 / 4.8 / 0 |
 | *E. coli* | 2x150 | 174 / 0.0 / 0 | – | 123 / 15.0 / 1 | 161 / 10.1 / 0 |
-| Human | 2x150 | 1,464 / 0.0 / 0 | – | 122 / 31.9 / 4 | 254 / 1.0 / 0 |
-| *Plasmodium* | 2x150 | 103 / 0.0 / 0 | – | 21 / 118.5 / 2 | 153 / 12.0 / 0 |
+| Human | 2x150 | 1,464 / 0.0 / 0 | 233 / 15.1 / 1 | 122 / 31.9 / 4 | 254 / 1.0 / 0 |
+| *Plasmodium* | 2x150 | 103 / 0.0 / 0 | 95 / 12.5 / 0 | 21 / 118.5 / 2 | 153 / 12.0 / 0 |
 | *H. pylori* | 2x250 | 125 / 0.0 / 0 | – | – | – |
 | *S. aureus* | 2x250 | 246 / 0.0 / 0 | – | – | – |
 | *V. cholerae* | 2x250 | 213 / 0.0 / 0 | – | – | – |
 | *E. coli* | 2x250 | 167 / 0.0 / 0 | – | – | – |
-| Human | 2x250 | 760 / 0.0 / 0 | – | – | – |
-| *Plasmodium* | 2x250 | 129 / 0.0 / 0 | – | – | – |
+| Human | 2x250 | 760 / 0.0 / 0 | – | 67 / 499.9 / 9 | 77 / 207.5 / 1 |
+| *Plasmodium* | 2x250 | 129 / 0.0 / 0 | – | – | 148 / 234.1 / 0 |
 
 The aim was an exact auNG at least that of the best other assembler, with no more misassemblies. No contig of ours has a
-wrong base or a misassembly. **The aim for auNG is missed on *H. pylori* and *S. aureus*,** where ours is 9% and 10% below
-that of ABySS. In those two genomes, ABySS correctly crosses six gaps between contigs of ours of more than 4 kb. Five are
-tandem repeats with units of 21 to 102 bases, where we stop by rule.
+wrong base or a misassembly. **The aim for auNG is missed four times, always to ABySS:** by 9% on *H. pylori*, by 10% on
+*S. aureus*, and on *Plasmodium* by 33% at 2x150 and 13% at 2x250. In those three genomes at 2x150, ABySS correctly crosses 15 gaps
+between contigs of ours of more than 4 kb. Of those, 14 are tandem repeats with units of up to 102 bases, where we stop by rule.
+The other assemblers' many cuts at 2x250 were not examined.
 
 With `--real`, the suite also takes real reads. These differ from their references, so exact auNG says little, and each cell
 is QUAST's NGA50 / genome fraction / misassemblies.
