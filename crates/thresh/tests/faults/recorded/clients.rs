@@ -121,10 +121,11 @@ impl Clients {
         }
     }
 
-    /// Submits a file as a stream, again and again until the stream is closed.
-    pub fn submit_file(&self, stream: usize, file: &str) {
+    /// Submits the files that these words name as a stream, again and again until the stream is closed.
+    pub fn submit_files(&self, stream: usize, files: &[String]) {
+        let files: Vec<_> = files.iter().map(String::as_str).collect();
         self.history.add(Event::Ended(stream));
-        while !self.is_closing() && !self.record(&self.submit(stream, &[file]), stream, None, &AtomicBool::new(false)) {
+        while !self.is_closing() && !self.record(&self.submit(stream, &files), stream, None, &AtomicBool::new(false)) {
             sleep(0.5);
         }
     }

@@ -13,6 +13,7 @@ use super::clients::{Clients, PacedStream};
 use super::history::{Ending, Event, Expected, History, final_results};
 use super::job::{Outcome, describe};
 use super::large::{Input, SCENARIOS};
+use super::paired::Lanes;
 use super::promises::{add_to_summary, check};
 use super::workload::{LARGE_K, answers_for_files, answers_for_streams, simulate};
 use super::{random, sleep, words};
@@ -35,6 +36,8 @@ struct Options {
 enum Command {
     /// Run random schedules of faults on small jobs
     Random(Random),
+    /// Run random schedules of faults on the default assembly of paired reads
+    Pairs(Pairs),
     /// Run named scenarios on a large job, one at a time
     Large(Large),
     /// Be the clients of a job on other hosts, and write a history
@@ -60,6 +63,15 @@ struct Random {
     /// Stay on loopback
     #[arg(long)]
     no_partitions: bool,
+}
+
+#[derive(Args)]
+struct Pairs {
+    /// The first and the second FASTQ file of each lane in turn, plain or gzip
+    #[arg(required = true)]
+    reads: Vec<PathBuf>,
+    #[command(flatten)]
+    schedules: Random,
 }
 
 #[derive(Args)]
@@ -139,7 +151,14 @@ fn main() {
     let Options { thresh, keep, command } = Options::parse_from(["scripts/faults"].into_iter().chain(args.lines()));
     let thresh = &thresh.canonicalize().expect("--thresh names no file").display().to_string();
     let has_passed = match command {
-        Command::Random(args) => run_random(thresh, keep, args),
+        Command::Random(args) => {
+            run_schedules(args, |seed, has_namespaces| random::run(thresh, seed, has_namespaces, keep))
+        }
+        Command::Pairs(Pairs { reads, schedules }) => {
+            let files = reads.iter().map(|file| file.canonicalize().unwrap().display().to_string()).collect();
+            let lanes = Lanes::new(thresh, files);
+            run_schedules(schedules, |seed, has_namespaces| lanes.run(seed, has_namespaces, keep))
+        }
         Command::Large(args) => run_large(thresh, keep, args),
         Command::Record(args) => record(thresh, args),
         Command::Check(args) => check_history(args),
@@ -164,7 +183,7 @@ fn report(outcomes: impl FnOnce(&(dyn Fn(String, Outcome) + Sync))) -> bool {
     failed.is_empty()
 }
 
-fn run_random(thresh: &str, keep: bool, args: Random) -> bool {
+fn run_schedules(args: Random, run: impl Fn(u64, bool) -> Outcome + Sync) -> bool {
     let has_namespaces = !args.no_partitions && Namespaces::are_available();
     if !has_namespaces {
         println!("partitions are skipped: they need network namespaces, ip and nft");
@@ -172,7 +191,7 @@ fn run_random(thresh: &str, keep: bool, args: Random) -> bool {
     let seeds =
         if args.seeds.is_empty() { (args.first_seed..).take(args.schedules as usize).collect() } else { args.seeds };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs).build().unwrap();
-    let run = |seed| random::run(thresh, seed, has_namespaces, keep);
+    let run = |seed| run(seed, has_namespaces);
     report(|add| {
         pool.install(|| seeds.into_iter().par_bridge().for_each(|seed| add(format!("seed {seed}"), run(seed))))
     })

@@ -163,11 +163,13 @@ impl History {
 }
 
 /// The same as `cat contigs.fa spectrum.tsv | sha256sum | cut -c1-16`. A missing spectrum gives a wrong digest.
+/// If there is a `graph.gfa`, it follows those two.
 pub fn digest(out: &Path) -> Option<String> {
     let (contigs, spectrum) = (File::open(out.join("contigs.fa")), fs::read(out.join("spectrum.tsv")));
     let mut hash = Sha256::new();
     io::copy(&mut contigs.ok()?, &mut hash).unwrap();
     hash.update(spectrum.unwrap_or_default());
+    hash.update(fs::read(out.join("graph.gfa")).unwrap_or_default());
     Some(format!("{:x}", hash.finalize())[..16].to_owned())
 }
 

@@ -18,6 +18,9 @@ use super::promises::{FINISHED_OUT, check};
 use super::{except, sleep, words};
 use crate::harness::{Job, Namespaces, Partition, Setup, Snapshot};
 
+/// The options of the jobs whose k-mers the checks count, which they do in the reads as given.
+pub const COUNTED_OPTIONS: &str = "--threads 1 --no-trim";
+
 /// Names what was waited for in vain. The faults that were to follow would make no sense, so the scenario ends.
 pub struct TimedOut(String);
 pub type Waited<T = ()> = Result<T, TimedOut>;
@@ -73,10 +76,8 @@ impl RecordedJob {
         let peers = namespaces.as_ref().map_or_else(|| job.peers().to_vec(), Namespaces::peers).join(",");
         let contact = vec![format!("--peers={peers}"), format!("--secret-file={}", job.path("secret").display())];
 
-        let mut command = [vec![thresh.clone()], words("node --threads 1"), contact.clone(), options].concat();
+        let mut command = [vec![thresh.clone()], words("node"), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
-        // The checks count the k-mers of the reads as given.
-        command.push("--no-trim".to_owned());
         command.extend(expected.serves.then(|| "--serve".to_owned()));
         let client = namespaces.iter().flat_map(|it| it.prefix(None)).chain([thresh]).collect();
         let clients = Clients::new(&job.path("history.jsonl"), expected, reads, [client, contact]);

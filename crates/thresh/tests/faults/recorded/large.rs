@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use thresh_cluster::Status;
 
 use super::history::{Disk, Event, Expected};
-use super::job::{Outcome, Plan, RecordedJob, Waited};
+use super::job::{COUNTED_OPTIONS, Outcome, Plan, RecordedJob, Waited};
 use super::{choose, except, rng_for, sample, sleep, words};
 use crate::harness::Namespaces;
 
@@ -98,7 +98,10 @@ impl Scenario {
         }
         let hosts = (0..input.nodes).map(|node| node / NODES_PER_HOST).collect();
         let streams = input.answers.streams[..self.streams].to_vec();
-        let options = words(&format!("--memory {} --batch-size {} --pause-limit 60", self.memory, self.batch_size));
+        let options = words(&format!(
+            "{COUNTED_OPTIONS} --memory {} --batch-size {} --pause-limit 60",
+            self.memory, self.batch_size
+        ));
         let plan = Plan {
             thresh: input.thresh.clone(),
             expected: Expected { hosts, streams, serves: self.serves, ..input.answers.clone() },
@@ -368,7 +371,7 @@ impl Run<'_> {
 
     fn submit_streams(&self) {
         for (stream, file) in self.links[..self.job.clients.expected.streams.len()].iter().cloned().enumerate() {
-            self.job.clients.in_background(move |clients| clients.submit_file(stream, &file));
+            self.job.clients.in_background(move |clients| clients.submit_files(stream, &[file]));
         }
     }
 

@@ -1,9 +1,9 @@
 //! Black-box tests, which record what clients see while nodes fail, and check that history against every promise.
 //!
 //! The other tests aim one fault at one point of a node's program. These run an unmodified `thresh` executable, use
-//! only its command line and the operating system, and count k-mers by themselves. There are two kinds: [`random`]
-//! schedules of faults on small jobs, a few of which run with `cargo test`, and the named scenarios in [`large`], which
-//! are run by hand with `scripts/faults`.
+//! only its command line and the operating system, and count k-mers by themselves. There are three kinds. A few of the
+//! [`random`] schedules of faults on small jobs run with `cargo test`. The schedules for [`paired`] reads and the named
+//! scenarios in [`large`] are run by hand with `scripts/faults`.
 //!
 //! Running a job and checking it are kept apart. [`job`] and [`clients`] only add events to a [`history`], and
 //! [`promises`] is a pure function of that history.
@@ -13,6 +13,7 @@ mod command;
 mod history;
 mod job;
 mod large;
+mod paired;
 mod promises;
 mod random;
 mod schedule;

@@ -10,7 +10,7 @@ use thresh_cluster::Role;
 
 use super::clients::PacedStream;
 use super::history::{Disk, Ending, Event, Expected};
-use super::job::{Outcome, Plan, RecordedJob, Waited};
+use super::job::{COUNTED_OPTIONS, Outcome, Plan, RecordedJob, Waited};
 use super::schedule::{Disaster, Fault, Kind, Moment, Schedule};
 use super::workload::{answers_for_streams, simulate};
 use super::{choose, except, rng_for, sample, sleep, words};
@@ -52,7 +52,7 @@ pub fn run(thresh: &str, seed: u64, has_namespaces: bool, keeps: bool) -> Outcom
         expected: Expected { hosts: schedule.hosts.clone(), serves: *serves, ending, ..answers },
         reads,
         options: words(&format!(
-            "--memory 256M --batch-size {batch_size} --pause-limit {limit} {}",
+            "{COUNTED_OPTIONS} --memory 256M --batch-size {batch_size} --pause-limit {limit} {}",
             assembly.join(" ")
         )),
         shares_out: *shares_out,

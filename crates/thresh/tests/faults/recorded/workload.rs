@@ -109,7 +109,12 @@ pub fn probes(rng: &mut Rng, expected: &Expected, reads: &[Vec<String>], number:
 
 fn run_reference(thresh: &str, options: &[String], files: &[PathBuf], out: &Path) {
     let mut reference = Command::new(thresh);
-    reference.args(["--log", "error", "reference", "--no-trim"]).args(options).arg("-o").arg(out).args(files);
+    reference
+        .args(["--log", "error", "reference", "--single", "--no-trim"])
+        .args(options)
+        .arg("-o")
+        .arg(out)
+        .args(files);
     assert!(reference.status().unwrap().success(), "{reference:?} failed");
 }
 
