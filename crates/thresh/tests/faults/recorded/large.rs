@@ -29,8 +29,8 @@ pub struct Scenario {
     memory: &'static str,
     batch_size: &'static str,
     has_namespaces: bool,
-    /// Whether the nodes are given one gzip file in place of all the files.
-    is_compressed: bool,
+    /// If this names a program, the nodes are given one file that it has compressed in place of all the files.
+    compressor: Option<&'static str>,
 }
 
 const USUAL: Scenario = Scenario {
@@ -41,7 +41,7 @@ const USUAL: Scenario = Scenario {
     memory: "400M",
     batch_size: "8M",
     has_namespaces: false,
-    is_compressed: false,
+    compressor: None,
 };
 
 macro_rules! scenarios {
@@ -65,7 +65,8 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     other_jobs { streams: 2 },
     partitions { streams: 1, has_namespaces: true },
     kills_in_graph_phases { memory: "192M" },
-    lost_gzip_reader { is_compressed: true },
+    lost_gzip_reader { compressor: Some("gzip") },
+    lost_zstd_reader { compressor: Some("zstd") },
     old_voter_disks { streams: 2 },
 ];
 
@@ -91,10 +92,10 @@ impl Scenario {
         let name = |name: &str| folder.path().join(name).display().to_string();
         let mut links: Vec<_> = (0..input.files.len()).map(|number| name(&format!("reads-{number}.fq"))).collect();
         links.iter().zip(&input.files).for_each(|(link, file)| symlink(file, link).unwrap());
-        if self.is_compressed {
-            let gzip = |file| Command::new("gzip").args(["-1", "--stdout"]).arg(file).output().unwrap().stdout;
-            links = vec![name("reads.fq.gz")];
-            fs::write(&links[0], input.files.par_iter().map(gzip).collect::<Vec<_>>().concat()).unwrap();
+        if let Some(program) = self.compressor {
+            let compress = |file| Command::new(program).args(["-1", "--stdout"]).arg(file).output().unwrap().stdout;
+            links = vec![name("reads.compressed")];
+            fs::write(&links[0], input.files.par_iter().map(compress).collect::<Vec<_>>().concat()).unwrap();
         }
         let hosts = (0..input.nodes).map(|node| node / NODES_PER_HOST).collect();
         let streams = input.answers.streams[..self.streams].to_vec();
@@ -318,13 +319,19 @@ fn other_jobs(run: &mut Run) -> Waited {
     Ok(())
 }
 
-/// All reads are in one gzip file, whose reader is lost near the end. The node that takes over is slowed, so that on
-/// any machine it takes long to get past the part that is saved. Then it is lost too. No other node may be evicted.
+/// All nodes share the reading of a gzip file. One of them is lost near its end, and those that read on are slowed.
 fn lost_gzip_reader(run: &mut Run) -> Waited {
+    lost_zstd_reader(run)
+}
+
+/// All reads are in one zstd file, whose only reader is lost near the end. The node that takes over is slowed, so that on
+/// any machine it takes long to get past the part that is saved. Then it is lost too. No other node may be evicted.
+fn lost_zstd_reader(run: &mut Run) -> Waited {
     run.await_status("most of the file", |it| {
         it.phase.to_string() == "ingest" && it.total > 0 && it.done * 5 > it.total * 4
     })?;
     let mut readers = run.job.wait("a reader", 0.05, || Some(run.readers()).filter(|it| !it.is_empty()))?;
+    readers.truncate(1);
     run.kill(&readers, Disk::Gone);
     run.job.wait("the rest of the file", 0.05, || {
         let slowed = run.readers();
