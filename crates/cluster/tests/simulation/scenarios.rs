@@ -270,7 +270,6 @@ fn voters_are_spread_so_that_a_host_may_be_lost() -> Script {
         assert!(job.await_status("there is a leader", |_| true) < FAILOVER);
         job.await_whole_team();
     }
-    job.start_all();
     job
 }
 
