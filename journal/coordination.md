@@ -112,6 +112,23 @@ simulator's `scenarios.rs` and `endurance.rs`.
 | `members_with_failing_disks…`, `garbage…` | Raft has no disk; `disks.rs`, `door.rs` and the fuzz target `requests` |
 | The seeded tests, and `a_voter_whose_commands_were_undone…` | `endurance.rs`, `two_groups_that_coexist…` and the random seeds |
 
+Those scripts run with messages of up to 25 ms, and four of their time limits were looser than the council's. `latency.rs`
+restores the four, with messages of 1 ms. It times a new leader's first committed entry, plus one round trip for a command.
+A sync takes 0 to 10 ms, where the council's took 3, and the number of voters now follows from the number of nodes.
+
+| Until Raft commits | The council's limit | Slowest run |
+|---|---|---|
+| From the start of 1, 2, 3, 8 or 1,000 nodes | 40 ms | 18 ms (17 ms at 1,000) |
+| After each of ten leaders of 12 nodes is killed, half a second apart | 150 ms | 17 ms |
+| After the leader becomes deaf, mute or both | 2 s | 1.68 s |
+| After one of two nodes returns, with any disk | 3 s | 2.78 s (3.06 s until the next team is committed) |
+
+The second test found a real fault. Once half of the nodes were gone, a new group waited a second for latecomers before it
+adopted the job, and until then its voters were in no manifest. So the seventh to ninth kills cost 0.3 to 1.4 s, and
+after the tenth the last two nodes never had a leader. A leader no longer waits if all but one of its last team are with it.
+
+One weakness was seen and not mended: with 992 of 1,000 nodes dead, a client did not find the job within its 20 s.
+
 The random seeds now also draw partial partitions, lossy and thin links, sick disks, and up to three threads for each
 node. No panic is forgiven, and the loss of most voters' disks no longer excuses a failure.
 

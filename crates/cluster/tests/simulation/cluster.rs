@@ -40,6 +40,7 @@ pub struct Cluster {
     pub is_calm: Arc<AtomicBool>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
+    idle_turn: Duration,
     quiet_turns: u32,
 }
 
@@ -81,9 +82,15 @@ impl Cluster {
             is_calm: Arc::default(),
             running: BTreeMap::new(),
             busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
+            idle_turn: IDLE_TURN,
             quiet_turns: 0,
             judge,
         }
+    }
+
+    /// Makes every turn, and so every message, take this long.
+    pub fn fix_turns(&mut self, turn: Duration) {
+        (self.busy_turn, self.idle_turn) = (turn, turn);
     }
 
     pub fn is_running(&self, port: Port) -> bool {
@@ -154,7 +161,7 @@ impl Cluster {
     /// Gives every process a turn, and gives those that exit.
     pub fn turn(&mut self) -> Vec<(Port, Result<(), String>)> {
         let from = self.judge.now();
-        let until = from + if self.is_busy() { self.busy_turn } else { IDLE_TURN };
+        let until = from + if self.is_busy() { self.busy_turn } else { self.idle_turn };
         let mut exits = Vec::new();
         for (&port, (process, window)) in self.running.iter_mut().filter(|&(&port, _)| self.pauses[port] == 0) {
             tracing::error_span!("at", port).in_scope(|| process.run(from, until));

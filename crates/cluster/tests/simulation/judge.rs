@@ -119,7 +119,7 @@ impl Judge {
         let hosts: BTreeSet<_> = holders.iter().map(|&node| self.workload.hosts[node]).collect();
         let has_two_hosts = self.workload.hosts.iter().any(|&host| host > 0);
         assert!(
-            holders.len() >= 2 && (hosts.len() >= 2 || !has_two_hosts),
+            holders.len() >= self.workload.nodes().min(2) && (hosts.len() >= 2 || !has_two_hosts),
             "promise 1: batch {ordinal} of input {input} is acknowledged, but synced only on nodes {holders:?}"
         );
     }

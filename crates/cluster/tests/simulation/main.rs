@@ -21,6 +21,7 @@ mod entropy;
 mod faults;
 mod judge;
 mod lanes;
+mod latency;
 mod network;
 mod process;
 mod scenarios;

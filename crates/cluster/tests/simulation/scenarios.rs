@@ -15,6 +15,10 @@ use crate::endurance::{
     whatever_old_disks_undo_the_nodes_come_to_agree,
 };
 use crate::entropy::{millis, one_in, pick};
+use crate::latency::{
+    a_cut_off_leader_is_succeeded_in_time, a_group_is_founded_in_time, a_group_of_a_thousand_nodes_is_founded_in_time,
+    a_killed_leader_is_succeeded_in_time, either_of_two_nodes_returns_in_time,
+};
 use crate::network::Trouble;
 use crate::script::{Script, seconds};
 
@@ -62,6 +66,11 @@ scenarios! {
     a_sick_host_is_named_and_left_out_until_it_recovers: 18,
     a_sick_host_stays_if_it_is_the_second_of_two: 3,
     hosts_that_are_all_slow_are_not_left_out: 6,
+    a_group_is_founded_in_time: 12,
+    a_group_of_a_thousand_nodes_is_founded_in_time: 1,
+    a_killed_leader_is_succeeded_in_time: 6,
+    a_cut_off_leader_is_succeeded_in_time: 12,
+    either_of_two_nodes_returns_in_time: 3,
 }
 
 /// The longest that a leader may take to be replaced: its lease, an election time-out, and a little more.

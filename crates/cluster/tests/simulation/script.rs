@@ -29,6 +29,7 @@ pub struct Script {
     /// How many of the stream's batches have been acknowledged.
     saved: usize,
     is_closed: bool,
+    is_abandoned: bool,
     /// Each leader in turn, of the latest epoch at the time.
     leaders: Vec<Port>,
     exits: BTreeMap<Port, Result<(), String>>,
@@ -39,7 +40,21 @@ impl Script {
     pub fn new(hosts: &[usize]) -> Self {
         let judge = Arc::new(Judge::new(Arc::new(Workload::streamed(hosts))));
         campaign::log_if_asked(&judge);
-        Self { cluster: Cluster::new(judge), saved: 0, is_closed: false, leaders: Vec::new(), exits: BTreeMap::new() }
+        Self {
+            cluster: Cluster::new(judge),
+            saved: 0,
+            is_closed: false,
+            is_abandoned: false,
+            leaders: Vec::new(),
+            exits: BTreeMap::new(),
+        }
+    }
+
+    /// Like [`Script::new`], but every message takes exactly this long.
+    pub fn with_latency(hosts: &[usize], latency: Duration) -> Self {
+        let mut job = Self::new(hosts);
+        job.cluster.fix_turns(latency);
+        job
     }
 
     pub fn running(hosts: &[usize]) -> Self {
@@ -189,7 +204,7 @@ impl Script {
 
     /// Gives the time that it took.
     #[track_caller]
-    fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
+    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
         let began = self.judge().now();
         while !holds(self) {
             assert!(self.judge().now() < began + PATIENCE, "waited in vain until {what}: {:?}", self.cluster.status());
@@ -246,8 +261,17 @@ impl Script {
         self.leaders.len()
     }
 
+    /// Ends the script without assembling anything, for a job that has too many nodes to simulate to its end.
+    pub fn abandon(self) -> Self {
+        assert!(self.exits.is_empty(), "{:?}", self.exits);
+        Self { is_abandoned: true, ..self }
+    }
+
     /// Submits what is left of the stream, and demands the right contigs. No node may have failed.
     pub fn finish(mut self) {
+        if self.is_abandoned {
+            return;
+        }
         if !self.is_closed {
             self.save_rest();
             self.close();

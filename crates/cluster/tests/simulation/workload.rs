@@ -56,7 +56,8 @@ impl Workload {
         let mut workload =
             Self { pause_limit: LONG_PAUSE_LIMIT, send_budget: 4 << 20, ..Self::on(hosts.to_vec(), true, true) };
         // Every link is then in use, so a script that breaks one knows that it matters.
-        workload.spec.routing = Routing::Direct;
+        // A thousand nodes would have half a million links, though, which is too many to simulate.
+        workload.spec.routing = if hosts.len() < 1000 { Routing::Direct } else { Routing::TwoHop };
         workload
     }
 

@@ -55,7 +55,23 @@ impl Coordinator {
         let wait = if self.is_cold_start() { GATHERING } else { GATHERING / 5 };
         let job = self.followers.values().find_map(|follower| follower.report.job);
         let running = self.followers.values().filter(|follower| job.is_some() && follower.report.job == job).count();
-        self.followers.len() < self.nodes() && 2 * running <= self.nodes() && now < self.last_arrival + wait
+        self.followers.len() < self.nodes()
+            && 2 * running <= self.nodes()
+            && now < self.last_arrival + wait
+            && !self.is_last_team_here()
+    }
+
+    /// Whether this node, and all but at most one of its last team, are here and still run their job, and no other
+    /// process has come. Then only the leader has changed, as after an election, however small the team has become.
+    fn is_last_team_here(&self) -> bool {
+        let job = self.followers.get(&self.config.node).and_then(|own| own.report.job);
+        let Some(manifest) = job.and_then(|job| self.manifests.get(&job)) else { return false };
+        let team = manifest.view.members(self.nodes());
+        let present = team.iter().filter(|node| self.followers.contains_key(node)).count();
+        present >= 2
+            && present + 1 >= team.len()
+            && self.followers.values().all(|follower| follower.report.job == job)
+            && !self.is_cold_start()
     }
 
     /// The job to run. The error says why there is none yet, unless the nodes are merely gathering.
