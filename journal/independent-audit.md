@@ -36,7 +36,7 @@ All used release builds, fresh seeds and eight cores of a heavily loaded machine
 |---|---|---|---|
 | `scripts/faults random`, seeds from 910000 and 920000 | 2 to 7 nodes | 270 | 269 |
 | `scripts/faults large`, seeds 4711 to 4713 | 64 nodes, a genome of 10 Mb instead of 100 | 37 | 34 |
-| `scripts/faults pairs`, which is new | 8 to 64 nodes, gzip pairs of 2 to 10 Mb at 40x | 184 | 184 |
+| `scripts/faults pairs`, which is new | 8 to 64 nodes, gzip pairs of 2 to 20 Mb at 40x | 204 | 204 |
 | The launcher: kills, pauses, Ctrl-C and reruns with wiped, old or damaged folders, by a script that was not kept | 8 to 16 nodes, gzip pairs of 2 and 5 Mb | 70 | 70 |
 
 The random schedules had 65,423 acknowledgements and 7.0 million k-mers looked up, and altered reads were refused 167 times.
@@ -71,7 +71,8 @@ refused at the start, so the harness now asks `thresh plan`.
 | The rig counts waits as steps in `extend` and `spell` too. | As strict. Holds that were never reached now are, and no assertion changed. |
 | Founding on slow disks allows a second leader if only the first one's disk is slow. | Stricter than the version before it, which did not found on slow disks. It is weaker than `1e8ecc8` in that one case, by design, and it demands an exact count and a recorded fault. The old case of a fast leader with slow followers has no successor. |
 | A killed leader must be succeeded in 400 ms instead of 2 s. | Stricter. |
-| A lossy or thin link stays for good only if there are three hosts. | It narrows kinds of fault that are new, so nothing older is weaker. It did follow a failing seed: on two hosts, such a link can slow a job for good, as the guide says. |
+| A lossy or thin link stays for good only if there are three hosts. | The old test was wrong, since no time limit is promised if the sick host is one of two. But the change left nothing to show that such a job finishes at all. `a_job_on_two_hosts_finishes_over_a_bad_link` now does. |
 | The scenario of spread voters started the lost hosts again before it finished. | Weaker, and no longer needed. It was undone, and passes. |
 | The slow but healthy disk takes 70 ms instead of 80. | It follows the threshold, which went from 100 to 80 ms. Hosts are left out sooner than before, on purpose. |
 | Failures exit with 75 or 1. | As strict. Each test still demands one code and the same words. |
+| `latency.rs` restores four time limits of the council. | The limits are the old ones. It times the first entry of a new leader plus a round trip, and not a real command, and its job of 1,000 nodes assembles nothing. The judge asks for one copy only in a job of one node. |

@@ -65,6 +65,7 @@ scenarios! {
     a_broken_link_costs_one_of_its_ends_within_seconds: 12,
     a_sick_host_is_named_and_left_out_until_it_recovers: 18,
     a_sick_host_stays_if_it_is_the_second_of_two: 3,
+    a_job_on_two_hosts_finishes_over_a_bad_link: 8,
     hosts_that_are_all_slow_are_not_left_out: 6,
     a_group_is_founded_in_time: 12,
     a_group_of_a_thousand_nodes_is_founded_in_time: 1,
@@ -447,6 +448,14 @@ fn a_sick_host_stays_if_it_is_the_second_of_two() -> Script {
     job.afflict([3], Some(Ailment::Slow(400)));
     job.wait(seconds(30));
     assert_eq!(job.status().epoch, 1);
+    job
+}
+
+/// The link is never mended, so the job is slow. It must finish all the same.
+fn a_job_on_two_hosts_finishes_over_a_bad_link() -> Script {
+    let mut job = Script::half_saved(&[0, 0, 0, 1]);
+    job.trouble(vec![pick(&[Trouble::Lossy(vec![3], 20), Trouble::Thin(vec![3], 20_000_000 / 8)])]);
+    job.wait(seconds(30));
     job
 }
 
