@@ -138,3 +138,13 @@ copier's calls, and have no storage or transport of their own.
   of the next team.
 - `thresh node` is `assemble` with `--peers` required.
 - `peers` and `slurm` each discard changed inputs by themselves, in three lines, at different moments.
+
+## A ten-minute reading after the renaming
+
+A reader who had only the repository was asked where five changes would go: a cleaning rule, an input format, a stage, a
+field in the report and a time-out. All five answers were right. Of ten comments picked at random, three were clear at once,
+and seven were explained rightly but only by guessing or inferring. Those seven were rewritten. That share suggests that
+other comments are as terse.
+
+The reader also found that the recipe for a stage left out its twin in the reference, that trimming is not in the chain of
+stages though the architecture implied it, and that time-outs are not all in the coordinator. The documents now say so.

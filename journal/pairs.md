@@ -82,7 +82,7 @@ runs each in turn:
 |---|---|---|---|---|---|
 | All | 0.68 to 0.72 | 4.52 to 4.83 | 92.6 / 18,244 / 1.3 | 13,914 | 4,805 |
 | Half, which is kept | 0.57 to 0.59 | 4.48 to 4.75 | 92.4 / 18,124 / 1.3 | 13,747 | 4,716 |
-| A quarter, at `QUARTER` | 0.50 to 0.53 | 4.47 to 4.63 | 92.0 / 17,786 / 1.2 | 13,111 | 4,550 |
+| A quarter, at `dbad56e` | 0.50 to 0.53 | 4.47 to 4.63 | 92.0 / 17,786 / 1.2 | 13,111 | 4,550 |
 
 The gain is clear in its own phase, and within the noise of the whole job. The same commit stopped searching for the seeds
 of mates that are already placed, which did not show in the time of extending and was taken out again.

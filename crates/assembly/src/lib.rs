@@ -18,6 +18,11 @@
 //!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`].
 //! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
 //! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
+//! 4. If it changes the contigs, put its rules in the `rules` crate, and write a plain version of it for the `reference`
+//!    crate. The tests compare the two byte for byte.
+//!
+//! Trimming comes before all stages, and is not in their chain: [`TrimmedReads`] wraps the saved reads before the
+//! [`Context`] is made, so that no stage has to know of it.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

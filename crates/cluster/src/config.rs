@@ -94,7 +94,7 @@ pub struct Config {
     pub job_id: u64,
     /// Where it runs.
     pub location: Location,
-    /// The files and streams that it names.
+    /// The files and streams that this node's command names.
     pub inputs: Vec<Declared>,
     /// The streams among those inputs that this process is to fill from pipes, and of whose content it has no record.
     pub unread_pipes: Vec<String>,

@@ -63,7 +63,7 @@ struct Overrides {
     /// The share of the genome in transposons
     #[arg(long, value_name = "SHARE")]
     transposons: Option<f64>,
-    /// Transposon families for each megabase. The profile plant has at most 4,096 in all
+    /// Transposon families for each megabase. With `--profile plant` there are at most 4,096 in all
     #[arg(long, value_name = "N")]
     families_per_mb: Option<f64>,
     /// Substitutions per base in the oldest copies of a transposon

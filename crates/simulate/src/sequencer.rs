@@ -48,7 +48,8 @@ impl Read {
 }
 
 impl Simulation {
-    /// Checks the recipe. This takes microseconds and kilobytes, whatever the size of the genome.
+    /// Prepares the simulation that a recipe describes, or says what is wrong with the recipe. No sequence is generated
+    /// until it is asked for, so this takes little time and memory, whatever the size of the genome.
     pub fn new(recipe: &Recipe) -> Result<Self> {
         recipe.check()?;
         Ok(Self {

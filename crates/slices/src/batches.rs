@@ -10,7 +10,7 @@ use thresh_reads::{Batch, BatchBuilder, Lane, PackedRead};
 
 use crate::lane::CompleteBatch;
 
-/// A chunk whose records have been numbered.
+/// Consecutive reads from one slice of a file, with the position of the first among all records of that file.
 #[derive(Clone)]
 pub(crate) struct NumberedChunk {
     pub first_record: u64,

@@ -200,7 +200,8 @@ impl Layout {
     }
 }
 
-/// The least of some numbers, in a form that is sure to be inlined.
+/// The least of some numbers. It is a plain loop that is sure to be inlined, so that it is compiled with the vector
+/// instructions of its caller.
 #[inline(always)]
 pub fn least_of(lanes: [u32; LANES]) -> u32 {
     let mut least = u32::MAX;

@@ -202,8 +202,9 @@ impl Sample {
         Self { bases, windows, records, pairs, window: Window::default(), ..self }
     }
 
-    /// The share of the records that senders save by combining equal ones. A saving counts only as far as `other` shows
-    /// it in the same slot, since any small piece of a sorted input seems to consist of repeats.
+    /// The share of the records that senders save by combining equal ones. `other` is a sample of other batches of
+    /// the same input. A saving counts only as far as both samples show it for the same slot of minimizers, since any
+    /// small piece of a sorted input seems to consist of repeats.
     pub fn share_spared(&self, other: &Self) -> f64 {
         let shares = |sample: &Self| -> Vec<f64> {
             let total = sample.slots.iter().map(|slot| f64::from(slot.all)).sum::<f64>().max(1.0);

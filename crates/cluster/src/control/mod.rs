@@ -1,6 +1,7 @@
 //! Decides which nodes are in the team, and whether the job is over.
 //!
-//! - The [`manifest`] is the only coordination state on disk. It holds the few facts that must outlive a run.
+//! - The [`manifest`] is the only coordination state on disk. It holds the few facts that must outlive a run,
+//!   such as the job's inputs, which streams are closed, and the last epoch.
 //! - Three or five nodes form a [`raft`] group, in memory. It elects a leader and replicates the job state.
 //! - When no group can elect a leader, as at the start of a run, [`discovery`] founds a new one.
 //! - The [`leader`] runs the [`coordinator`], which starts a new *epoch* whenever the team has to change.

@@ -252,7 +252,8 @@ fn the_reader_of_a_slow_source_is_not_left_out() {
 
 #[test]
 fn work_that_is_slow_wherever_it_is_done_gets_its_time_in_the_end() {
-    // Members are left out after 10 s and after 20, and the third has 40.
+    // The work takes 35 s, and its deadline doubles each time that it is missed. The first member to do it is left out
+    // after 10 s and the second after 20 s. The third is allowed 40 s, and finishes.
     for phase in [Phase::INGEST, Phase::COUNT, Phase::PUBLISH] {
         assert_eq!(epoch_that_finishes(phase, 35, 35), Some(3), "in {phase}");
     }
