@@ -7,7 +7,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use common::{Bench, Running, peer_addresses, until};
+use common::{Running, Sandbox, peer_addresses, until};
 use thresh_transport::{Endpoint, Secret, write_frame};
 use tokio::io::AsyncWriteExt;
 
@@ -15,34 +15,34 @@ const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
 /// A job of three nodes that has read `0.fq` and waits for `1.fq`. `2.fq` and the secret `other` are a stranger's.
 struct Target {
-    bench: Bench,
+    sandbox: Sandbox,
     job: Running,
     peers: Vec<String>,
 }
 
 impl Target {
     fn start() -> Self {
-        let bench = Bench::new();
-        bench.write_shares_of_reads(3);
-        Secret::load_or_create(&bench.path("other")).unwrap();
+        let sandbox = Sandbox::new();
+        sandbox.write_shares_of_reads(3);
+        Secret::load_or_create(&sandbox.path("other")).unwrap();
         let args = format!("assemble {OPTIONS} --log trace --nodes 3 --serve -o out 0.fq --stream rest");
-        let job = bench.start_logged(&args, "log");
-        bench.wait_for_members("-o out", 3);
-        let peers = bench.read("out/state/peers").lines().map(str::to_owned).collect();
-        Self { bench, job, peers }
+        let job = sandbox.start_logged(&args, "log");
+        sandbox.wait_for_members("-o out", 3);
+        let peers = sandbox.read("out/state/peers").lines().map(str::to_owned).collect();
+        Self { sandbox, job, peers }
     }
 
     /// Gives its folder once the job has come to the right result with no fault on the way.
-    fn finish(mut self) -> Bench {
-        let bench = self.bench;
-        bench.run("submit -o out --stream rest 1.fq");
-        until("the job to publish", || bench.status("-o out").is_some_and(|status| status["published"] == true));
-        assert_eq!(bench.status("-o out").unwrap()["faults"], serde_json::json!([]));
-        bench.run("stop -o out");
+    fn finish(mut self) -> Sandbox {
+        let sandbox = self.sandbox;
+        sandbox.run("submit -o out --stream rest 1.fq");
+        until("the job to publish", || sandbox.status("-o out").is_some_and(|status| status["published"] == true));
+        assert_eq!(sandbox.status("-o out").unwrap()["faults"], serde_json::json!([]));
+        sandbox.run("stop -o out");
         assert!(self.job.0.wait().unwrap().success());
-        bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq"));
-        bench.assert_same("out", "expected", "whatever strangers did");
-        bench
+        sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq"));
+        sandbox.assert_same("out", "expected", "whatever strangers did");
+        sandbox
     }
 }
 
@@ -50,7 +50,7 @@ impl Target {
 fn a_stranger_cannot_submit_query_watch_or_stop() {
     let target = Target::start();
     for request in ["submit --stream rest 2.fq", "query ACGTACGTACGTACGTACGTA", "status", "stop"] {
-        let complaint = target.bench.fail(&format!("{request} -o out --secret-file other --timeout 0"));
+        let complaint = target.sandbox.fail(&format!("{request} -o out --secret-file other --timeout 0"));
         assert!(complaint.contains("does not hold this job's secret"), "{request}: {complaint}");
     }
     target.finish();
@@ -58,18 +58,20 @@ fn a_stranger_cannot_submit_query_watch_or_stop() {
 
 #[test]
 fn a_stranger_can_neither_vote_nor_join() {
-    let (bench, peers) = (Bench::new(), peer_addresses(3));
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
     let start = |rank: usize, secret: &str| {
         let place = format!("--peers {} --rank {rank} --secret-file {secret}", peers.join(","));
-        bench.start_logged(&format!("node {OPTIONS} {place} --stream s -o out{rank}"), &format!("log{rank}"))
+        sandbox.start_logged(&format!("node {OPTIONS} {place} --stream s -o out{rank}"), &format!("log{rank}"))
     };
     let (_first, _stranger) = (start(0, "secret"), start(1, "other"));
     // Two of three elect a leader well within the time for which a node waits before it says this.
-    until("both to find no leader", || ["log0", "log1"].iter().all(|log| bench.read(log).contains("found no leader")));
-    assert!(bench.read("log1").contains("give every node the same --secret-file"));
+    until("both to find no leader", || {
+        ["log0", "log1"].iter().all(|log| sandbox.read(log).contains("found no leader"))
+    });
+    assert!(sandbox.read("log1").contains("give every node the same --secret-file"));
 
     let _third = start(2, "secret");
-    let status = || bench.status("-o out0 --secret-file secret");
+    let status = || sandbox.status("-o out0 --secret-file secret");
     until("a leader to miss node 1", || {
         status().is_some_and(|it| it["pause"].to_string().contains("nodes 1 have not"))
     });
@@ -93,7 +95,7 @@ fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
     }
 
     // Nor does it harm if a holder of the secret talks nonsense.
-    let endpoint = Endpoint::new(&Secret::load(&target.bench.path("out/state/secret")).unwrap());
+    let endpoint = Endpoint::new(&Secret::load(&target.sandbox.path("out/state/secret")).unwrap());
     let version = thresh_cluster::VERSION;
     let greeting = [&[version.len() as u8], version.as_bytes(), &[0]].concat();
     let (runtime, mut admitted) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
@@ -112,20 +114,20 @@ fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
 #[test]
 fn the_secret_is_private_and_a_local_job_listens_on_loopback_only() {
     let target = Target::start();
-    let bench = &target.bench;
-    let mode = |name| fs::metadata(bench.path(name)).unwrap().permissions().mode() & 0o777;
+    let sandbox = &target.sandbox;
+    let mode = |name| fs::metadata(sandbox.path(name)).unwrap().permissions().mode() & 0o777;
     assert_eq!([mode("out/state"), mode("out/state/secret")], [0o700, 0o600]);
 
-    let (secret, processes) = (bench.read("out/state/secret").trim().to_owned(), bench.processes());
-    let mut seen = vec![bench.run("status -o out --json"), bench.read("out/state/launch.json")];
+    let (secret, processes) = (sandbox.read("out/state/secret").trim().to_owned(), sandbox.processes());
+    let mut seen = vec![sandbox.run("status -o out --json"), sandbox.read("out/state/launch.json")];
     for (pid, file) in processes.iter().flat_map(|pid| [(pid, "cmdline"), (pid, "environ")]) {
         seen.push(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap()).into_owned());
     }
     let addresses = listening_addresses(&processes);
     assert!(addresses.len() == 3 && addresses.iter().all(|it| it.starts_with("0100007F:")), "{addresses:?}");
 
-    let bench = target.finish();
-    seen.extend(["log", "out/run.json", "out/report.html"].map(|name| bench.read(name)));
+    let sandbox = target.finish();
+    seen.extend(["log", "out/run.json", "out/report.html"].map(|name| sandbox.read(name)));
     assert!(secret.len() >= 32 && seen.iter().all(|text| !text.contains(&secret[..16])));
 }
 

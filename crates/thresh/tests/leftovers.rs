@@ -6,221 +6,222 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
-use common::{Bench, peer_addresses, until};
+use common::{Sandbox, peer_addresses, until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
 /// Has `0.fq` and `1.fq`, and what the first assembles to in `expected`.
-fn bench() -> Bench {
-    let bench = Bench::new();
-    bench.write_shares_of_reads(2);
-    bench.run(&format!("reference {OPTIONS} -o expected 0.fq"));
-    bench
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq"));
+    sandbox
 }
 
 /// Gives the status.
-fn wait_until_all_serve(bench: &Bench, contact: &str) -> Value {
+fn wait_until_all_serve(sandbox: &Sandbox, contact: &str) -> Value {
     let is_done = |node: &Value| node["role"] == "member" && node["phase"] == "publish";
     let mut status = Value::Null;
     until("all nodes to serve", || {
-        status = bench.status(contact).unwrap_or_default();
+        status = sandbox.status(contact).unwrap_or_default();
         status["published"] == true && status["nodes"].as_array().is_some_and(|nodes| nodes.iter().all(is_done))
     });
     status
 }
 
-fn stop_once_all_serve(bench: &Bench, contact: &str) {
-    wait_until_all_serve(bench, contact);
-    bench.run(&format!("stop {contact}"));
+fn stop_once_all_serve(sandbox: &Sandbox, contact: &str) {
+    wait_until_all_serve(sandbox, contact);
+    sandbox.run(&format!("stop {contact}"));
 }
 
 #[test]
 fn a_slow_pipe_with_other_reads_does_not_get_the_contigs_of_the_kept_ones() {
-    let bench = bench();
+    let sandbox = sandbox();
     let assemble = |out: &str, reads: &str, delay| {
         let args = format!("assemble {OPTIONS} --nodes 3 --keep-state --state-dir kept -o {out} -");
-        let mut job = bench.spawn(bench.command(&args).stdin(Stdio::piped()));
+        let mut job = sandbox.spawn(sandbox.command(&args).stdin(Stdio::piped()));
         std::thread::sleep(Duration::from_secs(delay));
-        assert!(!bench.path(out).join("contigs.fa").exists(), "contigs came before the reads");
+        assert!(!sandbox.path(out).join("contigs.fa").exists(), "contigs came before the reads");
         job.0.stdin.take().unwrap().write_all(reads.as_bytes()).unwrap();
         job.0.wait().unwrap().success()
     };
-    assert!(assemble("first", &bench.read("0.fq"), 0));
-    assert!(!assemble("other", &bench.read("1.fq"), 5));
-    assert!(!bench.path("other/contigs.fa").exists());
+    assert!(assemble("first", &sandbox.read("0.fq"), 0));
+    assert!(!assemble("other", &sandbox.read("1.fq"), 5));
+    assert!(!sandbox.path("other/contigs.fa").exists());
     assert!(!assemble("without", "", 0), "an empty pipe stood for the saved reads");
-    assert!(!bench.path("without/contigs.fa").exists());
-    assert!(assemble("again", &bench.read("0.fq"), 0));
-    bench.run(&format!("assemble {OPTIONS} --nodes 3 --state-dir kept --use-saved-pipes -o vouched -"));
-    ["again", "vouched"].iter().for_each(|out| bench.assert_same(out, "expected", out));
+    assert!(!sandbox.path("without/contigs.fa").exists());
+    assert!(assemble("again", &sandbox.read("0.fq"), 0));
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --state-dir kept --use-saved-pipes -o vouched -"));
+    ["again", "vouched"].iter().for_each(|out| sandbox.assert_same(out, "expected", out));
 }
 
 #[test]
 fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_changed() {
-    let bench = bench();
-    let (ends, middle) = (bench.read("0.fq").repeat(200), bench.read("1.fq"));
+    let sandbox = sandbox();
+    let (ends, middle) = (sandbox.read("0.fq").repeat(200), sandbox.read("1.fq"));
     for (job, middle) in [("old", middle.clone()), ("new", middle.replace('A', "C"))] {
-        bench.write("reads.fq", [&*ends, &middle, &ends].concat());
+        sandbox.write("reads.fq", [&*ends, &middle, &ends].concat());
         let state = format!("--keep-state --state-dir kept --secret-file {job}.secret");
-        bench.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
+        sandbox.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
     }
-    bench.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
-    bench.assert_same("new", "expected", "the old batches were used");
+    sandbox.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
+    sandbox.assert_same("new", "expected", "the old batches were used");
 }
 
 #[test]
 fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
-    let bench = bench();
+    let sandbox = sandbox();
     let [peers, other_peers] = [(); 2].map(|()| peer_addresses(2).join(","));
     let (local, node) = ("assemble --nodes 2", format!("node --peers {peers} --rank"));
     for commands in [vec![local.to_owned()], vec![format!("{node} 0"), format!("{node} 1")]] {
-        let start = |command| bench.start(&format!("{command} {OPTIONS} --force --stream reads -o out"));
+        let start = |command| sandbox.start(&format!("{command} {OPTIONS} --force --stream reads -o out"));
         let job: Vec<_> = commands.iter().map(start).collect();
-        until("the state folder", || bench.path("out/state/peers").exists());
-        bench.wait_for_members("-o out", 2);
-        bench.run("submit -o out --stream reads --no-close 0.fq");
-        let saved = bench.list("out/state/node-0");
+        until("the state folder", || sandbox.path("out/state/peers").exists());
+        sandbox.wait_for_members("-o out", 2);
+        sandbox.run("submit -o out --stream reads --no-close 0.fq");
+        let saved = sandbox.list("out/state/node-0");
         for intruder in [
             format!("{local} --state-dir elsewhere -o out"),
             format!("{local} --state-dir out/state -o other"),
             format!("node --peers {other_peers} --rank 0 --pause-limit 1 --state-dir out/state -o other"),
             "reference -o out".to_owned(),
         ] {
-            let complaint = bench.fail(&format!("{intruder} {OPTIONS} --force 1.fq"));
+            let complaint = sandbox.fail(&format!("{intruder} {OPTIONS} --force 1.fq"));
             assert!(complaint.contains("in use by a running job"), "{intruder}: {complaint}");
         }
-        assert!(saved.iter().all(|name| bench.list("out/state/node-0").contains(name)));
-        bench.run("submit -o out --stream reads 0.fq");
+        assert!(saved.iter().all(|name| sandbox.list("out/state/node-0").contains(name)));
+        sandbox.run("submit -o out --stream reads 0.fq");
         job.into_iter().for_each(|mut process| assert!(process.0.wait().unwrap().success()));
-        bench.assert_same("out", "expected", "after the intruders");
+        sandbox.assert_same("out", "expected", "after the intruders");
     }
 }
 
 /// The next job has the same peers, secret and options, and the sleeper has the port of one of its nodes.
 #[test]
 fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_the_next() {
-    let (bench, peers) = (bench(), peer_addresses(3).join(","));
+    let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let contact = format!("--peers {peers} --secret-file secret");
     let start = |rank, job, reads| {
         let args = format!("node {OPTIONS} {contact} --rank {rank} -o {job}{rank} {reads}");
-        bench.start_logged(&args, &format!("{job}{rank}.log"))
+        sandbox.start_logged(&args, &format!("{job}{rank}.log"))
     };
     let [first, second, mut sleeper] = [(0, "--stream s"), (1, ""), (2, "1.fq")].map(|(r, it)| start(r, "old", it));
-    bench.wait_for_members(&contact, 3);
+    sandbox.wait_for_members(&contact, 3);
     kill_process(Pid::from_child(&sleeper.0), Signal::STOP).unwrap();
     drop((first, second));
 
     let mut next = Vec::from([0, 1].map(|rank| start(rank, "new", "0.fq")));
-    until("the next job to wait for its third node", || bench.read("new0.log").contains("have not joined"));
+    until("the next job to wait for its third node", || sandbox.read("new0.log").contains("have not joined"));
     kill_process(Pid::from_child(&sleeper.0), Signal::CONT).unwrap();
-    assert!(!sleeper.0.wait().unwrap().success() && bench.read("old2.log").contains("an earlier job"));
+    assert!(!sleeper.0.wait().unwrap().success() && sandbox.read("old2.log").contains("an earlier job"));
     next.push(start(2, "new", "0.fq"));
     next.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
-    bench.assert_same("new0", "expected", "with a sleeper");
+    sandbox.assert_same("new0", "expected", "with a sleeper");
 }
 
 /// As in a shell loop on every host. Nodes that are not voters leave first, and come back while the voters linger.
 #[test]
 fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
-    let (bench, peers) = (bench(), peer_addresses(6).join(","));
+    let (sandbox, peers) = (sandbox(), peer_addresses(6).join(","));
     let other_options = OPTIONS.replace("-k 21", "-k 23");
     std::thread::scope(|scope| {
         for rank in 0..6 {
-            let (bench, contact) = (&bench, format!("--peers {peers} --secret-file secret --rank {rank}"));
+            let (sandbox, contact) = (&sandbox, format!("--peers {peers} --secret-file secret --rank {rank}"));
             let jobs = [("first", OPTIONS), ("other", &other_options), ("third", OPTIONS), ("same", OPTIONS)];
             scope.spawn(move || {
                 for (job, options) in jobs {
-                    bench.run(&format!("node {options} {contact} -o {job}{rank} 0.fq"));
+                    sandbox.run(&format!("node {options} {contact} -o {job}{rank} 0.fq"));
                 }
             });
         }
     });
     for job in ["first0", "third0", "same0"] {
-        bench.assert_same(job, "expected", job);
+        sandbox.assert_same(job, "expected", job);
     }
 }
 
 #[test]
 fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_one() {
     for serve in ["", "--serve"] {
-        let (bench, peers) = (bench(), peer_addresses(3).join(","));
+        let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
         let contact = format!("--peers {peers} --secret-file secret");
         let node = |rank, out| format!("node {OPTIONS} {contact} {serve} --stream s --rank {rank} -o {out}{rank}");
-        let mut job = Vec::from([0, 1, 2].map(|rank| bench.start(&node(rank, "this"))));
-        bench.wait_for_members(&contact, 3);
+        let mut job = Vec::from([0, 1, 2].map(|rank| sandbox.start(&node(rank, "this"))));
+        sandbox.wait_for_members(&contact, 3);
         drop(job.remove(0));
-        bench.wait_for_members(&contact, 2);
-        let mut intruder = bench.start_logged(&node(0, "next"), "next.log");
+        sandbox.wait_for_members(&contact, 2);
+        let mut intruder = sandbox.start_logged(&node(0, "next"), "next.log");
         until("the intruder's refusal", || intruder.0.try_wait().unwrap().is_some());
         assert!(
-            matches!(intruder.0.wait().unwrap().code(), Some(1 | 2)) && bench.read("next.log").contains("another OUT")
+            matches!(intruder.0.wait().unwrap().code(), Some(1 | 2))
+                && sandbox.read("next.log").contains("another OUT")
         );
 
-        job.push(bench.start(&node(0, "this")));
-        bench.wait_for_members(&contact, 3);
-        bench.run(&format!("submit {contact} --stream s 0.fq"));
+        job.push(sandbox.start(&node(0, "this")));
+        sandbox.wait_for_members(&contact, 3);
+        sandbox.run(&format!("submit {contact} --stream s 0.fq"));
         if !serve.is_empty() {
-            stop_once_all_serve(&bench, &contact);
+            stop_once_all_serve(&sandbox, &contact);
         }
         job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
-        bench.assert_same("this0", "expected", "after the intruder");
+        sandbox.assert_same("this0", "expected", "after the intruder");
     }
 }
 
 #[test]
 fn a_serving_job_resumes_over_its_own_finished_assembly_and_no_other() {
-    let bench = bench();
+    let sandbox = sandbox();
     let serving = |options: &str| format!("assemble {options} --nodes 3 --serve -o out");
     let own = serving(&format!("{OPTIONS} --keep-state 0.fq"));
-    let mut job = bench.start(&own);
-    bench.wait_for("out/contigs.fa", &mut job);
+    let mut job = sandbox.start(&own);
+    sandbox.wait_for("out/contigs.fa", &mut job);
     drop(job);
-    until("the nodes to die", || bench.processes().is_empty());
+    until("the nodes to die", || sandbox.processes().is_empty());
 
     let is_refused = |command: &str| {
-        let mut job = bench.start_logged(command, "refused.log");
+        let mut job = sandbox.start_logged(command, "refused.log");
         until("the refusal", || job.0.try_wait().unwrap().is_some());
         assert!(
             matches!(job.0.wait().unwrap().code(), Some(1 | 2))
-                && bench.read("refused.log").contains("holds a finished assembly")
+                && sandbox.read("refused.log").contains("holds a finished assembly")
         );
-        bench.assert_same("out", "expected", command);
+        sandbox.assert_same("out", "expected", command);
     };
     is_refused(&own.replace("--serve", ""));
     is_refused(&own.replace("-k 21", "-k 23"));
     is_refused(&serving(&format!("{OPTIONS} --state-dir other 1.fq")));
 
-    let mut job = bench.start(&own);
-    stop_once_all_serve(&bench, "-o out");
+    let mut job = sandbox.start(&own);
+    stop_once_all_serve(&sandbox, "-o out");
     assert!(job.0.wait().unwrap().success());
     is_refused(&own);
 }
 
 #[test]
 fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_published() {
-    let (bench, peers) = (bench(), peer_addresses(2).join(","));
-    let mut earlier = bench.start(&format!("assemble {OPTIONS} --nodes 1 --serve --state-dir earlier -o out 1.fq"));
-    bench.wait_for("out/contigs.fa", &mut earlier);
+    let (sandbox, peers) = (sandbox(), peer_addresses(2).join(","));
+    let mut earlier = sandbox.start(&format!("assemble {OPTIONS} --nodes 1 --serve --state-dir earlier -o out 1.fq"));
+    sandbox.wait_for("out/contigs.fa", &mut earlier);
     drop(earlier);
-    until("the node to die", || bench.processes().is_empty());
+    until("the node to die", || sandbox.processes().is_empty());
 
     let contact = format!("--peers {peers} --secret-file secret");
     let start =
-        |rank| bench.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
-    let old = bench.read("out/contigs.fa");
+        |rank| sandbox.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
+    let old = sandbox.read("out/contigs.fa");
     let job = [0, 1].map(start);
-    bench.wait_for_members(&contact, 2);
-    assert_eq!(bench.read("out/contigs.fa"), old, "the old assembly stays until the new one is complete");
-    bench.run(&format!("submit {contact} --stream s 0.fq"));
+    sandbox.wait_for_members(&contact, 2);
+    assert_eq!(sandbox.read("out/contigs.fa"), old, "the old assembly stays until the new one is complete");
+    sandbox.run(&format!("submit {contact} --stream s 0.fq"));
 
     let [mut survivor, victim] = job;
-    let before = wait_until_all_serve(&bench, &contact);
+    let before = wait_until_all_serve(&sandbox, &contact);
     drop(victim);
     let mut successor = start(1);
-    until("the successor to be counted", || bench.status(&contact).is_some_and(|it| it["epoch"] != before["epoch"]));
-    stop_once_all_serve(&bench, &contact);
+    until("the successor to be counted", || sandbox.status(&contact).is_some_and(|it| it["epoch"] != before["epoch"]));
+    stop_once_all_serve(&sandbox, &contact);
     assert!(survivor.0.wait().unwrap().success() && successor.0.wait().unwrap().success());
-    bench.assert_same("out", "expected", "after a restart with --force");
+    sandbox.assert_same("out", "expected", "after a restart with --force");
 }

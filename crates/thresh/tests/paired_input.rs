@@ -6,18 +6,18 @@ use std::fs::File;
 use std::io::Write;
 use std::process::Stdio;
 
-use common::{Bench, gzip};
+use common::{Sandbox, gzip};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 const CLUSTER: &str = "assemble --nodes 4 --threads 8 --batch-size 40K --force -o found";
 
 /// Simulates four lanes, joins them into `all_1.fq` and `all_2.fq`, and returns the records of those two.
-fn simulate(bench: &Bench) -> [Vec<String>; 2] {
-    let files = bench.simulate("--genome-size 40k --files 8");
+fn simulate(sandbox: &Sandbox) -> [Vec<String>; 2] {
+    let files = sandbox.simulate("--genome-size 40k --files 8");
     [1, 2].map(|mate| {
         let text: String =
-            files.iter().filter(|name| name.contains(&format!("R{mate}"))).map(|name| bench.read(name)).collect();
-        bench.write(&format!("all_{mate}.fq"), &text);
+            files.iter().filter(|name| name.contains(&format!("R{mate}"))).map(|name| sandbox.read(name)).collect();
+        sandbox.write(&format!("all_{mate}.fq"), &text);
         text.split_inclusive('\n').collect::<Vec<_>>().chunks(4).map(<[_]>::concat).collect()
     })
 }
@@ -28,43 +28,43 @@ fn interleave([firsts, seconds]: &[Vec<String>; 2]) -> String {
 
 #[test]
 fn the_graph_has_a_path_for_each_contig_on_any_number_of_nodes() {
-    let bench = Bench::new();
-    simulate(&bench);
+    let sandbox = Sandbox::new();
+    simulate(&sandbox);
     for options in ["--gfa", "--gfa --single"] {
-        bench.run(&format!("reference {options} --force -o expected all_1.fq all_2.fq"));
-        let (graph, contigs) = (bench.read("expected/graph.gfa"), bench.read("expected/contigs.fa"));
+        sandbox.run(&format!("reference {options} --force -o expected all_1.fq all_2.fq"));
+        let (graph, contigs) = (sandbox.read("expected/graph.gfa"), sandbox.read("expected/contigs.fa"));
         assert_eq!(graph.matches("\nP\t").count(), contigs.matches('>').count(), "{options}");
         assert_eq!(graph.contains("\nS\tc"), options == "--gfa", "only pairs add segments to the unitigs");
         for nodes in [1, 5] {
-            bench.run(&format!("assemble --nodes {nodes} --threads 5 {options} --force -o found all_1.fq all_2.fq"));
-            bench.assert_same("found", "expected", &format!("{options} on {nodes} nodes"));
+            sandbox.run(&format!("assemble --nodes {nodes} --threads 5 {options} --force -o found all_1.fq all_2.fq"));
+            sandbox.assert_same("found", "expected", &format!("{options} on {nodes} nodes"));
         }
     }
 }
 
 #[test]
 fn every_way_of_giving_pairs_gives_the_same_assembly() {
-    let bench = Bench::new();
-    let records = simulate(&bench);
+    let sandbox = Sandbox::new();
+    let records = simulate(&sandbox);
     let (interleaved, [first, second]) = (interleave(&records), records.each_ref().map(|records| records.concat()));
-    bench.write("one.gz", gzip(first.as_bytes()));
-    bench.write("two.gz", second.as_bytes().chunks(60_000).flat_map(gzip).collect::<Vec<_>>());
-    bench.write("two.zst", zstd::encode_all(second.as_bytes(), 1).unwrap());
-    bench.write("both.fq", &interleaved);
-    bench.write("both.gz", gzip(interleaved.as_bytes()));
-    bench.write(
+    sandbox.write("one.gz", gzip(first.as_bytes()));
+    sandbox.write("two.gz", second.as_bytes().chunks(60_000).flat_map(gzip).collect::<Vec<_>>());
+    sandbox.write("two.zst", zstd::encode_all(second.as_bytes(), 1).unwrap());
+    sandbox.write("both.fq", &interleaved);
+    sandbox.write("both.gz", gzip(interleaved.as_bytes()));
+    sandbox.write(
         "list",
-        bench
+        sandbox
             .list("reads")
             .iter()
             .filter(|it| it.ends_with(".fq"))
             .map(|it| format!("reads/{it}\n"))
             .collect::<String>(),
     );
-    bench.run("reference -o expected -1 all_1.fq -2 all_2.fq");
+    sandbox.run("reference -o expected -1 all_1.fq -2 all_2.fq");
     let check = |how: &str| {
-        bench.assert_same("found", "expected", how);
-        assert_eq!(bench.json("found/run.json")["pairs"], records[0].len(), "{how}");
+        sandbox.assert_same("found", "expected", how);
+        assert_eq!(sandbox.json("found/run.json")["pairs"], records[0].len(), "{how}");
     };
 
     let ways = [
@@ -76,28 +76,28 @@ fn every_way_of_giving_pairs_gives_the_same_assembly() {
         "--interleaved both.gz",
     ];
     for reads in ways {
-        bench.run(&format!("{CLUSTER} {reads}"));
+        sandbox.run(&format!("{CLUSTER} {reads}"));
         check(reads);
     }
 
-    let mut job = bench.spawn(bench.command(&format!("{CLUSTER} --interleaved -")).stdin(Stdio::piped()));
+    let mut job = sandbox.spawn(sandbox.command(&format!("{CLUSTER} --interleaved -")).stdin(Stdio::piped()));
     job.0.stdin.take().unwrap().write_all(interleaved.as_bytes()).unwrap();
     assert!(job.0.wait().unwrap().success());
     check("standard input");
 
-    ["pipe_R1", "pipe_R2"].iter().for_each(|name| mkfifoat(CWD, bench.path(name), Mode::RWXU).unwrap());
-    let mut job = bench.start(&format!("{CLUSTER} pipe_R1 pipe_R2"));
+    ["pipe_R1", "pipe_R2"].iter().for_each(|name| mkfifoat(CWD, sandbox.path(name), Mode::RWXU).unwrap());
+    let mut job = sandbox.start(&format!("{CLUSTER} pipe_R1 pipe_R2"));
     // One writer fills both pipes, and finishes the second before it opens the first.
     [("pipe_R2", &second), ("pipe_R1", &first)]
         .iter()
-        .for_each(|(name, text)| File::create(bench.path(name)).unwrap().write_all(text.as_bytes()).unwrap());
+        .for_each(|(name, text)| File::create(sandbox.path(name)).unwrap().write_all(text.as_bytes()).unwrap());
     assert!(job.0.wait().unwrap().success());
     check("two pipes");
 
     for (out, reads) in [("first", "-1 one.gz -2 all_2.fq"), ("second", "--interleaved both.gz")] {
-        let mut job = bench.start(&format!("{CLUSTER} --stream pairs --state-dir {out}"));
-        bench.wait_for(&format!("{out}/peers"), &mut job);
-        bench.run(&format!("submit --state-dir {out} --stream pairs {reads}"));
+        let mut job = sandbox.start(&format!("{CLUSTER} --stream pairs --state-dir {out}"));
+        sandbox.wait_for(&format!("{out}/peers"), &mut job);
+        sandbox.run(&format!("submit --state-dir {out} --stream pairs {reads}"));
         assert!(job.0.wait().unwrap().success());
         check(&format!("submit {reads}"));
     }
@@ -105,15 +105,15 @@ fn every_way_of_giving_pairs_gives_the_same_assembly() {
 
 #[test]
 fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
-    let bench = Bench::new();
-    let records = simulate(&bench);
-    bench.write("lone.fq", records[0][..500].concat());
+    let sandbox = Sandbox::new();
+    let records = simulate(&sandbox);
+    sandbox.write("lone.fq", records[0][..500].concat());
     let reads = 2 * records[0].len() + 500;
     for (options, pairs) in [("", records[0].len()), ("--single", 0), ("--unitigs", 0)] {
-        bench.run(&format!("reference --force -o expected {options} all_1.fq lone.fq all_2.fq"));
-        let log = bench.command(&format!("{CLUSTER} {options} all_1.fq lone.fq all_2.fq")).output().unwrap().stderr;
-        bench.assert_same("found", "expected", options);
-        let run = bench.json("found/run.json");
+        sandbox.run(&format!("reference --force -o expected {options} all_1.fq lone.fq all_2.fq"));
+        let log = sandbox.command(&format!("{CLUSTER} {options} all_1.fq lone.fq all_2.fq")).output().unwrap().stderr;
+        sandbox.assert_same("found", "expected", options);
+        let run = sandbox.json("found/run.json");
         assert!(run["reads"] == reads && run["pairs"] == pairs, "{options}");
         assert_eq!(String::from_utf8_lossy(&log).contains("all_1.fq and "), pairs > 0, "{options}");
     }
@@ -121,13 +121,14 @@ fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
 
 #[test]
 fn all_nodes_save_about_equally_much_of_two_gzip_files() {
-    let bench = Bench::new();
-    let [first, second] = simulate(&bench);
-    bench.write("r_1.gz", gzip(first.concat().as_bytes()));
-    bench.write("r_2.gz", gzip(second.concat().as_bytes()));
+    let sandbox = Sandbox::new();
+    let [first, second] = simulate(&sandbox);
+    sandbox.write("r_1.gz", gzip(first.concat().as_bytes()));
+    sandbox.write("r_2.gz", gzip(second.concat().as_bytes()));
     for options in ["", "--unitigs"] {
-        bench.run(&format!("assemble {options} --nodes 8 --threads 8 --batch-size 10K --force -o found r_1.gz r_2.gz"));
-        let run = bench.json("found/run.json");
+        sandbox
+            .run(&format!("assemble {options} --nodes 8 --threads 8 --batch-size 10K --force -o found r_1.gz r_2.gz"));
+        let run = sandbox.json("found/run.json");
         let saved: Vec<_> =
             run["per_node"].as_array().unwrap().iter().map(|it| it["saved_bytes"].as_u64().unwrap()).collect();
         assert!(saved.iter().all(|&bytes| bytes > 0 && 8 * bytes < saved.iter().sum::<u64>() * 5 / 4), "{saved:?}");
@@ -136,14 +137,14 @@ fn all_nodes_save_about_equally_much_of_two_gzip_files() {
 
 #[test]
 fn mates_that_are_out_of_step_are_refused_with_the_record_and_the_remedy() {
-    let bench = Bench::new();
-    let [first, mut second] = simulate(&bench);
-    bench.write("short.fq", second[..3000].concat());
+    let sandbox = Sandbox::new();
+    let [first, mut second] = simulate(&sandbox);
+    sandbox.write("short.fq", second[..3000].concat());
     second.swap(2000, 2001);
-    bench.write("swapped.gz", gzip(second.concat().as_bytes()));
+    sandbox.write("swapped.gz", gzip(second.concat().as_bytes()));
     second.swap(0, 1);
-    bench.write("shuffled_1.fq", first.concat());
-    bench.write("shuffled_2.fq", second.concat());
+    sandbox.write("shuffled_1.fq", first.concat());
+    sandbox.write("shuffled_2.fq", second.concat());
     let name = first[2000][1..].lines().next().unwrap();
     let cases = [
         ("-1 all_1.fq -2 swapped.gz", &["record 2001 has different names", name, "swapped.gz"][..]),
@@ -153,9 +154,9 @@ fn mates_that_are_out_of_step_are_refused_with_the_record_and_the_remedy() {
     ];
     for (reads, words) in cases {
         for command in [CLUSTER, "reference -o found"] {
-            let complaint = bench.fail(&format!("{command} {reads}"));
+            let complaint = sandbox.fail(&format!("{command} {reads}"));
             assert!(words.iter().chain(&["--single"]).all(|word| complaint.contains(word)), "{complaint}");
         }
     }
-    bench.run(&format!("{CLUSTER} --single -1 all_1.fq -2 swapped.gz"));
+    sandbox.run(&format!("{CLUSTER} --single -1 all_1.fq -2 swapped.gz"));
 }

@@ -2,76 +2,76 @@
 
 mod common;
 
-use common::{Bench, Running, peer_addresses};
+use common::{Running, Sandbox, peer_addresses};
 use thresh_transport::{Endpoint, Secret, read_frame, write_frame};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
 /// Each host has its own output folder, and logs to `logN`.
-fn start_host(bench: &Bench, peers: &[String], rank: usize, args: &str) -> Running {
+fn start_host(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> Running {
     let place = format!("--peers {} --rank {rank} --host host{rank} --secret-file secret", peers.join(","));
-    bench.start_logged(&format!("assemble {place} --batch-size 4K -o out{rank} {args}"), &format!("log{rank}"))
+    sandbox.start_logged(&format!("assemble {place} --batch-size 4K -o out{rank} {args}"), &format!("log{rank}"))
 }
 
 #[test]
 fn each_host_brings_its_own_reads_and_the_output_arrives_in_one_place() {
-    let (bench, peers) = (Bench::new(), peer_addresses(4));
-    bench.write_shares_of_reads(4);
-    bench.write("2.fq.gz", common::gzip(bench.read("2.fq").as_bytes()));
-    bench.run(&format!("reference {OPTIONS} --gfa -o expected 0.fq 1.fq 2.fq 3.fq"));
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(4));
+    sandbox.write_shares_of_reads(4);
+    sandbox.write("2.fq.gz", common::gzip(sandbox.read("2.fq").as_bytes()));
+    sandbox.run(&format!("reference {OPTIONS} --gfa -o expected 0.fq 1.fq 2.fq 3.fq"));
     // A file that two hosts name counts once, and a host may have none.
     let shares = ["0.fq 1.fq", "", "2.fq.gz", "3.fq 1.fq"];
-    let start = |rank| start_host(&bench, &peers, rank, &format!("{OPTIONS} --gfa {}", shares[rank]));
+    let start = |rank| start_host(&sandbox, &peers, rank, &format!("{OPTIONS} --gfa {}", shares[rank]));
     for (rank, mut host) in [0, 1, 2, 3].map(start).into_iter().enumerate() {
-        assert!(host.0.wait().unwrap().success(), "{}", bench.read(&format!("log{rank}")));
+        assert!(host.0.wait().unwrap().success(), "{}", sandbox.read(&format!("log{rank}")));
     }
-    bench.assert_same("out0", "expected", "with four hosts");
-    assert!(!bench.path("out0/state").exists());
-    assert!(["out1", "out2", "out3"].iter().all(|out| bench.list(out).is_empty()));
+    sandbox.assert_same("out0", "expected", "with four hosts");
+    assert!(!sandbox.path("out0/state").exists());
+    assert!(["out1", "out2", "out3"].iter().all(|out| sandbox.list(out).is_empty()));
 }
 
 /// Nodes of one host write straight into the draft of the first, if they can open it.
 #[test]
 fn a_leftover_in_another_folder_of_the_same_host_is_not_taken_for_the_draft() {
-    let (bench, peers) = (Bench::new(), peer_addresses(3));
-    bench.write_shares_of_reads(3);
-    bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
-    std::fs::create_dir(bench.path("out1")).unwrap();
-    bench.write("out1/.draft-1-contigs.fa", "");
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
+    sandbox.write_shares_of_reads(3);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
+    std::fs::create_dir(sandbox.path("out1")).unwrap();
+    sandbox.write("out1/.draft-1-contigs.fa", "");
     let place = format!("--peers {} --secret-file secret", peers.join(","));
-    let start = |rank| bench.start(&format!("assemble {place} --rank {rank} {OPTIONS} -o out{rank} {rank}.fq"));
+    let start = |rank| sandbox.start(&format!("assemble {place} --rank {rank} {OPTIONS} -o out{rank} {rank}.fq"));
     for mut node in [0, 1, 2].map(start) {
         assert!(node.0.wait().unwrap().success());
     }
-    bench.assert_same("out0", "expected", "with a leftover");
+    sandbox.assert_same("out0", "expected", "with a leftover");
 }
 
 #[test]
 fn a_host_with_other_options_is_refused_by_name_and_may_try_again() {
-    let (bench, peers) = (Bench::new(), peer_addresses(3));
-    bench.write_shares_of_reads(3);
-    bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
-    let start = |rank, options: &str| start_host(&bench, &peers, rank, &format!("{options} {rank}.fq"));
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
+    sandbox.write_shares_of_reads(3);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
+    let start = |rank, options: &str| start_host(&sandbox, &peers, rank, &format!("{options} {rank}.fq"));
     let others = [0, 1].map(|rank| start(rank, OPTIONS));
-    common::until("the first two to have a leader", || bench.status("-o out0 --secret-file secret").is_some());
+    common::until("the first two to have a leader", || sandbox.status("-o out0 --secret-file secret").is_some());
     for (options, difference) in [
         (OPTIONS.replace("-k 21", "-k 23"), "its `ks` is [23]"),
         (OPTIONS.replace("count 2", "count 3"), "its `min_count` is 3"),
     ] {
         assert_eq!(start(2, &options).0.wait().unwrap().code(), Some(1));
-        assert!(bench.read("log2").contains(difference), "{}", bench.read("log2"));
+        assert!(sandbox.read("log2").contains(difference), "{}", sandbox.read("log2"));
     }
     for mut host in others.into_iter().chain([start(2, OPTIONS)]) {
         assert!(host.0.wait().unwrap().success());
     }
-    bench.assert_same("out0", "expected", "after two refusals");
+    sandbox.assert_same("out0", "expected", "after two refusals");
 }
 
 #[test]
 fn another_version_is_refused_by_name() {
-    let (bench, peers) = (Bench::new(), peer_addresses(2));
-    bench.write_shares_of_reads(1);
-    let endpoint = Endpoint::new(&Secret::load_or_create(&bench.path("secret")).unwrap());
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(2));
+    sandbox.write_shares_of_reads(1);
+    let endpoint = Endpoint::new(&Secret::load_or_create(&sandbox.path("secret")).unwrap());
     let listener = thresh_transport::listen(&peers[0]).unwrap();
     let greet_as_old = |mut stream| {
         tokio::spawn(async move {
@@ -83,7 +83,7 @@ fn another_version_is_refused_by_name() {
     runtime.spawn(async move { endpoint.serve(listener, greet_as_old).await });
 
     let complaint = format!("{} runs thresh 0.0.1, but this is {}", peers[0], thresh_cluster::VERSION);
-    assert!(bench.fail(&format!("status --peers {} --secret-file secret", peers[0])).contains(&complaint));
-    assert_eq!(start_host(&bench, &peers, 1, "0.fq").0.wait().unwrap().code(), Some(1));
-    assert!(bench.read("log1").contains(&complaint), "{}", bench.read("log1"));
+    assert!(sandbox.fail(&format!("status --peers {} --secret-file secret", peers[0])).contains(&complaint));
+    assert_eq!(start_host(&sandbox, &peers, 1, "0.fq").0.wait().unwrap().code(), Some(1));
+    assert!(sandbox.read("log1").contains(&complaint), "{}", sandbox.read("log1"));
 }

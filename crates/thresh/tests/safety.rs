@@ -6,130 +6,130 @@ mod common;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use common::{Bench, peer_addresses, until};
+use common::{Sandbox, peer_addresses, until};
 use rustix::process::{Pid, Signal, kill_process};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 const COMMANDS: [&str; 2] = ["assemble --nodes 3", "reference"];
 
 /// Has `0.fq`, `1.fq` and `cut.fq`, and what the first assembles to in `expected`.
-fn bench() -> Bench {
-    let bench = Bench::new();
-    bench.write_shares_of_reads(2);
-    bench.write("cut.fq", &bench.read("1.fq")[..10_000]);
-    bench.run(&format!("reference {OPTIONS} -o expected 0.fq"));
-    bench
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox.write("cut.fq", &sandbox.read("1.fq")[..10_000]);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq"));
+    sandbox
 }
 
 /// Writes a file of the user's, with the folders above it.
-fn plant(bench: &Bench, name: &str, content: &str) {
-    fs::create_dir_all(bench.path(name).parent().unwrap()).unwrap();
-    bench.write(name, content);
-    fs::set_permissions(bench.path(name), fs::Permissions::from_mode(0o600)).unwrap();
+fn plant(sandbox: &Sandbox, name: &str, content: &str) {
+    fs::create_dir_all(sandbox.path(name).parent().unwrap()).unwrap();
+    sandbox.write(name, content);
+    fs::set_permissions(sandbox.path(name), fs::Permissions::from_mode(0o600)).unwrap();
 }
 
 /// Runs a node with each of these arguments. Gives whether all succeeded, and all that they said.
-fn run_peers(bench: &Bench, common: &str, own: &[&str]) -> (bool, String) {
+fn run_peers(sandbox: &Sandbox, common: &str, own: &[&str]) -> (bool, String) {
     let peers = peer_addresses(own.len()).join(",");
     let start = |rank: usize| {
         let place = format!("--peers {peers} --rank {rank} --secret-file key");
-        bench.start_logged(&format!("assemble {OPTIONS} {place} {common} {}", own[rank]), &format!("log{rank}"))
+        sandbox.start_logged(&format!("assemble {OPTIONS} {place} {common} {}", own[rank]), &format!("log{rank}"))
     };
     let nodes: Vec<_> = (0..own.len()).map(start).collect();
     let succeeded: Vec<_> = nodes.into_iter().map(|mut node| node.0.wait().unwrap().success()).collect();
     assert!(succeeded.iter().all(|&it| it == succeeded[0]), "the nodes disagree");
-    (succeeded[0], (0..own.len()).map(|rank| bench.read(&format!("log{rank}"))).collect())
+    (succeeded[0], (0..own.len()).map(|rank| sandbox.read(&format!("log{rank}"))).collect())
 }
 
 #[test]
 fn reads_in_a_folder_with_the_name_of_a_node_are_not_deleted() {
-    let (bench, args) = (bench(), format!("assemble {OPTIONS} --nodes 3 --force --state-dir scratch -o out"));
-    plant(&bench, "scratch/node-1/reads.fq", &bench.read("0.fq"));
-    let complaint = bench.fail(&format!("{args} scratch/node-1/reads.fq"));
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --force --state-dir scratch -o out"));
+    plant(&sandbox, "scratch/node-1/reads.fq", &sandbox.read("0.fq"));
+    let complaint = sandbox.fail(&format!("{args} scratch/node-1/reads.fq"));
     assert!(complaint.contains("node-1 was not made by thresh"), "{complaint}");
-    assert_eq!(bench.read("scratch/node-1/reads.fq"), bench.read("0.fq"));
-    assert_eq!(bench.list("scratch"), ["node-1"]);
+    assert_eq!(sandbox.read("scratch/node-1/reads.fq"), sandbox.read("0.fq"));
+    assert_eq!(sandbox.list("scratch"), ["node-1"]);
 }
 
 #[test]
 fn a_file_that_the_user_has_put_in_a_nodes_folder_outlasts_the_state() {
-    let (bench, args) = (bench(), format!("assemble {OPTIONS} --nodes 3 --force -o out"));
-    bench.run(&format!("{args} --keep-state 0.fq"));
-    plant(&bench, "out/state/node-1/pipe-1.fq", &bench.read("1.fq"));
-    assert!(bench.fail(&format!("{args} out/state/node-1/pipe-1.fq")).contains("move the reads out of it"));
-    fs::rename(bench.path("out/state/node-1/pipe-1.fq"), bench.path("out/state/node-1/notes")).unwrap();
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --force -o out"));
+    sandbox.run(&format!("{args} --keep-state 0.fq"));
+    plant(&sandbox, "out/state/node-1/pipe-1.fq", &sandbox.read("1.fq"));
+    assert!(sandbox.fail(&format!("{args} out/state/node-1/pipe-1.fq")).contains("move the reads out of it"));
+    fs::rename(sandbox.path("out/state/node-1/pipe-1.fq"), sandbox.path("out/state/node-1/notes")).unwrap();
     let other_job = format!("assemble {OPTIONS} --nodes 3 --job-name other --state-dir out/state -o other 0.fq");
-    assert!(bench.fail(&other_job).contains("notes was not made by thresh"), "it would be moved with its folder");
-    bench.run(&format!("{args} 0.fq"));
-    assert_eq!(bench.list("out/state/node-1"), ["notes"]);
+    assert!(sandbox.fail(&other_job).contains("notes was not made by thresh"), "it would be moved with its folder");
+    sandbox.run(&format!("{args} 0.fq"));
+    assert_eq!(sandbox.list("out/state/node-1"), ["notes"]);
 }
 
 #[test]
 fn peers_remove_only_their_own_jobs_folders() {
-    let bench = bench();
-    bench.run(&format!("assemble {OPTIONS} --nodes 3 --batch-size 1K --keep-state --state-dir other -o kept 1.fq"));
-    plant(&bench, "scratch/node-logs/monday", "notes");
-    fs::rename(bench.path("other/node-2"), bench.path("scratch/node-2")).unwrap();
-    let saved = bench.list("scratch/node-2");
-    assert!(run_peers(&bench, "--force --state-dir scratch -o out", &["0.fq", ""]).0);
-    assert_eq!((bench.list("scratch/node-2"), &*bench.read("scratch/node-logs/monday")), (saved, "notes"));
-    assert!(!bench.path("scratch/node-0").exists() && !bench.path("scratch/node-1").exists());
+    let sandbox = sandbox();
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --batch-size 1K --keep-state --state-dir other -o kept 1.fq"));
+    plant(&sandbox, "scratch/node-logs/monday", "notes");
+    fs::rename(sandbox.path("other/node-2"), sandbox.path("scratch/node-2")).unwrap();
+    let saved = sandbox.list("scratch/node-2");
+    assert!(run_peers(&sandbox, "--force --state-dir scratch -o out", &["0.fq", ""]).0);
+    assert_eq!((sandbox.list("scratch/node-2"), &*sandbox.read("scratch/node-logs/monday")), (saved, "notes"));
+    assert!(!sandbox.path("scratch/node-0").exists() && !sandbox.path("scratch/node-1").exists());
 }
 
 #[test]
 fn the_users_secret_and_empty_folder_are_used_and_left() {
-    let (bench, secret) = (bench(), "s".repeat(64));
-    plant(&bench, "secret", &secret);
-    fs::create_dir(bench.path("empty")).unwrap();
+    let (sandbox, secret) = (sandbox(), "s".repeat(64));
+    plant(&sandbox, "secret", &secret);
+    fs::create_dir(sandbox.path("empty")).unwrap();
     for state_dir in [".", "empty"] {
-        bench.run(&format!("assemble {OPTIONS} --nodes 3 --force --state-dir {state_dir} -o out 0.fq"));
+        sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --force --state-dir {state_dir} -o out 0.fq"));
     }
-    assert_eq!((bench.read("secret"), bench.list("empty")), (secret, Vec::new()));
+    assert_eq!((sandbox.read("secret"), sandbox.list("empty")), (secret, Vec::new()));
 }
 
 #[test]
 fn force_does_not_replace_an_input() {
-    let bench = bench();
-    let contigs = bench.read("expected/contigs.fa");
-    std::os::unix::fs::symlink("expected/contigs.fa", bench.path("link.fa")).unwrap();
+    let sandbox = sandbox();
+    let contigs = sandbox.read("expected/contigs.fa");
+    std::os::unix::fs::symlink("expected/contigs.fa", sandbox.path("link.fa")).unwrap();
     for (command, input) in COMMANDS.iter().zip(["expected/contigs.fa", "link.fa"]) {
-        assert!(bench.fail(&format!("{command} {OPTIONS} --force -o expected 1.fq {input}")).contains("is an input"));
-        assert_eq!(bench.read("expected/contigs.fa"), contigs);
+        assert!(sandbox.fail(&format!("{command} {OPTIONS} --force -o expected 1.fq {input}")).contains("is an input"));
+        assert_eq!(sandbox.read("expected/contigs.fa"), contigs);
     }
 }
 
 #[test]
 fn a_failure_leaves_the_old_assembly_whole_and_check_tells_it_from_the_new() {
-    let (bench, args) = (bench(), format!("{OPTIONS} --gfa --nodes 3 -o out 0.fq"));
-    bench.run(&format!("assemble {args}"));
-    let files = || bench.list("out").iter().map(|name| bench.read(&format!("out/{name}"))).collect::<Vec<_>>();
+    let (sandbox, args) = (sandbox(), format!("{OPTIONS} --gfa --nodes 3 -o out 0.fq"));
+    sandbox.run(&format!("assemble {args}"));
+    let files = || sandbox.list("out").iter().map(|name| sandbox.read(&format!("out/{name}"))).collect::<Vec<_>>();
     let before = files();
-    assert!(bench.fail(&format!("assemble {args} --force cut.fq")).contains("cut.fq"));
+    assert!(sandbox.fail(&format!("assemble {args} --force cut.fq")).contains("cut.fq"));
     assert!(files() == before);
 
-    bench.run(&format!("check {args}"));
+    sandbox.run(&format!("check {args}"));
     for other in [format!("{args} cut.fq"), args.replace("-k 21", "-k 23"), args.replace("--gfa", "")] {
-        assert!(bench.fail(&format!("check {other}")).contains("another command"));
+        assert!(sandbox.fail(&format!("check {other}")).contains("another command"));
     }
-    bench.write("out/graph.gfa", "edited");
-    assert!(bench.fail(&format!("check {args}")).contains("graph.gfa is missing or changed"));
+    sandbox.write("out/graph.gfa", "edited");
+    assert!(sandbox.fail(&format!("check {args}")).contains("graph.gfa is missing or changed"));
 }
 
 #[test]
 fn check_sees_a_changed_input_and_needs_a_name_to_vouch_for_one_that_is_gone() {
     for name in ["", "--job-name first"] {
-        let (bench, args) = (bench(), format!("{OPTIONS} --nodes 1 {name} -o out 0.fq"));
-        bench.run(&format!("assemble {args}"));
-        bench.write("0.fq", bench.read("1.fq"));
-        assert!(bench.fail(&format!("check {args}")).contains("has changed"));
-        fs::remove_file(bench.path("0.fq")).unwrap();
-        assert_eq!(bench.command(&format!("check {args}")).output().unwrap().status.success(), !name.is_empty());
+        let (sandbox, args) = (sandbox(), format!("{OPTIONS} --nodes 1 {name} -o out 0.fq"));
+        sandbox.run(&format!("assemble {args}"));
+        sandbox.write("0.fq", sandbox.read("1.fq"));
+        assert!(sandbox.fail(&format!("check {args}")).contains("has changed"));
+        fs::remove_file(sandbox.path("0.fq")).unwrap();
+        assert_eq!(sandbox.command(&format!("check {args}")).output().unwrap().status.success(), !name.is_empty());
     }
 }
 
 #[test]
 fn a_file_that_thresh_did_not_make_is_a_reason_to_refuse_even_under_force() {
-    let bench = bench();
+    let sandbox = sandbox();
     let assemble = format!("assemble {OPTIONS} --gfa --nodes 3 --force 0.fq");
     let simulate = "simulate --genome-size 10k".to_owned();
     let clashes =
@@ -138,88 +138,88 @@ fn a_file_that_thresh_did_not_make_is_a_reason_to_refuse_even_under_force() {
         // The second time, the user's file has taken the place of one that thresh did make.
         for is_edited in [false, true] {
             if is_edited {
-                bench.run(&format!("{command} -o out"));
-                bench.run(&format!("{command} -o out"));
+                sandbox.run(&format!("{command} -o out"));
+                sandbox.run(&format!("{command} -o out"));
             }
-            plant(&bench, &format!("out/{name}"), "mine");
-            assert!(bench.fail(&format!("{command} -o out")).contains(&format!("{name} was not made by thresh")));
-            assert_eq!(bench.read(&format!("out/{name}")), "mine");
-            fs::remove_dir_all(bench.path("out")).unwrap();
+            plant(&sandbox, &format!("out/{name}"), "mine");
+            assert!(sandbox.fail(&format!("{command} -o out")).contains(&format!("{name} was not made by thresh")));
+            assert_eq!(sandbox.read(&format!("out/{name}")), "mine");
+            fs::remove_dir_all(sandbox.path("out")).unwrap();
         }
     }
 }
 
 #[test]
 fn a_copy_of_out_is_still_known_as_the_work_of_thresh() {
-    let bench = bench();
-    fs::create_dir(bench.path("copy")).unwrap();
-    for name in bench.list("expected") {
-        bench.write(&format!("copy/{name}"), bench.read(&format!("expected/{name}")));
+    let sandbox = sandbox();
+    fs::create_dir(sandbox.path("copy")).unwrap();
+    for name in sandbox.list("expected") {
+        sandbox.write(&format!("copy/{name}"), sandbox.read(&format!("expected/{name}")));
     }
-    bench.run(&format!("assemble {OPTIONS} --nodes 1 --force -o copy 1.fq"));
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 1 --force -o copy 1.fq"));
 }
 
 #[test]
 fn a_serving_job_that_fails_keeps_its_contigs() {
-    let bench = bench();
-    let mut job = bench.start(&format!("assemble {OPTIONS} --nodes 1 --serve -o out 0.fq"));
-    bench.wait_for("out/contigs.fa", &mut job);
+    let sandbox = sandbox();
+    let mut job = sandbox.start(&format!("assemble {OPTIONS} --nodes 1 --serve -o out 0.fq"));
+    sandbox.wait_for("out/contigs.fa", &mut job);
     until("the launcher to give up", || {
-        let nodes = bench.processes().into_iter().filter(|&pid| pid != job.0.id());
+        let nodes = sandbox.processes().into_iter().filter(|&pid| pid != job.0.id());
         nodes.for_each(|pid| _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL));
         job.0.try_wait().unwrap().is_some()
     });
     assert_eq!(job.0.wait().unwrap().code(), Some(75));
-    bench.assert_same("out", "expected", "after the failure");
+    sandbox.assert_same("out", "expected", "after the failure");
 }
 
 /// OUT is empty when the command looks at it, and another job then finishes there.
 #[test]
 fn an_assembly_that_appears_after_the_start_is_not_overwritten() {
-    let bench = bench();
-    let mut job = bench.start_logged(&format!("assemble {OPTIONS} --nodes 3 --stream s -o out"), "log");
-    bench.wait_for_members("-o out", 3);
-    for name in bench.list("expected") {
-        fs::copy(bench.path("expected").join(&name), bench.path("out").join(&name)).unwrap();
+    let sandbox = sandbox();
+    let mut job = sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 3 --stream s -o out"), "log");
+    sandbox.wait_for_members("-o out", 3);
+    for name in sandbox.list("expected") {
+        fs::copy(sandbox.path("expected").join(&name), sandbox.path("out").join(&name)).unwrap();
     }
-    bench.run("submit -o out --stream s 1.fq");
-    assert!(!job.0.wait().unwrap().success() && bench.read("log").contains("holds a finished assembly"));
-    bench.assert_same("out", "expected", "after the other job");
+    sandbox.run("submit -o out --stream s 1.fq");
+    assert!(!job.0.wait().unwrap().success() && sandbox.read("log").contains("holds a finished assembly"));
+    sandbox.assert_same("out", "expected", "after the other job");
 }
 
 #[test]
 fn on_one_host_a_hard_link_is_the_same_file_and_a_copy_is_another() {
-    let bench = bench();
-    fs::hard_link(bench.path("0.fq"), bench.path("link.fq")).unwrap();
-    bench.write("copy.fq", bench.read("0.fq"));
+    let sandbox = sandbox();
+    fs::hard_link(sandbox.path("0.fq"), sandbox.path("link.fq")).unwrap();
+    sandbox.write("copy.fq", sandbox.read("0.fq"));
     for command in COMMANDS {
-        assert!(bench.fail(&format!("{command} {OPTIONS} -o out 0.fq link.fq")).contains("name it once"));
+        assert!(sandbox.fail(&format!("{command} {OPTIONS} -o out 0.fq link.fq")).contains("name it once"));
     }
-    let (succeeded, log) = run_peers(&bench, "-o out", &["0.fq", "link.fq"]);
+    let (succeeded, log) = run_peers(&sandbox, "-o out", &["0.fq", "link.fq"]);
     assert!(!succeeded && log.contains("are one file"), "{log}");
 
-    let (succeeded, log) = run_peers(&bench, "-o out", &["0.fq", "copy.fq"]);
+    let (succeeded, log) = run_peers(&sandbox, "-o out", &["0.fq", "copy.fq"]);
     assert!(succeeded && log.contains("seems to be a copy"), "{log}");
-    assert_eq!(bench.json("out/run.json")["reads"], 200);
+    assert_eq!(sandbox.json("out/run.json")["reads"], 200);
 }
 
 #[test]
 fn across_hosts_the_same_content_must_have_the_same_path() {
-    let bench = bench();
-    std::os::unix::fs::symlink(".", bench.path("mount")).unwrap();
+    let sandbox = sandbox();
+    std::os::unix::fs::symlink(".", sandbox.path("mount")).unwrap();
     for (other, remedy) in [("mount/0.fq", "by the same path on both"), ("0.fq --batch-size 4K", "same --batch-size")] {
-        let (succeeded, log) = run_peers(&bench, "-o out", &["--host a 0.fq", &format!("--host b {other}")]);
+        let (succeeded, log) = run_peers(&sandbox, "-o out", &["--host a 0.fq", &format!("--host b {other}")]);
         assert!(!succeeded && log.contains(remedy), "{log}");
     }
-    ["none-a", "none-b"].iter().for_each(|name| bench.write(name, ""));
-    assert!(run_peers(&bench, "-o out 0.fq", &["--host a none-a", "--host b none-b"]).0);
-    bench.assert_same("out", "expected", "with one path on two hosts");
+    ["none-a", "none-b"].iter().for_each(|name| sandbox.write(name, ""));
+    assert!(run_peers(&sandbox, "-o out 0.fq", &["--host a none-a", "--host b none-b"]).0);
+    sandbox.assert_same("out", "expected", "with one path on two hosts");
 }
 
 #[test]
 fn a_job_without_contigs_fails_and_says_why() {
-    let bench = bench();
-    bench.write("empty.fq", "");
+    let sandbox = sandbox();
+    sandbox.write("empty.fq", "");
     for command in COMMANDS {
         for (args, reason) in [
             ("empty.fq", "holds no reads"),
@@ -228,87 +228,87 @@ fn a_job_without_contigs_fails_and_says_why() {
             ("-k 21 --min-count 99 --unitigs 0.fq", "lower --min-count"),
             ("-k 21 --min-contig-len 9999 0.fq", "lower --min-contig-len"),
         ] {
-            let complaint = bench.fail(&format!("{command} -t 1 -o out {args}"));
+            let complaint = sandbox.fail(&format!("{command} -t 1 -o out {args}"));
             assert!(complaint.contains(reason), "{command} {args}: {complaint}");
-            assert_eq!(bench.list("out"), [""; 0]);
+            assert_eq!(sandbox.list("out"), [""; 0]);
         }
     }
 }
 
 #[test]
 fn no_file_of_an_earlier_assembly_stays_beside_new_contigs() {
-    let bench = bench();
+    let sandbox = sandbox();
     for (parts, last) in [("", "contigs.fa"), ("--parts", "manifest.json")] {
-        bench.run(&format!("assemble {OPTIONS} --nodes 3 --gfa {parts} -o out 1.fq"));
+        sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --gfa {parts} -o out 1.fq"));
         // Without its last file the assembly is unfinished, so no --force is needed.
-        fs::remove_file(bench.path("out").join(last)).unwrap();
-        bench.run(&format!("reference {OPTIONS} -o out 0.fq"));
-        bench.assert_same("out", "expected", parts);
-        assert_eq!(bench.list("out").len(), bench.list("expected").len());
-        fs::remove_dir_all(bench.path("out")).unwrap();
+        fs::remove_file(sandbox.path("out").join(last)).unwrap();
+        sandbox.run(&format!("reference {OPTIONS} -o out 0.fq"));
+        sandbox.assert_same("out", "expected", parts);
+        assert_eq!(sandbox.list("out").len(), sandbox.list("expected").len());
+        fs::remove_dir_all(sandbox.path("out")).unwrap();
     }
 }
 
 #[test]
 fn force_removes_the_old_assembly_from_hosts_that_do_not_get_the_new_one() {
-    let bench = bench();
-    bench.run(&format!("reference {OPTIONS} -o out1 1.fq"));
-    assert!(run_peers(&bench, "--force", &["--host a -o out0 0.fq", "--host b -o out1"]).0);
-    assert_eq!(bench.list("out1"), [""; 0]);
+    let sandbox = sandbox();
+    sandbox.run(&format!("reference {OPTIONS} -o out1 1.fq"));
+    assert!(run_peers(&sandbox, "--force", &["--host a -o out0 0.fq", "--host b -o out1"]).0);
+    assert_eq!(sandbox.list("out1"), [""; 0]);
 }
 
 #[test]
 fn a_node_that_no_longer_names_its_reads_is_not_given_their_contigs() {
-    let bench = bench();
-    assert!(run_peers(&bench, "--keep-state -o out", &["0.fq", "1.fq"]).0);
+    let sandbox = sandbox();
+    assert!(run_peers(&sandbox, "--keep-state -o out", &["0.fq", "1.fq"]).0);
     let place = format!("--peers {} --rank 1 --secret-file key", peer_addresses(2).join(","));
-    assert!(bench.fail(&format!("assemble {OPTIONS} {place} --force -o out")).contains("now names none"));
+    assert!(sandbox.fail(&format!("assemble {OPTIONS} {place} --force -o out")).contains("now names none"));
 }
 
 #[test]
 fn a_node_of_a_job_with_another_name_is_refused() {
-    let (bench, peers) = (bench(), peer_addresses(3).join(","));
+    let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let contact = format!("--peers {peers} --secret-file key");
     let node =
         |rank, name, reads| format!("node {OPTIONS} {contact} --rank {rank} --job-name {name} -o {name}{rank} {reads}");
-    let mut job = Vec::from([0, 1].map(|rank| bench.start(&node(rank, "this", ""))));
-    until("a leader", || bench.status(&contact).is_some());
-    assert!(bench.fail(&format!("{} --pause-limit 10", node(2, "next", "1.fq"))).contains("job_name"));
-    job.push(bench.start(&node(2, "this", "0.fq")));
+    let mut job = Vec::from([0, 1].map(|rank| sandbox.start(&node(rank, "this", ""))));
+    until("a leader", || sandbox.status(&contact).is_some());
+    assert!(sandbox.fail(&format!("{} --pause-limit 10", node(2, "next", "1.fq"))).contains("job_name"));
+    job.push(sandbox.start(&node(2, "this", "0.fq")));
     job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
-    bench.assert_same("this0", "expected", "after the intruder");
+    sandbox.assert_same("this0", "expected", "after the intruder");
 }
 
 #[test]
 fn the_state_of_another_build_is_not_read() {
-    let (bench, args) = (bench(), format!("assemble {OPTIONS} --nodes 3 --state-dir scratch -o out 0.fq"));
-    let folder = thresh_files::MarkedFolder::at(bench.path("scratch/node-1"));
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --state-dir scratch -o out 0.fq"));
+    let folder = thresh_files::MarkedFolder::at(sandbox.path("scratch/node-1"));
     folder.create(thresh_files::Mark { build: 1, job: 1 }).unwrap();
-    assert!(bench.fail(&args).contains("another build of thresh"));
-    bench.run(&format!("{args} --force"));
+    assert!(sandbox.fail(&args).contains("another build of thresh"));
+    sandbox.run(&format!("{args} --force"));
     assert!(!folder.path().exists());
 }
 
 #[test]
 fn another_jobs_saved_reads_wait_until_it_is_resumed() {
-    let (bench, args) = (bench(), format!("assemble {OPTIONS} --nodes 3 --state-dir scratch"));
-    bench.run(&format!("{args} --job-name first --keep-state -o first 0.fq"));
-    fs::remove_file(bench.path("0.fq")).unwrap();
-    bench.run(&format!("{args} --job-name second -o second 1.fq"));
-    bench.run(&format!("{args} --job-name first -o again 0.fq"));
-    bench.assert_same("again", "expected", "from the batches that were set aside");
-    assert!(!bench.path("scratch").exists());
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --state-dir scratch"));
+    sandbox.run(&format!("{args} --job-name first --keep-state -o first 0.fq"));
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    sandbox.run(&format!("{args} --job-name second -o second 1.fq"));
+    sandbox.run(&format!("{args} --job-name first -o again 0.fq"));
+    sandbox.assert_same("again", "expected", "from the batches that were set aside");
+    assert!(!sandbox.path("scratch").exists());
 }
 
 #[test]
 fn peers_do_not_resume_the_old_job_without_a_node_whose_reads_have_changed() {
-    let bench = bench();
-    bench.write("none.fq", "");
-    assert!(run_peers(&bench, "--keep-state -o first", &["0.fq", "", "1.fq"]).0);
-    let (succeeded, log) = run_peers(&bench, "--state-dir first/state -o out", &["0.fq", "", "none.fq"]);
+    let sandbox = sandbox();
+    sandbox.write("none.fq", "");
+    assert!(run_peers(&sandbox, "--keep-state -o first", &["0.fq", "", "1.fq"]).0);
+    let (succeeded, log) = run_peers(&sandbox, "--state-dir first/state -o out", &["0.fq", "", "none.fq"]);
     assert!(!succeeded && log.contains("start afresh with --force"), "{log}");
-    assert!(run_peers(&bench, "--state-dir first/state -o out --force", &["0.fq", "", "none.fq"]).0);
-    bench.assert_same("out", "expected", "with the new reads");
+    assert!(run_peers(&sandbox, "--state-dir first/state -o out --force", &["0.fq", "", "none.fq"]).0);
+    sandbox.assert_same("out", "expected", "with the new reads");
 }
 
 /// Node 0 holds the record of what the pipe brought, but the other nodes still hold the reads.
@@ -317,33 +317,33 @@ fn a_pipe_is_not_taken_for_the_saved_one_after_the_loss_of_a_folder() {
     let peers = peer_addresses(3).join(",");
     let as_peer = |rank| format!("--peers {peers} --rank {rank} {}", if rank == 0 { "-" } else { "" });
     for processes in [vec!["--nodes 3 -".to_owned()], [0, 1, 2].map(as_peer).into()] {
-        let bench = bench();
+        let sandbox = sandbox();
         let count_successes = |out: &str, reads: &str| {
             let start = |args| {
                 let mut command =
-                    bench.command(&format!("assemble {OPTIONS} --keep-state --state-dir s -o {out} {args}"));
-                bench.spawn(command.stdin(fs::File::open(bench.path(reads)).unwrap()))
+                    sandbox.command(&format!("assemble {OPTIONS} --keep-state --state-dir s -o {out} {args}"));
+                sandbox.spawn(command.stdin(fs::File::open(sandbox.path(reads)).unwrap()))
             };
             let running: Vec<_> = processes.iter().map(start).collect();
             running.into_iter().map(|mut it| usize::from(it.0.wait().unwrap().success())).sum::<usize>()
         };
         assert_eq!(count_successes("first", "0.fq"), processes.len());
-        fs::remove_dir_all(bench.path("s/node-0")).unwrap();
+        fs::remove_dir_all(sandbox.path("s/node-0")).unwrap();
         assert_eq!(count_successes("second", "1.fq"), 0);
-        assert!(!bench.path("second/contigs.fa").exists());
+        assert!(!sandbox.path("second/contigs.fa").exists());
     }
 }
 
 #[test]
 fn out_cannot_be_a_nodes_folder() {
-    let complaint = bench().fail(&format!("assemble {OPTIONS} --nodes 3 --state-dir s -o s/../s/node-1 0.fq"));
+    let complaint = sandbox().fail(&format!("assemble {OPTIONS} --nodes 3 --state-dir s -o s/../s/node-1 0.fq"));
     assert!(complaint.contains("is in a node's state folder"), "{complaint}");
 }
 
 #[test]
 fn no_reads_of_an_earlier_simulation_stay_beside_new_ones() {
-    let bench = Bench::new();
-    assert_eq!(bench.simulate("--genome-size 10k --files 3").len(), 3);
-    bench.write("reads/L3.fq", "edited");
-    assert_eq!(bench.simulate("--genome-size 10k --files 1 --seed 2"), ["reads/L1.fq", "reads/L3.fq"]);
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.simulate("--genome-size 10k --files 3").len(), 3);
+    sandbox.write("reads/L3.fq", "edited");
+    assert_eq!(sandbox.simulate("--genome-size 10k --files 1 --seed 2"), ["reads/L1.fq", "reads/L3.fq"]);
 }

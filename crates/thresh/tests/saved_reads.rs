@@ -6,128 +6,129 @@ mod common;
 use std::fs::{self, File};
 use std::time::SystemTime;
 
-use common::{Bench, until};
+use common::{Sandbox, until};
 
 const OPTIONS: &str = "-k 21 --unitigs";
 const ASSEMBLE: &str = "assemble -k 21 --unitigs --state-dir kept --force -o out";
 const USUAL: &str = "--min-count 2 --nodes 3";
 
 /// Has `0.fq`, `1.fq` and `2.fq`, and what the first two assemble to in `expected`.
-fn bench() -> Bench {
-    let bench = Bench::new();
-    bench.write_shares_of_reads(3);
-    bench.run(&format!("reference {OPTIONS} --min-count 2 -o expected 0.fq 1.fq"));
-    bench
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(3);
+    sandbox.run(&format!("reference {OPTIONS} --min-count 2 -o expected 0.fq 1.fq"));
+    sandbox
 }
 
 /// Leaves the state of a job that has read `0.fq` through a pipe and `1.fq` as a file.
-fn keep_a_pipe(bench: &Bench, args: &str) {
-    let mut command = bench.command(&format!("{ASSEMBLE} {USUAL} {args} --keep-state - 1.fq"));
-    assert!(bench.spawn(command.stdin(File::open(bench.path("0.fq")).unwrap())).0.wait().unwrap().success());
+fn keep_a_pipe(sandbox: &Sandbox, args: &str) {
+    let mut command = sandbox.command(&format!("{ASSEMBLE} {USUAL} {args} --keep-state - 1.fq"));
+    assert!(sandbox.spawn(command.stdin(File::open(sandbox.path("0.fq")).unwrap())).0.wait().unwrap().success());
 }
 
-fn touch(bench: &Bench, name: &str) {
-    File::open(bench.path(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+fn touch(sandbox: &Sandbox, name: &str) {
+    File::open(sandbox.path(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
 }
 
 #[track_caller]
-fn assert_resumes(bench: &Bench, args: &str) {
-    fs::remove_dir_all(bench.path("out")).unwrap();
-    bench.run(&format!("{ASSEMBLE} {USUAL} {args}"));
-    bench.assert_same("out", "expected", args);
+fn assert_resumes(sandbox: &Sandbox, args: &str) {
+    fs::remove_dir_all(sandbox.path("out")).unwrap();
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} {args}"));
+    sandbox.assert_same("out", "expected", args);
 }
 
 #[test]
 fn a_command_that_fails_leaves_the_saved_reads_of_a_file_that_is_gone() {
-    let bench = bench();
-    bench.run(&format!("{ASSEMBLE} {USUAL} --keep-state 0.fq 1.fq"));
-    fs::remove_file(bench.path("0.fq")).unwrap();
+    let sandbox = sandbox();
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --keep-state 0.fq 1.fq"));
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
     for (mistake, reason) in [
         ("--min-count 99 --nodes 3", "no contigs"),
         ("--min-count 2 --nodes 4", "would discard its saved reads"),
         ("--min-count 2 --nodes 3 2.fq", "would discard its saved reads"),
     ] {
-        let complaint = bench.fail(&format!("{ASSEMBLE} {mistake} 0.fq 1.fq"));
+        let complaint = sandbox.fail(&format!("{ASSEMBLE} {mistake} 0.fq 1.fq"));
         assert!(complaint.contains(reason), "{complaint}");
     }
-    assert_resumes(&bench, "0.fq 1.fq");
+    assert_resumes(&sandbox, "0.fq 1.fq");
 }
 
 #[test]
 fn the_saved_reads_of_a_pipe_are_used_when_asked_for_or_else_the_command_fails() {
-    let bench = bench();
-    let complaint = bench.fail(&format!("{ASSEMBLE} {USUAL} --use-saved-pipes - 1.fq"));
-    assert!(complaint.contains("none have been saved") && !bench.path("out/contigs.fa").exists(), "{complaint}");
+    let sandbox = sandbox();
+    let complaint = sandbox.fail(&format!("{ASSEMBLE} {USUAL} --use-saved-pipes - 1.fq"));
+    assert!(complaint.contains("none have been saved") && !sandbox.path("out/contigs.fa").exists(), "{complaint}");
 
-    keep_a_pipe(&bench, "");
+    keep_a_pipe(&sandbox, "");
     for other in ["--nodes 4", "--nodes 3 2.fq"] {
-        assert!(bench.fail(&format!("{ASSEMBLE} {other} --use-saved-pipes - 1.fq")).contains("would discard"));
+        assert!(sandbox.fail(&format!("{ASSEMBLE} {other} --use-saved-pipes - 1.fq")).contains("would discard"));
     }
-    touch(&bench, "1.fq");
-    assert_resumes(&bench, "--use-saved-pipes - 1.fq");
+    touch(&sandbox, "1.fq");
+    assert_resumes(&sandbox, "--use-saved-pipes - 1.fq");
 }
 
 #[test]
 fn force_does_not_discard_another_jobs_reads() {
-    let bench = bench();
-    keep_a_pipe(&bench, "--job-name first");
-    bench.run(&format!("{ASSEMBLE} {USUAL} --job-name second 2.fq"));
-    assert_resumes(&bench, "--job-name first --use-saved-pipes - 1.fq");
+    let sandbox = sandbox();
+    keep_a_pipe(&sandbox, "--job-name first");
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --job-name second 2.fq"));
+    assert_resumes(&sandbox, "--job-name first --use-saved-pipes - 1.fq");
 }
 
 /// A script that copies its input to a local disk touches it in every attempt.
 #[test]
 fn force_does_not_discard_acknowledged_reads_because_a_file_was_touched() {
-    let (bench, command) = (bench(), format!("{ASSEMBLE} {USUAL} --pause-limit 20 --stream early --stream late 1.fq"));
-    let first = bench.start(&command);
-    bench.wait_for_members("--state-dir kept", 3);
-    bench.run("submit --state-dir kept --stream early 0.fq");
+    let (sandbox, command) =
+        (sandbox(), format!("{ASSEMBLE} {USUAL} --pause-limit 20 --stream early --stream late 1.fq"));
+    let first = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream early 0.fq");
     drop(first);
-    until("the nodes to die", || bench.processes().is_empty());
+    until("the nodes to die", || sandbox.processes().is_empty());
 
-    touch(&bench, "1.fq");
-    let mut second = bench.start(&command);
-    bench.wait_for_members("--state-dir kept", 3);
-    bench.write("empty.fq", "");
-    bench.run("submit --state-dir kept --stream late empty.fq");
+    touch(&sandbox, "1.fq");
+    let mut second = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.write("empty.fq", "");
+    sandbox.run("submit --state-dir kept --stream late empty.fq");
     assert!(second.0.wait().unwrap().success());
-    bench.assert_same("out", "expected", "after the touch");
+    sandbox.assert_same("out", "expected", "after the touch");
 }
 
 #[test]
 fn the_closed_stream_of_a_finished_job_is_not_taken_for_the_next_sample() {
-    let bench = bench();
-    let mut first = bench.start(&format!("{ASSEMBLE} {USUAL} --keep-state --stream reads 1.fq"));
-    bench.wait_for_members("--state-dir kept", 3);
-    bench.run("submit --state-dir kept --stream reads 0.fq");
+    let sandbox = sandbox();
+    let mut first = sandbox.start(&format!("{ASSEMBLE} {USUAL} --keep-state --stream reads 1.fq"));
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream reads 0.fq");
     assert!(first.0.wait().unwrap().success());
-    assert!(bench.fail(&format!("{ASSEMBLE} {USUAL} --stream reads 1.fq")).contains("its streams are closed"));
-    assert_resumes(&bench, "--use-saved-pipes --stream reads 1.fq");
+    assert!(sandbox.fail(&format!("{ASSEMBLE} {USUAL} --stream reads 1.fq")).contains("its streams are closed"));
+    assert_resumes(&sandbox, "--use-saved-pipes --stream reads 1.fq");
 }
 
 /// Leaves the state of a job whose pairs are in `0.fq` and `1.fq`.
-fn keep_pairs(bench: &Bench) {
-    bench.run("assemble -k 21 --min-count 2 --nodes 3 --state-dir kept --keep-state -o first -1 0.fq -2 1.fq");
+fn keep_pairs(sandbox: &Sandbox) {
+    sandbox.run("assemble -k 21 --min-count 2 --nodes 3 --state-dir kept --keep-state -o first -1 0.fq -2 1.fq");
 }
 
 #[test]
 fn a_file_that_has_changed_is_not_overlooked_because_its_mates_are_gone() {
-    let bench = bench();
-    keep_pairs(&bench);
-    fs::remove_file(bench.path("0.fq")).unwrap();
-    bench.write("1.fq", bench.read("2.fq"));
+    let sandbox = sandbox();
+    keep_pairs(&sandbox);
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    sandbox.write("1.fq", sandbox.read("2.fq"));
     let command = format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq");
-    assert!(bench.fail(&command).contains("cannot find the mates of"));
-    fs::remove_file(bench.path("1.fq")).unwrap();
-    assert_resumes(&bench, "-1 0.fq -2 1.fq");
+    assert!(sandbox.fail(&command).contains("cannot find the mates of"));
+    fs::remove_file(sandbox.path("1.fq")).unwrap();
+    assert_resumes(&sandbox, "-1 0.fq -2 1.fq");
 }
 
 #[test]
 fn check_accepts_unitigs_that_were_made_from_saved_pairs() {
-    let (bench, args) = (bench(), format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq"));
-    keep_pairs(&bench);
-    bench.run(&args);
-    bench.run(&args.replace("assemble", "check"));
-    bench.write("1.fq", bench.read("2.fq"));
-    assert!(bench.fail(&args.replace("assemble", "check")).contains("1.fq has changed"));
+    let (sandbox, args) = (sandbox(), format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq"));
+    keep_pairs(&sandbox);
+    sandbox.run(&args);
+    sandbox.run(&args.replace("assemble", "check"));
+    sandbox.write("1.fq", sandbox.read("2.fq"));
+    assert!(sandbox.fail(&args.replace("assemble", "check")).contains("1.fq has changed"));
 }

@@ -2,12 +2,12 @@
 
 mod common;
 
-use common::Bench;
+use common::Sandbox;
 use serde_json::Value;
 
 /// Runs a command that must succeed, and gives its log.
-fn log_of(bench: &Bench, args: &str) -> String {
-    let output = bench.command(args).output().unwrap();
+fn log_of(sandbox: &Sandbox, args: &str) -> String {
+    let output = sandbox.command(args).output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{log}");
     log
@@ -15,15 +15,15 @@ fn log_of(bench: &Bench, args: &str) -> String {
 
 #[test]
 fn the_log_begins_with_the_job_and_ends_with_its_result() {
-    let bench = Bench::new();
-    let files = bench.simulate("--genome-size 200k --files 2").join(" ");
-    let log = log_of(&bench, &format!("assemble -t 3 -m 900M -o out {files}"));
+    let sandbox = Sandbox::new();
+    let files = sandbox.simulate("--genome-size 200k --files 2").join(" ");
+    let log = log_of(&sandbox, &format!("assemble -t 3 -m 900M -o out {files}"));
     let lines: Vec<_> = log.lines().collect();
     let first = [env!("CARGO_PKG_VERSION"), "paired ", "nodes: 3, all in this command; threads: 3; memory: 900M"];
     assert!(lines.iter().zip(first).all(|(line, expected)| line.contains(expected)), "{log}");
 
-    let run: Value = bench.read("out/run.json").parse().unwrap();
-    let mut lengths: Vec<_> = bench.read("out/contigs.fa").lines().skip(1).step_by(2).map(str::len).collect();
+    let run: Value = sandbox.read("out/run.json").parse().unwrap();
+    let mut lengths: Vec<_> = sandbox.read("out/contigs.fa").lines().skip(1).step_by(2).map(str::len).collect();
     lengths.sort_unstable_by(|a, b| b.cmp(a));
     let (total, mut covered) = (lengths.iter().sum::<usize>(), 0);
     let n50 = *lengths.iter().find(|&length| (covered += length, 2 * covered >= total).1).unwrap();
@@ -38,23 +38,23 @@ fn the_log_begins_with_the_job_and_ends_with_its_result() {
 
 #[test]
 fn pairs_that_are_not_mates_bring_a_warning() {
-    let bench = Bench::new();
-    let files = bench.simulate("--genome-size 50k --files 2");
+    let sandbox = Sandbox::new();
+    let files = sandbox.simulate("--genome-size 50k --files 2");
     // Each read is its own mate, so no two face each other.
-    bench.write("copy.fq", bench.read(&files[0]));
+    sandbox.write("copy.fq", sandbox.read(&files[0]));
     for command in ["reference -o expected", "assemble -t 3 -o out"] {
-        let log = log_of(&bench, &format!("{command} -1 {} -2 copy.fq", files[0]));
+        let log = log_of(&sandbox, &format!("{command} -1 {} -2 copy.fq", files[0]));
         assert!(log.lines().any(|line| line.contains("WARN") && line.contains("assembled as single reads")), "{log}");
     }
-    assert!(bench.read("out/run.json").contains("assembled as single reads"));
+    assert!(sandbox.read("out/run.json").contains("assembled as single reads"));
 }
 
 /// Simulates reads, assembles them, and gives `run.json`. Its warnings must be in the log and in the report too.
 fn run_on(simulation: &str, options: &str) -> Value {
-    let bench = Bench::new();
-    let files = bench.simulate(&format!("--files 2 {simulation}")).join(" ");
-    let log = log_of(&bench, &format!("assemble -t 2 -o out {options} {files}"));
-    let (run, page) = (bench.json("out/run.json"), bench.read("out/report.html"));
+    let sandbox = Sandbox::new();
+    let files = sandbox.simulate(&format!("--files 2 {simulation}")).join(" ");
+    let log = log_of(&sandbox, &format!("assemble -t 2 -o out {options} {files}"));
+    let (run, page) = (sandbox.json("out/run.json"), sandbox.read("out/report.html"));
     for warning in warnings(&run) {
         assert!(log.lines().any(|line| line.contains("WARN") && line.contains(warning)), "{log}");
         assert!(page.contains(&warning[1..].replace('\'', "&#39;")), "the report lacks {warning}");

@@ -7,7 +7,7 @@ use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
-use common::{Bench, until};
+use common::{Sandbox, until};
 use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
@@ -15,46 +15,46 @@ const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 const COMMANDS: [&str; 2] = ["assemble --nodes 3 --batch-size 4K", "reference"];
 
 /// Has `0.fq` to `3.fq`, and what they assemble to in `expected`.
-fn bench() -> Bench {
-    let bench = Bench::new();
-    bench.write_shares_of_reads(4);
-    bench.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq 3.fq"));
-    bench
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(4);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq 3.fq"));
+    sandbox
 }
 
 #[test]
 fn mates_and_lists_name_reads_like_any_others() {
-    let bench = bench();
-    bench.write("list", "# lane 2\r\n2.fq\r\n\r\n3.fq");
+    let sandbox = sandbox();
+    sandbox.write("list", "# lane 2\r\n2.fq\r\n\r\n3.fq");
     for command in COMMANDS {
         for reads in ["-1 0.fq,1.fq -2 2.fq,3.fq", "-1 0.fq -2 1.fq --list list"] {
-            bench.run(&format!("{command} {OPTIONS} --force -o out {reads}"));
-            bench.assert_same("out", "expected", reads);
+            sandbox.run(&format!("{command} {OPTIONS} --force -o out {reads}"));
+            sandbox.assert_same("out", "expected", reads);
         }
     }
 }
 
 #[test]
 fn reads_come_through_standard_input_and_named_pipes() {
-    let bench = bench();
-    ["first", "second"].iter().for_each(|name| mkfifoat(CWD, bench.path(name), Mode::RWXU).unwrap());
+    let sandbox = sandbox();
+    ["first", "second"].iter().for_each(|name| mkfifoat(CWD, sandbox.path(name), Mode::RWXU).unwrap());
     for command in COMMANDS {
         let args = format!("{command} {OPTIONS} --force -o out 0.fq - first second");
-        let mut job = bench.spawn(bench.command(&args).stdin(Stdio::piped()));
-        job.0.stdin.take().unwrap().write_all(bench.read("1.fq").trim_end().as_bytes()).unwrap();
-        bench.write("first", common::gzip(bench.read("2.fq").as_bytes()));
-        bench.write("second", bench.read("3.fq"));
+        let mut job = sandbox.spawn(sandbox.command(&args).stdin(Stdio::piped()));
+        job.0.stdin.take().unwrap().write_all(sandbox.read("1.fq").trim_end().as_bytes()).unwrap();
+        sandbox.write("first", common::gzip(sandbox.read("2.fq").as_bytes()));
+        sandbox.write("second", sandbox.read("3.fq"));
         assert!(job.0.wait().unwrap().success());
-        bench.assert_same("out", "expected", command);
+        sandbox.assert_same("out", "expected", command);
     }
 }
 
 #[test]
 fn mistakes_are_refused_with_the_remedy_and_cost_no_finished_assembly() {
-    let bench = bench();
-    std::os::unix::fs::symlink("0.fq", bench.path("link.fq")).unwrap();
-    bench.write("list", "0.fq\n");
-    let contigs = bench.read("expected/contigs.fa");
+    let sandbox = sandbox();
+    std::os::unix::fs::symlink("0.fq", sandbox.path("link.fq")).unwrap();
+    sandbox.write("list", "0.fq\n");
+    let contigs = sandbox.read("expected/contigs.fa");
     let mistakes = [
         ("0.fq link.fq", "name it once"),
         ("--list list ./0.fq", "name it once"),
@@ -68,12 +68,12 @@ fn mistakes_are_refused_with_the_remedy_and_cost_no_finished_assembly() {
     ];
     for command in COMMANDS {
         for (mistake, remedy) in mistakes {
-            let complaint = bench.fail(&format!("{command} --force -o expected {mistake}"));
+            let complaint = sandbox.fail(&format!("{command} --force -o expected {mistake}"));
             assert!(complaint.contains(remedy), "{command} {mistake}: {complaint}");
-            assert_eq!(bench.read("expected/contigs.fa"), contigs);
-            assert!(!bench.path("expected/state").exists());
+            assert_eq!(sandbox.read("expected/contigs.fa"), contigs);
+            assert!(!sandbox.path("expected/state").exists());
         }
-        assert!(bench.fail(&format!("{command} -o 1.fq/out 0.fq")).contains("choose another OUT"));
+        assert!(sandbox.fail(&format!("{command} -o 1.fq/out 0.fq")).contains("choose another OUT"));
     }
 }
 
@@ -81,52 +81,53 @@ fn mistakes_are_refused_with_the_remedy_and_cost_no_finished_assembly() {
 fn too_little_disk_is_refused_before_work_starts() {
     /// The most that common filesystems allow in one file.
     const SPARSE_BYTES: u64 = 1 << 40;
-    let bench = bench();
-    let disk = statvfs(bench.path("")).unwrap();
+    let sandbox = sandbox();
+    let disk = statvfs(sandbox.path("")).unwrap();
     let mut names = String::new();
     for file in 0..=8 * disk.f_bavail * disk.f_frsize / SPARSE_BYTES {
-        let reads = bench.read("0.fq");
-        let mut sparse = File::create(bench.path(&format!("huge{file}.fq"))).unwrap();
+        let reads = sandbox.read("0.fq");
+        let mut sparse = File::create(sandbox.path(&format!("huge{file}.fq"))).unwrap();
         sparse.write_all(reads.repeat((4 << 20) / reads.len()).as_bytes()).unwrap();
         sparse.set_len(SPARSE_BYTES).unwrap();
         names += &format!(" huge{file}.fq");
     }
-    let complaint = bench.fail(&format!("assemble -o out {names}"));
+    let complaint = sandbox.fail(&format!("assemble -o out {names}"));
     assert!(complaint.contains("is free; make room, or choose another --state-dir"), "{complaint}");
-    assert!(bench.list("out").is_empty());
+    assert!(sandbox.list("out").is_empty());
 }
 
 #[test]
 fn a_finished_assembly_is_overwritten_only_by_force() {
-    let bench = bench();
+    let sandbox = sandbox();
     for command in COMMANDS {
-        bench.run(&format!("{command} {OPTIONS} --gfa -o out 0.fq"));
-        let (args, before) = (format!("{command} {OPTIONS} -o out 0.fq 1.fq 2.fq 3.fq"), bench.read("out/contigs.fa"));
-        assert!(bench.fail(&args).contains("add --force"));
-        assert_eq!(bench.read("out/contigs.fa"), before);
-        bench.run(&format!("{args} --force"));
-        bench.assert_same("out", "expected", "the old graph must go too");
-        fs::remove_dir_all(bench.path("out")).unwrap();
+        sandbox.run(&format!("{command} {OPTIONS} --gfa -o out 0.fq"));
+        let (args, before) =
+            (format!("{command} {OPTIONS} -o out 0.fq 1.fq 2.fq 3.fq"), sandbox.read("out/contigs.fa"));
+        assert!(sandbox.fail(&args).contains("add --force"));
+        assert_eq!(sandbox.read("out/contigs.fa"), before);
+        sandbox.run(&format!("{args} --force"));
+        sandbox.assert_same("out", "expected", "the old graph must go too");
+        fs::remove_dir_all(sandbox.path("out")).unwrap();
     }
 }
 
 #[test]
 fn success_leaves_no_scratch_unless_asked() {
-    let bench = bench();
-    let assemble = |args| bench.run(&format!("assemble {OPTIONS} --nodes 3 0.fq {args}"));
+    let sandbox = sandbox();
+    let assemble = |args| sandbox.run(&format!("assemble {OPTIONS} --nodes 3 0.fq {args}"));
     assemble("-o inside");
     assemble("-o apart --state-dir scratch");
     assemble("-o kept --keep-state");
-    assert!(bench.list("inside").iter().all(|name| name != "state" && !name.starts_with('.')));
-    assert!(!bench.path("scratch").exists());
-    let holds_batches = |node: &usize| bench.list(&format!("kept/state/node-{node}")).concat().contains("batches-");
+    assert!(sandbox.list("inside").iter().all(|name| name != "state" && !name.starts_with('.')));
+    assert!(!sandbox.path("scratch").exists());
+    let holds_batches = |node: &usize| sandbox.list(&format!("kept/state/node-{node}")).concat().contains("batches-");
     assert_eq!((0..3).filter(holds_batches).count(), 2, "the only batch has two copies");
-    assert_eq!(bench.processes(), [0; 0]);
+    assert_eq!(sandbox.processes(), [0; 0]);
 }
 
 #[test]
 fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
-    let bench = bench();
+    let sandbox = sandbox();
     let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq --stream last");
     type Interruption = (fn(Pid, Signal) -> rustix::io::Result<()>, Signal);
     let interruptions: [Interruption; 4] = [
@@ -136,7 +137,7 @@ fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
         (kill_process, Signal::KILL),
     ];
     for (send, signal) in interruptions {
-        let mut command = bench.command(&args);
+        let mut command = sandbox.command(&args);
         // A shell that runs the tests in the background has them ignore Ctrl-C, and the job would inherit that.
         // SAFETY: `signal` may be called between fork and exec.
         unsafe {
@@ -145,124 +146,125 @@ fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
                 Ok(())
             })
         };
-        let mut job = bench.spawn(command.process_group(0));
-        bench.wait_for_members("-o out", 3);
-        assert_eq!(bench.processes().len(), 4);
+        let mut job = sandbox.spawn(command.process_group(0));
+        sandbox.wait_for_members("-o out", 3);
+        assert_eq!(sandbox.processes().len(), 4);
         send(Pid::from_child(&job.0), signal).unwrap();
-        until("every process to end", || bench.processes().is_empty());
+        until("every process to end", || sandbox.processes().is_empty());
         assert!(!job.0.wait().unwrap().success());
-        assert!(!bench.path("out/contigs.fa").exists());
+        assert!(!sandbox.path("out/contigs.fa").exists());
     }
-    let mut job = bench.start(&args);
-    bench.wait_for_members("-o out", 3);
-    bench.run("submit -o out --stream last 3.fq");
+    let mut job = sandbox.start(&args);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream last 3.fq");
     assert!(job.0.wait().unwrap().success());
-    bench.assert_same("out", "expected", "after four interruptions");
+    sandbox.assert_same("out", "expected", "after four interruptions");
 }
 
 #[test]
 fn status_and_the_log_show_phase_nodes_and_faults() {
-    let bench = bench();
-    let _job = bench.start_logged(&format!("assemble {OPTIONS} --nodes 3 -o out 0.fq --stream held"), "log");
-    bench.wait_for_members("-o out", 3);
-    let victim = Pid::from_raw(bench.read("out/state/node-2/pid").parse().unwrap()).unwrap();
+    let sandbox = sandbox();
+    let _job = sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 3 -o out 0.fq --stream held"), "log");
+    sandbox.wait_for_members("-o out", 3);
+    let victim = Pid::from_raw(sandbox.read("out/state/node-2/pid").parse().unwrap()).unwrap();
     kill_process(victim, Signal::KILL).unwrap();
-    let status = bench.wait_for_members("-o out", 2);
+    let status = sandbox.wait_for_members("-o out", 2);
     assert_eq!(status["nodes"][2]["role"], "absent");
     until("the fault and the phase to be shown", || {
-        [bench.run("status -o out"), bench.read("log")].iter().all(|text| {
+        [sandbox.run("status -o out"), sandbox.read("log")].iter().all(|text| {
             text.contains("lost node 2") && text.lines().any(|line| line.contains("ingest") && line.contains("held"))
         })
     });
-    assert!(!bench.read("log").contains(['\r', '\x1b']), "a log is plain text");
+    assert!(!sandbox.read("log").contains(['\r', '\x1b']), "a log is plain text");
 }
 
 #[test]
 fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory() {
-    let bench = Bench::new();
-    let reads = bench.simulate("--genome-size 1M");
-    bench.write("all.fq.gz", common::gzip(reads.iter().map(|name| bench.read(name)).collect::<String>().as_bytes()));
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--genome-size 1M");
+    sandbox
+        .write("all.fq.gz", common::gzip(reads.iter().map(|name| sandbox.read(name)).collect::<String>().as_bytes()));
     let plan = |args: &str| {
-        bench.write("plan.json", bench.run(&format!("plan {OPTIONS} --json {args} all.fq.gz")));
-        bench.json("plan.json")
+        sandbox.write("plan.json", sandbox.run(&format!("plan {OPTIONS} --json {args} all.fq.gz")));
+        sandbox.json("plan.json")
     };
     let roomy = plan("--memory 1G");
-    bench.run(&format!("assemble {OPTIONS} --nodes 3 --keep-state --batch-size 1M -o out all.fq.gz"));
-    let folders = (0..3).map(|node| fs::read_dir(bench.path(&format!("out/state/node-{node}"))).unwrap());
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --keep-state --batch-size 1M -o out all.fq.gz"));
+    let folders = (0..3).map(|node| fs::read_dir(sandbox.path(&format!("out/state/node-{node}"))).unwrap());
     let disk = folders.map(|files| files.map(|file| file.unwrap().metadata().unwrap().len()).sum()).max().unwrap();
-    for (name, used) in [("bases", bench.json("out/run.json")["bases"].as_u64().unwrap()), ("disk_bytes", disk)] {
+    for (name, used) in [("bases", sandbox.json("out/run.json")["bases"].as_u64().unwrap()), ("disk_bytes", disk)] {
         assert!(roomy[name].as_u64().unwrap().abs_diff(used) < used / 10, "{name} is {used}: {roomy}");
     }
     assert_eq!(roomy["nodes"], 3);
     let tight = plan(&format!("--memory {}", roomy["memory_bytes"].as_u64().unwrap() - 1));
     assert!(tight["nodes"].as_u64() > Some(3) || tight["disk_bytes"].as_u64() > roomy["disk_bytes"].as_u64());
-    assert!(bench.fail("plan --memory 1M all.fq.gz").contains("give more --memory"));
+    assert!(sandbox.fail("plan --memory 1M all.fq.gz").contains("give more --memory"));
 }
 
 #[test]
 fn completions_know_the_options() {
     for shell in ["bash", "zsh", "fish"] {
-        assert!(Bench::new().run(&format!("completions {shell}")).contains("min-count"));
+        assert!(Sandbox::new().run(&format!("completions {shell}")).contains("min-count"));
     }
 }
 
 #[test]
 fn force_starts_afresh_once_a_changed_file_has_been_refused() {
-    let bench = Bench::new();
-    let file = &bench.simulate("--genome-size 50k")[0];
+    let sandbox = Sandbox::new();
+    let file = &sandbox.simulate("--genome-size 50k")[0];
     let assemble = format!("assemble -k 31 --unitigs --min-count 1 --nodes 2 -t 1 --keep-state -o out {file}");
-    bench.run(&assemble);
-    std::fs::remove_file(bench.path("out/contigs.fa")).unwrap();
+    sandbox.run(&assemble);
+    std::fs::remove_file(sandbox.path("out/contigs.fa")).unwrap();
 
-    let mut lines: Vec<_> = bench.read(file).lines().map(str::to_owned).collect();
+    let mut lines: Vec<_> = sandbox.read(file).lines().map(str::to_owned).collect();
     lines[4 * 3000 + 1] = "A".repeat(150);
-    bench.write(file, lines.join("\n") + "\n");
-    assert!(bench.fail(&assemble).contains("start afresh with --force"));
-    bench.run(&format!("{assemble} --force"));
-    bench.run(&format!("reference -k 31 --unitigs --min-count 1 -o expected {file}"));
-    bench.assert_same("out", "expected", "after --force");
+    sandbox.write(file, lines.join("\n") + "\n");
+    assert!(sandbox.fail(&assemble).contains("start afresh with --force"));
+    sandbox.run(&format!("{assemble} --force"));
+    sandbox.run(&format!("reference -k 31 --unitigs --min-count 1 -o expected {file}"));
+    sandbox.assert_same("out", "expected", "after --force");
 }
 
 #[test]
 fn kept_state_serves_other_options_with_the_input_gone() {
-    let bench = bench();
-    bench.run("assemble -k 31 -t 1 --nodes 3 --keep-state -o out 0.fq 1.fq 2.fq 3.fq");
-    (0..4).for_each(|file| fs::remove_file(bench.path(&format!("{file}.fq"))).unwrap());
-    bench.run(&format!("assemble {OPTIONS} --nodes 3 --force -o out 0.fq 1.fq 2.fq 3.fq"));
-    bench.assert_same("out", "expected", "from the kept batches");
+    let sandbox = sandbox();
+    sandbox.run("assemble -k 31 -t 1 --nodes 3 --keep-state -o out 0.fq 1.fq 2.fq 3.fq");
+    (0..4).for_each(|file| fs::remove_file(sandbox.path(&format!("{file}.fq"))).unwrap());
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --force -o out 0.fq 1.fq 2.fq 3.fq"));
+    sandbox.assert_same("out", "expected", "from the kept batches");
 }
 
 #[test]
 fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
-    let bench = bench();
+    let sandbox = sandbox();
     let code = |reads: &str| {
         let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
-        bench.command(&format!("assemble {OPTIONS} --nodes 3 -o out {reads}")).stderr(full).status().unwrap().code()
+        sandbox.command(&format!("assemble {OPTIONS} --nodes 3 -o out {reads}")).stderr(full).status().unwrap().code()
     };
     assert_eq!([code("missing.fq"), code("0.fq")], [Some(1), Some(0)]);
 }
 
 #[test]
 fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
-    let bench = bench();
+    let sandbox = sandbox();
     let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
     // A limit on the size of files stands in for a full disk. The saved reads keep below it, and the report does not.
     let script = format!("trap '' XFSZ; exec prlimit --fsize=12000 {} {args}", env!("CARGO_BIN_EXE_thresh"));
-    let failed = std::process::Command::new("sh").args(["-c", &script]).current_dir(bench.path("")).output().unwrap();
+    let failed = std::process::Command::new("sh").args(["-c", &script]).current_dir(sandbox.path("")).output().unwrap();
     let complaint = String::from_utf8_lossy(&failed.stderr);
     assert!(
         failed.status.code() == Some(75) && complaint.contains("out on") && complaint.contains("too large"),
         "{complaint}"
     );
-    assert!(bench.list("out").iter().all(|name| !name.contains("contigs")));
-    bench.run(&args);
-    bench.assert_same("out", "expected", "once there is room");
+    assert!(sandbox.list("out").iter().all(|name| !name.contains("contigs")));
+    sandbox.run(&args);
+    sandbox.assert_same("out", "expected", "once there is room");
 }
 
 #[test]
 fn one_node_says_that_it_keeps_one_copy() {
-    let bench = bench();
-    let mut job = bench.start_logged(&format!("assemble {OPTIONS} --nodes 1 -o out 0.fq 1.fq 2.fq 3.fq"), "log");
-    assert!(job.0.wait().unwrap().success() && bench.read("log").contains("only one copy"));
-    bench.assert_same("out", "expected", "on one node");
+    let sandbox = sandbox();
+    let mut job = sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 1 -o out 0.fq 1.fq 2.fq 3.fq"), "log");
+    assert!(job.0.wait().unwrap().success() && sandbox.read("log").contains("only one copy"));
+    sandbox.assert_same("out", "expected", "on one node");
 }

@@ -19,12 +19,12 @@ const LOG_LINES_SHOWN: usize = 200;
 /// A temporary folder, in which commands are run and file names are meant.
 ///
 /// If the test fails, the logs in it are shown. If it hangs, its processes are killed, so that it fails.
-pub struct Bench {
+pub struct Sandbox {
     folder: tempfile::TempDir,
     _watchdog: mpsc::Sender<()>,
 }
 
-impl Drop for Bench {
+impl Drop for Sandbox {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let mut logs = self.list("");
@@ -49,7 +49,7 @@ impl Drop for Running {
     }
 }
 
-impl Bench {
+impl Sandbox {
     pub fn new() -> Self {
         let (folder, (_watchdog, end)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let path = folder.path().to_owned();
@@ -86,7 +86,7 @@ impl Bench {
         Running(command.stderr(log).spawn().unwrap())
     }
 
-    /// Like [`Bench::start`], with standard error going to the file `log`.
+    /// Like [`Sandbox::start`], with standard error going to the file `log`.
     pub fn start_logged(&self, args: &str, log: &str) -> Running {
         Running(self.command(args).stderr(fs::File::create(self.path(log)).unwrap()).spawn().unwrap())
     }

@@ -98,12 +98,12 @@ fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     assert_eq!(job.survives_losing(&[1, 3]).per_node.len(), 3);
 }
 
-/// The pause outlasts their first time on the bench, so they come back, still stuck, before it runs out.
+/// The pause outlasts the time for which they are first left out, so they come back, still stuck, before it runs out.
 #[test]
 fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(5) }.start();
     job.run_until([1, 3], Spot::COUNT);
-    job.gives_up_saying(&["no headway"]);
+    job.gives_up_saying(&["no progress"]);
 }
 
 /// None can be left out, so the same team tries again. If the nodes wake by then, the job goes on.
@@ -116,7 +116,7 @@ fn hang(nodes: usize, hung: &[usize], do_they_wake: bool) {
         job.release_all();
         assert_eq!(job.succeeds().per_node.len(), nodes);
     } else {
-        job.gives_up_saying(&["no headway", "waiting for nodes 1", "--pause-limit"]);
+        job.gives_up_saying(&["no progress", "waiting for nodes 1", "--pause-limit"]);
     }
 }
 

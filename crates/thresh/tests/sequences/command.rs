@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process_group};
 
-use crate::common::{Bench, Running, peer_addresses, until};
+use crate::common::{Running, Sandbox, peer_addresses, until};
 
 pub const SAMPLES: [&str; 2] = ["a", "b"];
 pub const OPTIONS: [&str; 3] =
@@ -129,16 +129,16 @@ impl Command {
         (0..processes).map(|process| format!("{} {parts} -t 1 -o out {}", self.options, share(process))).collect()
     }
 
-    pub fn passes_check(&self, bench: &Bench) -> bool {
+    pub fn passes_check(&self, sandbox: &Sandbox) -> bool {
         let passes = |arguments: &String| {
-            bench.command(&format!("check {arguments}")).stdin(Stdio::null()).output().unwrap().status.success()
+            sandbox.command(&format!("check {arguments}")).stdin(Stdio::null()).output().unwrap().status.success()
         };
         self.arguments().iter().any(passes)
     }
 
-    pub fn run(&self, bench: &Bench, state_dir: &str) -> Ending {
-        let mut processes = self.start_processes(bench, state_dir);
-        let (began, mut changes, mut names) = (Instant::now(), 0, names_in_out(bench));
+    pub fn run(&self, sandbox: &Sandbox, state_dir: &str) -> Ending {
+        let mut processes = self.start_processes(sandbox, state_dir);
+        let (began, mut changes, mut names) = (Instant::now(), 0, names_in_out(sandbox));
         let mut was_killed = false;
         let exits = loop {
             let exits: Vec<_> = processes.iter_mut().map(|process| process.0.try_wait().unwrap()).collect();
@@ -148,7 +148,7 @@ impl Command {
             let is_due = match self.kill.filter(|_| !was_killed) {
                 Some((_, Moment::After(delay))) => began.elapsed() > delay,
                 Some((_, Moment::Changes(wanted))) => {
-                    changes += usize::from(std::mem::replace(&mut names, names_in_out(bench)) != names);
+                    changes += usize::from(std::mem::replace(&mut names, names_in_out(sandbox)) != names);
                     changes >= wanted
                 }
                 None => false,
@@ -163,13 +163,13 @@ impl Command {
             }
             std::thread::sleep(Duration::from_micros(if self.kill.is_some() { 20 } else { 5000 }));
         };
-        until("every node to end", || bench.processes().is_empty());
+        until("every node to end", || sandbox.processes().is_empty());
         assert!(exits.iter().all(|exit| matches!(exit.code(), None | Some(0 | 1))), "{self:?}: {exits:?}");
         let succeeded = exits.iter().filter(|exit| ExitStatus::success(exit)).count();
         Ending { any_succeeded: succeeded > 0, all_succeeded: succeeded == exits.len(), was_killed }
     }
 
-    fn start_processes(&self, bench: &Bench, state_dir: &str) -> Vec<Running> {
+    fn start_processes(&self, sandbox: &Sandbox, state_dir: &str) -> Vec<Running> {
         let (arguments, flag) = (self.arguments(), |is_set, flag| if is_set { flag } else { "" });
         let peers = peer_addresses(arguments.len()).join(",");
         let assemble =
@@ -180,14 +180,14 @@ impl Command {
                 Start::Local(nodes) => format!("{assemble} --nodes {nodes}"),
                 Start::Peers(_) => format!("{assemble} --peers {peers} --rank {rank}"),
             };
-            let mut command = bench.command(&format!("{verb} {} {arguments}", flag(self.force, "--force")));
+            let mut command = sandbox.command(&format!("{verb} {} {arguments}", flag(self.force, "--force")));
             // A shell that runs the tests in the background has them ignore Ctrl-C, and the job would inherit that.
             // SAFETY: `signal` may be called between fork and exec.
             unsafe { command.pre_exec(|| Ok(_ = libc::signal(libc::SIGINT, libc::SIG_DFL))) };
-            let mut process = bench.spawn(command.process_group(0).stdin(Stdio::piped()));
+            let mut process = sandbox.spawn(command.process_group(0).stdin(Stdio::piped()));
             let mut pipe = process.0.stdin.take().unwrap();
             if rank == 0 && self.input == Input::Pipe {
-                let reads = [0, 1, 2].map(|file| bench.read(&format!("{}{file}.fq", self.sample))).concat();
+                let reads = [0, 1, 2].map(|file| sandbox.read(&format!("{}{file}.fq", self.sample))).concat();
                 // This fails if the command is refused or killed first.
                 std::thread::spawn(move || pipe.write_all(reads.as_bytes()));
             }
@@ -197,6 +197,6 @@ impl Command {
     }
 }
 
-fn names_in_out(bench: &Bench) -> BTreeSet<std::ffi::OsString> {
-    fs::read_dir(bench.path("out")).into_iter().flatten().flatten().map(|entry| entry.file_name()).collect()
+fn names_in_out(sandbox: &Sandbox) -> BTreeSet<std::ffi::OsString> {
+    fs::read_dir(sandbox.path("out")).into_iter().flatten().flatten().map(|entry| entry.file_name()).collect()
 }

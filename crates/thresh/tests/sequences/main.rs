@@ -25,7 +25,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 
 use crate::command::{Command, Input, OPTIONS, SAMPLES, Start};
-use crate::common::{Bench, random_letters};
+use crate::common::{Sandbox, random_letters};
 
 const IN_OUT: [&str; 13] = [
     "contigs.fa",
@@ -59,10 +59,10 @@ const RESULTS: [&str; 3] = ["contigs.fa", "spectrum.tsv", "graph.gfa"];
 
 /// The reference's answer for each sample and each choice of options.
 static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
-    let bench = bench_with_reads();
+    let sandbox = bench_with_reads();
     let answer = |(sample, options)| {
-        bench.run(&format!("reference {options} --force -o out {sample}0.fq {sample}1.fq {sample}2.fq"));
-        ((sample, options), RESULTS.map(|name| fs::read(bench.path("out").join(name)).ok()))
+        sandbox.run(&format!("reference {options} --force -o out {sample}0.fq {sample}1.fq {sample}2.fq"));
+        ((sample, options), RESULTS.map(|name| fs::read(sandbox.path("out").join(name)).ok()))
     };
     SAMPLES.iter().flat_map(|&sample| OPTIONS.map(|options| (sample, options))).map(answer).collect()
 });
@@ -70,20 +70,21 @@ static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
 /// How often each kind of ending was seen, to show that the sequences reach them all.
 static TALLY: Mutex<BTreeMap<&str, usize>> = Mutex::new(BTreeMap::new());
 
-fn bench_with_reads() -> Bench {
-    let (bench, mut rng) = (Bench::new(), Rng::with_seed(1));
+fn bench_with_reads() -> Sandbox {
+    let (sandbox, mut rng) = (Sandbox::new(), Rng::with_seed(1));
     for sample in SAMPLES {
         let genome = random_letters(&mut rng, 3000);
         let mut read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..2900)..][..100], "I".repeat(100));
-        (0..3).for_each(|file| bench.write(&format!("{sample}{file}.fq"), (0..150).map(&mut read).collect::<String>()));
+        (0..3)
+            .for_each(|file| sandbox.write(&format!("{sample}{file}.fq"), (0..150).map(&mut read).collect::<String>()));
     }
-    bench.write("cut.fq", &bench.read("a0.fq")[..20_000]);
-    ["empty.fq", "void.fq"].iter().for_each(|name| bench.write(name, ""));
-    bench
+    sandbox.write("cut.fq", &sandbox.read("a0.fq")[..20_000]);
+    ["empty.fq", "void.fq"].iter().for_each(|name| sandbox.write(name, ""));
+    sandbox
 }
 
 struct Sequence {
-    bench: Bench,
+    sandbox: Sandbox,
     state_dir: &'static str,
     /// The content of each of the user's files, by its path.
     users_files: BTreeMap<String, String>,
@@ -94,10 +95,10 @@ struct Sequence {
 
 impl Sequence {
     fn run(seed: u64) {
-        let (bench, mut rng) = (bench_with_reads(), Rng::with_seed(seed));
-        let users_files = bench.list("").into_iter().map(|name| (name.clone(), bench.read(&name))).collect();
+        let (sandbox, mut rng) = (bench_with_reads(), Rng::with_seed(seed));
+        let users_files = sandbox.list("").into_iter().map(|name| (name.clone(), sandbox.read(&name))).collect();
         let state_dir = rng.choice(["out/state", "out/state", "scratch", "out", "."]).unwrap();
-        let mut sequence = Self { bench, state_dir, users_files, leftovers: BTreeSet::new(), commands: Vec::new() };
+        let mut sequence = Self { sandbox, state_dir, users_files, leftovers: BTreeSet::new(), commands: Vec::new() };
         let plants = rng.bool();
         for step in 0..rng.usize(4..8) {
             if plants && (step == 0 || rng.u8(..4) == 0) {
@@ -107,7 +108,7 @@ impl Sequence {
             sequence.step(command, &format!("seed {seed}, step {step}"));
             // The user may take the contigs out of OUT, which is then unfinished.
             if rng.u8(..4) == 0 && sequence.result("contigs.fa").is_some() {
-                fs::remove_file(sequence.bench.path("out/contigs.fa")).unwrap();
+                fs::remove_file(sequence.sandbox.path("out/contigs.fa")).unwrap();
             }
             if rng.bool() {
                 sequence.move_away_files_in_the_way_of(&command);
@@ -120,7 +121,7 @@ impl Sequence {
         let in_state = IN_STATE.map(|name| format!("{}/{name}", self.state_dir));
         for name in IN_OUT.map(|name| format!("out/{name}")).into_iter().chain(in_state) {
             // It is also a valid secret, which thresh may use but not delete.
-            let (path, content) = (self.bench.path(&name), random_letters(rng, 64));
+            let (path, content) = (self.sandbox.path(&name), random_letters(rng, 64));
             if rng.u8(..12) == 0 && !path.exists() {
                 fs::create_dir_all(path.parent().unwrap()).unwrap();
                 fs::write(&path, &content).unwrap();
@@ -133,7 +134,7 @@ impl Sequence {
     /// Does what the refusal advises, so that later commands get further.
     fn move_away_files_in_the_way_of(&mut self, command: &Command) {
         for name in self.users_files_in_the_way_of(command) {
-            fs::remove_file(self.bench.path(&name)).unwrap();
+            fs::remove_file(self.sandbox.path(&name)).unwrap();
             self.users_files.remove(&name);
         }
     }
@@ -149,10 +150,10 @@ impl Sequence {
         let context = format!("{context}, with --state-dir {}, after {:#?}", self.state_dir, self.commands);
         let before = self.assembly();
         let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some());
-        let ending = command.run(&self.bench, self.state_dir);
+        let ending = command.run(&self.sandbox, self.state_dir);
 
         for (name, content) in &self.users_files {
-            assert!(fs::read(self.bench.path(name)).is_ok_and(|it| it == content.as_bytes()), "{name}: {context}");
+            assert!(fs::read(self.sandbox.path(name)).is_ok_and(|it| it == content.as_bytes()), "{name}: {context}");
         }
         let after = self.assembly();
         let is_whole = |files| self.commands.iter().any(|command| self.is_answer_to(command, files));
@@ -163,14 +164,14 @@ impl Sequence {
         assert!(ending.any_succeeded || ending.was_killed || before == after, "a failure changed OUT: {context}");
         assert!(ending.all_succeeded || ending.was_killed || !must_succeed, "it should have succeeded: {context}");
         if command.start != Start::Reference && command.input != Input::Pipe {
-            let passes = command.passes_check(&self.bench);
+            let passes = command.passes_check(&self.sandbox);
             assert!(if passes { is_right } else { !ending.all_succeeded }, "`check` says {passes}: {context}");
         }
 
         if command.start != Start::Reference {
             self.leftovers.insert((command.start, command.sample, command.input));
         }
-        let mut in_state = fs::read_dir(self.bench.path(self.state_dir)).into_iter().flatten().flatten();
+        let mut in_state = fs::read_dir(self.sandbox.path(self.state_dir)).into_iter().flatten().flatten();
         if !in_state.any(|entry| entry.file_name().to_string_lossy().starts_with("node-")) {
             self.leftovers.clear();
         }
@@ -201,7 +202,7 @@ impl Sequence {
     /// A file in OUT, unless it is the user's.
     fn result(&self, name: &str) -> Option<Vec<u8>> {
         let name = format!("out/{name}");
-        fs::read(self.bench.path(&name)).ok().filter(|_| !self.users_files.contains_key(&name))
+        fs::read(self.sandbox.path(&name)).ok().filter(|_| !self.users_files.contains_key(&name))
     }
 
     /// What OUT holds, if it looks finished.

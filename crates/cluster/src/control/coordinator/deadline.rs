@@ -32,7 +32,7 @@ impl Deadline {
     }
 
     /// The job has got further than it has ever been.
-    pub fn note_headway(&mut self) {
+    pub fn note_job_has_advanced(&mut self) {
         self.retries = 0;
     }
 
@@ -99,13 +99,13 @@ impl Coordinator {
         if retries > 0 && !has_new_suspect && stillness > long_limit(1) {
             let remedy = "repair or stop those nodes, or raise --pause-limit if the step is only slow, and run the same command again";
             self.failure =
-                Some(Outcome::Failed(format!("no headway in a new epoch either; {}; {remedy}", complaint())));
+                Some(Outcome::Failed(format!("no progress in a new epoch either; {}; {remedy}", complaint())));
         } else if can_spare && (stillness > limit || lag > limit.max((now - self.epoch_began) / 2)) {
             // The lag must also exceed half of the epoch's age, since that work may have to be done again.
             for node in if stillness > limit { busy } else { self.deadline.laggards.clone() } {
                 self.evict(now, node, "it held up all the others");
             }
-            // Finding a hung node for the first time is headway, so it does not count against the pause limit.
+            // Finding a hung node for the first time is progress, so it does not count against the pause limit.
             self.troubled_since.take_if(|_| has_new_suspect);
             self.deadline.retries += 1;
         } else if retries == 0 && stillness > long_limit(2) {

@@ -1,7 +1,7 @@
 //! Decides when the job pauses, and when it ends.
 //!
 //! A job that cannot go on pauses. It fails once it has been pausing or changing its team for the whole pause limit
-//! without making *headway*, which means getting further than before or running calmly for a good while.
+//! without making *progress*, which means getting further than before or running calmly for a good while.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::source::list_numbers;
 const TIMEOUTS_TO_SETTLE: u32 = 4;
 
 impl Coordinator {
-    pub(super) fn watch_headway(&mut self, now: Duration) {
+    pub(super) fn watch_progress(&mut self, now: Duration) {
         let position = self.members.iter().map(|&node| self.report_of(node).map_or(0, |it| it.position)).min();
         let is_further = position > Some(self.furthest);
         let has_lasted = now - self.epoch_began > self.time_to_settle() && !self.deadline.stands_still();
@@ -24,7 +24,7 @@ impl Coordinator {
             self.pause.is_none() && self.lost.is_empty() && self.breakdown.is_none() && !self.links.has_complaints();
         if is_calm && is_further {
             self.furthest = position.unwrap_or_default();
-            self.deadline.note_headway();
+            self.deadline.note_job_has_advanced();
         }
         self.troubled_since.take_if(|_| is_calm && (is_further || has_lasted));
     }
@@ -76,7 +76,7 @@ impl Coordinator {
             let least = if self.pause.is_some() { Duration::ZERO } else { self.time_to_settle() };
             let has_had_time = self.troubled_since.is_some_and(|since| now >= since + least);
             return (has_had_time && self.time_left(now).is_zero())
-                .then(|| format!("no headway for {limit} s: {reason}"));
+                .then(|| format!("no progress for {limit} s: {reason}"));
         }
         let open = self.open_streams();
         let is_awaiting = !open.is_empty() && self.reports().any(|(_, report)| report.state == State::AwaitingStreams);

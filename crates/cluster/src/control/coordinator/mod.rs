@@ -200,7 +200,7 @@ impl Coordinator {
             self.watch_links(now);
             self.watch_deadline(now, passed);
             self.watch_health(now, passed);
-            self.watch_headway(now);
+            self.watch_progress(now);
         }
     }
 

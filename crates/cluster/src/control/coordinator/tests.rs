@@ -302,7 +302,7 @@ fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
         let state = if leader.view().absent.is_empty() { State::Working } else { State::Paused("batches".to_owned()) };
         Report { state, waiting: node >= 2, ..Report::default() }
     });
-    assert!(leader.failure().contains("no headway"));
+    assert!(leader.failure().contains("no progress"));
 }
 
 #[test]
