@@ -95,6 +95,11 @@ impl Reporter {
         self.update(|report| report.total += units as u64);
     }
 
+    /// Takes back work that was expected, and that will not be done in this way after all.
+    pub fn withdraw(&self, units: usize) {
+        self.update(|report| report.total = report.total.saturating_sub(units as u64));
+    }
+
     pub fn advance(&self) {
         self.update(|report| report.done += 1);
         self.progress.observer.advance();

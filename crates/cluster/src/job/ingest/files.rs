@@ -59,7 +59,8 @@ impl<'a> FileReader<'a> {
         let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
         let likely_missing =
             |&index: &usize| guess_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
-        context.reporter.expect(sliced.iter().map(likely_missing).sum::<u64>() as usize / context.team.size());
+        let own_share = |index: &usize| likely_missing(index) as usize / context.team.size();
+        context.reporter.expect(sliced.iter().map(own_share).sum());
 
         let (memory, node) = (config.workload(0).ingest_bytes(config.memory), SliceNode { reader: self, sliced });
         let mut unsliceable = BTreeSet::new();
@@ -76,6 +77,8 @@ impl<'a> FileReader<'a> {
                              share it; one node reads it from its start, which is slower"
                         );
                     }
+                    // Its one reader will expect these batches again.
+                    context.reporter.withdraw(own_share(&index));
                     unsliceable.insert(source.id);
                 }
                 thresh_slices::Outcome::Refused(error) => return Err(ReadError::from(error).interrupt(context)),

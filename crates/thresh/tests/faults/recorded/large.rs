@@ -327,10 +327,8 @@ fn lost_gzip_reader(run: &mut Run) -> Waited {
 /// All reads are in one zstd file, whose only reader is lost near the end. The node that takes over is slowed, so that on
 /// any machine it takes long to get past the part that is saved. Then it is lost too. No other node may be evicted.
 fn lost_zstd_reader(run: &mut Run) -> Waited {
-    // The job's own total is only a guess for a compressed file.
-    let text_bytes: u64 = run.input.files.iter().map(|file| file.metadata().unwrap().len()).sum();
     run.await_status("most of the file", |it| {
-        it.phase.to_string() == "ingest" && it.done * it.batch_size * 5 > text_bytes * 4
+        it.phase.to_string() == "ingest" && it.total > 0 && it.done * 5 > it.total * 4
     })?;
     let mut readers = run.job.wait("a reader", 0.05, || Some(run.readers()).filter(|it| !it.is_empty()))?;
     readers.truncate(1);
