@@ -16,3 +16,9 @@ same sort and walk join unitigs again after rescue and cleaning, and give the gr
 The default's three rounds at 100 Mb took 38 GB, because rescue keeps the singletons during the walk. So the default at
 500 Mb will not fit in 128 GB; that would need counting in passes. On `wheat` at 2 Mb, the spectrum and the unitigs
 agree with KMC and BCALM 2 at k=31 and 63.
+
+## Less memory, for a large k
+
+At k=103 a k-mer is four words. The reference now counts in passes, keeps sorted lists in which a singleton has no count,
+and pairs up the ends of k-mers an eighth at a time. The default assembly of 100 Mb takes 79 s and 21.6 GB on 32 cores,
+where `1e8ecc8` took 38 GB. In proportion, 500 Mb would fit in 128 GB, but that has not been run.
