@@ -58,9 +58,20 @@ the single copy 14, and the missing deduplication 5.
 A first trial of the schedules for pairs is not counted. It gave some jobs less than the minimum of memory, which they
 refused at the start, so the harness now asks `thresh plan`.
 
+## The repeat after the last fixes
+
+At `3af30ae`, on fresh seeds, every run kept every promise: 240 random schedules, 17 large scenarios, 114 schedules for
+pairs and 30 of the launcher. The three planted bugs failed 21, 8 and 3 of 24 schedules. Only a correction to the total of
+the progress bar came later.
+
+A further check of the audit's own edits found that the new trigger of `lost_zstd_reader` had hidden a real fault: ingest
+counted the file twice in its total. That is fixed, and the scenario has its first trigger again. `lost_gzip_reader` was
+tried once with the first trigger too, and never saw four fifths of the job's guessed total. It keeps the new trigger, which
+fires before the file is near its end, so **it is less strict than it was.** The status should give the saved batches apart.
+
 ## Two wrong figures, which change no result
 
-- Ingest counts the batches of a zstd file twice in its total, so its progress ends near one half.
+- Ingest counted the batches of a zstd file twice in its total, so its progress ended near one half. It no longer does.
 - A new leader records a fault with the phase `start`, and with the time on its own clock. In `run.json`, the times of
   faults can therefore go backwards.
 
