@@ -80,7 +80,7 @@ fires before the file is near its end, so **it is less strict than it was.** The
 | Change | Verdict |
 |---|---|
 | The rig counts waits as steps in `extend` and `spell` too. | As strict. Holds that were never reached now are, and no assertion changed. |
-| Founding on slow disks allows a second leader if only the first one's disk is slow. | Stricter than the version before it, which did not found on slow disks. It is weaker than `1e8ecc8` in that one case, by design, and it demands an exact count and a recorded fault. The old case of a fast leader with slow followers has no successor. |
+| Founding on slow disks allows a second leader if only the first one's disk is slow. | Stricter than the version before it, which did not found on slow disks. It is weaker than `1e8ecc8` in that one case, by design, and it demands an exact count and a recorded fault. The old case of a fast leader with slow followers had no successor, and has been given one. |
 | A killed leader must be succeeded in 400 ms instead of 2 s. | Stricter. |
 | A lossy or thin link stays for good only if there are three hosts. | The old test was wrong, since no time limit is promised if the sick host is one of two. But the change left nothing to show that such a job finishes at all. `a_job_on_two_hosts_finishes_over_a_bad_link` now does. |
 | The scenario of spread voters started the lost hosts again before it finished. | Weaker, and no longer needed. It was undone, and passes. |

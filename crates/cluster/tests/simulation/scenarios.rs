@@ -56,6 +56,7 @@ scenarios! {
     voters_are_spread_so_that_a_host_may_be_lost: 3,
     a_closing_is_not_acknowledged_until_full_disks_recover: 3,
     slow_disks_cause_no_elections: 6,
+    slow_disks_of_all_followers_do_not_unseat_a_fast_leader: 6,
     delays_longer_than_the_election_time_out_cause_no_storm: 3,
     a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
     the_first_of_two_hosts_may_come_back_empty: 20,
@@ -307,6 +308,19 @@ fn slow_disks_cause_no_elections() -> Script {
     job.kill([job.status().leader]);
     job.wait(seconds(60));
     assert_eq!(job.leaders_seen(), leaders + 1);
+    job.afflict(0..4, None);
+    job
+}
+
+fn slow_disks_of_all_followers_do_not_unseat_a_fast_leader() -> Script {
+    let mut job = Script::half_saved(&[0; 4]);
+    let leader = job.status().leader;
+    job.afflict(job.others(&[leader]), Some(Ailment::Slow(6000)));
+    job.wait(seconds(60));
+    assert_eq!((job.leaders_seen(), job.status().leader), (1, leader));
+    job.kill([leader]);
+    job.wait(seconds(60));
+    assert_eq!(job.leaders_seen(), 2);
     job.afflict(0..4, None);
     job
 }
