@@ -66,8 +66,9 @@ the progress bar came later.
 
 A further check of the audit's own edits found that the new trigger of `lost_zstd_reader` had hidden a real fault: ingest
 counted the file twice in its total. That is fixed, and the scenario has its first trigger again. `lost_gzip_reader` was
-tried once with the first trigger too, and never saw four fifths of the job's guessed total. It keeps the new trigger, which
-fires before the file is near its end, so **it is less strict than it was.** The status should give the saved batches apart.
+tried once with the first trigger too, and never saw four fifths of the job's guessed total. That was a second fault:
+reading in slices took its total from the size of the file, where a single reader samples how well it is compressed. Both
+now sample it, and both scenarios pass with their first trigger.
 
 ## Two wrong figures, which change no result
 

@@ -57,15 +57,17 @@ impl<'a> FileReader<'a> {
         };
         let tasks: Vec<_> = sliced.iter().map(task).collect();
         let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
-        let likely_missing =
-            |&index: &usize| guess_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
-        let own_share = |index: &usize| likely_missing(index) as usize / context.team.size();
-        context.reporter.expect(sliced.iter().map(own_share).sum());
+        let own_share = |&index: &usize| {
+            let missing = estimate_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
+            Ok(missing as usize / context.team.size())
+        };
+        let own_shares = context.team.map(sliced.iter().collect(), own_share)?;
+        context.reporter.expect(own_shares.iter().sum());
 
         let (memory, node) = (config.workload(0).ingest_bytes(config.memory), SliceNode { reader: self, sliced });
         let mut unsliceable = BTreeSet::new();
-        for (&index, outcome) in
-            sliced.iter().zip(thresh_slices::read(&context.team, &tasks, memory, access_points, &node)?)
+        for ((&index, own_share), outcome) in
+            sliced.iter().zip(own_shares).zip(thresh_slices::read(&context.team, &tasks, memory, access_points, &node)?)
         {
             let source = &self.sources[index];
             match outcome {
@@ -78,7 +80,7 @@ impl<'a> FileReader<'a> {
                         );
                     }
                     // Its one reader will expect these batches again.
-                    context.reporter.withdraw(own_share(&index));
+                    context.reporter.withdraw(own_share);
                     unsliceable.insert(source.id);
                 }
                 thresh_slices::Outcome::Refused(error) => return Err(ReadError::from(error).interrupt(context)),

@@ -319,14 +319,9 @@ fn other_jobs(run: &mut Run) -> Waited {
     Ok(())
 }
 
-/// All nodes share the reading of a gzip file. One of them is lost while they read, and those that read on are slowed.
+/// All nodes share the reading of a gzip file. One of them is lost near its end, and those that read on are slowed.
 fn lost_gzip_reader(run: &mut Run) -> Waited {
-    // The job's own total is only a guess for this file. Its count of what is done includes slices as well as batches.
-    let text_bytes: u64 = run.input.files.iter().map(|file| file.metadata().unwrap().len()).sum();
-    run.await_status("much of the file", |it| {
-        it.phase.to_string() == "ingest" && it.done * it.batch_size * 5 > text_bytes * 4
-    })?;
-    lose_two_readers(run)
+    lost_zstd_reader(run)
 }
 
 /// All reads are in one zstd file, whose only reader is lost near the end. The node that takes over is slowed, so that on
@@ -335,11 +330,6 @@ fn lost_zstd_reader(run: &mut Run) -> Waited {
     run.await_status("most of the file", |it| {
         it.phase.to_string() == "ingest" && it.total > 0 && it.done * 5 > it.total * 4
     })?;
-    lose_two_readers(run)
-}
-
-/// Kills a reader, slows the others until ingest is over, and then kills the last of them.
-fn lose_two_readers(run: &mut Run) -> Waited {
     let mut readers = run.job.wait("a reader", 0.05, || Some(run.readers()).filter(|it| !it.is_empty()))?;
     readers.truncate(1);
     run.kill(&readers, Disk::Gone);
