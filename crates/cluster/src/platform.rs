@@ -19,6 +19,10 @@ use crate::protocol::messages::Phase;
 pub trait Network: Send + Sync {
     /// Connects to `host:port`. The error `ConnectionRefused` means that no process listens there.
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+    /// The bytes that have been sent so far, over outgoing and incoming connections alike, if they are counted.
+    fn sent_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// A node's folder. All calls block, and nothing survives a loss of power until it has been synced.
@@ -86,6 +90,10 @@ impl Platform {
 impl Network for Endpoint {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(Endpoint::dial(self, address))
+    }
+
+    fn sent_bytes(&self) -> u64 {
+        Endpoint::sent_bytes(self)
     }
 }
 

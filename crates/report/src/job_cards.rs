@@ -40,6 +40,7 @@ fn timeline(run: &Run) -> String {
 }
 
 fn phases(run: &Run) -> String {
+    let per_base = |bytes: f64| format!("{:.2}", bytes / run.bases.max(1) as f64);
     let rows = run.phase_names().into_iter().map(|name| {
         let wall = run.phases.iter().filter(|phase| phase.phase == name).map(|phase| phase.seconds).sum();
         let mut busy: Vec<_> =
@@ -48,10 +49,17 @@ fn phases(run: &Run) -> String {
         let median = busy.get(busy.len() / 2).map_or("–".into(), |&(seconds, _)| text::seconds(seconds));
         let slowest =
             busy.last().map_or("–".into(), |&(seconds, node)| format!("{} (node {node})", text::seconds(seconds)));
-        [name.to_string(), text::seconds(wall), median, slowest]
+        let sent = run.sent_bytes.get(name).map_or(0.0, |&bytes| bytes as f64);
+        [name.to_string(), text::seconds(wall), median, slowest, text::bytes(sent), per_base(sent)]
     });
-    let table = table("", ["Phase", "Wall time", "Median node", "Slowest node"], rows);
-    card("Phases", "A node's time leaves out its waiting at barriers.", &table)
+    let table = table("wide", ["Phase", "Wall time", "Median node", "Slowest node", "Sent", "Bytes a base"], rows);
+    let sent = run.sent_bytes.values().sum::<u64>() as f64;
+    let note = format!(
+        "A node's time leaves out its waiting at barriers. The nodes sent each other {}, or {} bytes for each base read.",
+        text::bytes(sent),
+        per_base(sent)
+    );
+    card("Phases", &note, &table)
 }
 
 fn faults(run: &Run) -> String {

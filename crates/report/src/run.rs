@@ -1,5 +1,7 @@
 //! The content of `run.json`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 
@@ -69,6 +71,8 @@ pub struct Run {
     pub peak_memory_bytes: u64,
     /// The time of each phase, in order. A phase appears again in each round, and when a fault makes it start again.
     pub phases: Vec<PhaseTime>,
+    /// For each phase, the bytes that the nodes which finished the job sent to each other, with relaying and encryption.
+    pub sent_bytes: BTreeMap<String, u64>,
     /// The faults that the job survived, in order.
     pub faults: Vec<Fault>,
     /// The nodes that finished the job.
@@ -194,5 +198,9 @@ pub struct NodeLoad {
     /// User and system time.
     pub cpu_seconds: f64,
     /// For each phase, the time that it spent on its own work rather than waiting at barriers.
-    pub busy_seconds: std::collections::BTreeMap<String, f64>,
+    pub busy_seconds: BTreeMap<String, f64>,
+    /// For each phase, its user and system time.
+    pub phase_cpu_seconds: BTreeMap<String, f64>,
+    /// For each phase, the bytes that it sent or relayed.
+    pub sent_bytes: BTreeMap<String, u64>,
 }

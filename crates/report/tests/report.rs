@@ -63,6 +63,7 @@ fn empty_run() -> Run {
         wall_seconds: 0.0,
         phases: vec![],
         faults: vec![],
+        sent_bytes: Default::default(),
         per_node: vec![NodeLoad::default()],
     }
 }

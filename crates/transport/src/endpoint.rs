@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
@@ -51,13 +52,19 @@ pub type Stream = Box<dyn Duplex>;
 pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    sent: Arc<AtomicU64>,
 }
 
 impl Endpoint {
     /// An endpoint that admits exactly those who hold `secret`.
     pub fn new(secret: &Secret) -> Self {
         let (client, server) = tls::configure(secret).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), sent: Arc::default() }
+    }
+
+    /// The bytes that this endpoint and its clones have sent over all their connections, with those that TLS adds.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent.load(Relaxed)
     }
 
     /// Connects to `host:port`, with no time-out.
@@ -78,7 +85,7 @@ impl Endpoint {
     }
 
     async fn dial_once(&self, address: &str) -> io::Result<Stream> {
-        let socket = Socket::new(TcpStream::connect(address).await?)?;
+        let socket = Socket::new(TcpStream::connect(address).await?, self.sent.clone())?;
         let unused_name = ServerName::try_from("thresh").expect("a valid host name");
         let mut stream = self.connector.connect(unused_name, socket).await?;
         let (socket, session) = stream.get_mut();
@@ -99,7 +106,7 @@ impl Endpoint {
                 biased;
                 Some(stream) = pending.next_admitted() => on_stream(stream),
                 accepted = listener.accept() => match accepted {
-                    Ok((tcp, _)) => pending.enter(admit(self.acceptor.clone(), tcp)),
+                    Ok((tcp, _)) => pending.enter(admit(self.clone(), tcp)),
                     Err(error) => {
                         // The likely cause is a lack of file descriptors, which unauthenticated peers may be holding.
                         tracing::debug!(%error, "cannot accept a connection");
@@ -116,10 +123,10 @@ fn was_dropped(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
 }
 
-async fn admit(acceptor: TlsAcceptor, tcp: TcpStream) -> io::Result<Stream> {
+async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
     // TLS state is allocated only once the peer has sent something, so idle connections cost little.
     tcp.readable().await?;
-    let mut stream = Box::pin(acceptor.accept(Socket::new(tcp)?)).await?;
+    let mut stream = Box::pin(endpoint.acceptor.accept(Socket::new(tcp, endpoint.sent)?)).await?;
     let (socket, session) = stream.get_mut();
     socket.trust();
     session.set_buffer_limit(Some(WRITE_BYTES_MAX));

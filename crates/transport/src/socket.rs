@@ -5,6 +5,8 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
@@ -21,12 +23,14 @@ pub(crate) struct Socket {
     consumed: usize,
     /// How many more bytes the peer may send before it is authenticated. It is `None` after authentication.
     allowance: Option<usize>,
+    /// The bytes that all sockets of the endpoint have sent.
+    sent: Arc<AtomicU64>,
 }
 
 impl Socket {
-    pub(crate) fn new(tcp: TcpStream) -> io::Result<Self> {
+    pub(crate) fn new(tcp: TcpStream, sent: Arc<AtomicU64>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
-        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX) })
+        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent })
     }
 
     /// Lifts the limit on what the peer may send.
@@ -69,8 +73,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -78,7 +82,9 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(context, parts)
+        let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, parts))?;
+        self.sent.fetch_add(written as u64, Relaxed);
+        Poll::Ready(Ok(written))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::query_index::QueryIndex;
-pub(crate) use self::run_stats::RunStats;
+pub(crate) use self::run_stats::{RunStats, Usage, resources_used};
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::job::publish::Publication;
@@ -109,7 +109,17 @@ impl EpochContext {
         let epoch = epoch_counter(self.view.epoch);
         tracing::debug!("node {} enters {phase} at k={k} in epoch {epoch}", self.config().node);
         self.reporter.enter(k, phase);
-        self.node.run_stats.lock().enter(k, phase, epoch, self.team.time_at_barriers());
+        self.node.run_stats.lock().enter(k, phase, self.usage());
+    }
+
+    /// What this node has used so far.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            epoch: epoch_counter(self.view.epoch),
+            waited: self.team.time_at_barriers(),
+            sent_bytes: self.node.network.sent_bytes(),
+            cpu: resources_used().0,
+        }
     }
 
     pub fn barrier(&self) -> Result<()> {

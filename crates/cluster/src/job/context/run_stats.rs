@@ -7,35 +7,70 @@ use tokio::time::Instant;
 
 use crate::protocol::messages::Phase;
 
+/// Running totals of what a node has used. A phase has used the difference between those at its two ends.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub epoch: u64,
+    /// The time spent at the barriers of that epoch.
+    pub waited: Duration,
+    pub sent_bytes: u64,
+    pub cpu: Duration,
+}
+
 pub(crate) struct RunStats {
     pub started: Instant,
     pub phases: Vec<PhaseTime>,
-    /// The epoch of the last phase, and the time that its team had by then spent at barriers.
-    waited: (u64, Duration),
+    /// The totals when the last phase began.
+    before: Usage,
     pub load: NodeLoad,
 }
 
 impl RunStats {
     pub fn new() -> Self {
-        Self { started: Instant::now(), phases: Vec::new(), waited: (0, Duration::ZERO), load: NodeLoad::default() }
+        Self { started: Instant::now(), phases: Vec::new(), before: Usage::default(), load: NodeLoad::default() }
     }
 
-    pub fn enter(&mut self, k: usize, phase: Phase, epoch: u64, waited: Duration) {
-        let start_seconds = self.end_phase(epoch, waited);
+    pub fn enter(&mut self, k: usize, phase: Phase, usage: Usage) {
+        let start_seconds = self.end_phase(usage);
         self.phases.push(PhaseTime { phase: phase.to_string(), k, start_seconds, seconds: 0.0 });
     }
 
     /// Gives the time since the start.
-    pub fn end_phase(&mut self, epoch: u64, waited: Duration) -> f64 {
+    pub fn end_phase(&mut self, usage: Usage) -> f64 {
         let now = self.started.elapsed().as_secs_f64();
-        let (last_epoch, waited_before) = std::mem::replace(&mut self.waited, (epoch, waited));
+        let before = std::mem::replace(&mut self.before, usage);
+        let phase = self.phases.last().map_or_else(|| Phase::START.to_string(), |last| last.phase.clone());
+        *self.load.sent_bytes.entry(phase.clone()).or_default() += usage.sent_bytes - before.sent_bytes;
+        *self.load.phase_cpu_seconds.entry(phase.clone()).or_default() +=
+            usage.cpu.saturating_sub(before.cpu).as_secs_f64();
         if let Some(last) = self.phases.last_mut() {
             last.seconds = now - last.start_seconds;
-            if last_epoch == epoch {
-                let busy = last.seconds - (waited - waited_before).as_secs_f64();
-                *self.load.busy_seconds.entry(last.phase.clone()).or_default() += busy.max(0.0);
+            if before.epoch == usage.epoch {
+                let busy = last.seconds - (usage.waited - before.waited).as_secs_f64();
+                *self.load.busy_seconds.entry(phase).or_default() += busy.max(0.0);
             }
         }
         now
     }
+}
+
+/// This process's processor time and peak resident memory.
+pub(crate) fn resources_used() -> (Duration, u64) {
+    // SAFETY: all zeros is a valid `rusage`, and `getrusage` writes nothing but the one that it is given.
+    let usage = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage
+    };
+    let time = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    (
+        time(usage.ru_utime) + time(usage.ru_stime),
+        own_peak_kibibytes().unwrap_or(u64::MAX).min(usage.ru_maxrss as u64) * 1024,
+    )
+}
+
+/// The peak resident memory of this process alone. `getrusage` would give its parent's, if that is higher.
+fn own_peak_kibibytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }

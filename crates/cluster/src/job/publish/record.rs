@@ -1,6 +1,6 @@
 //! Gathers the figures for `run.json` from all members of the team.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -11,9 +11,8 @@ use thresh_report::{Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
-use crate::job::context::EpochContext;
+use crate::job::context::{EpochContext, resources_used};
 use crate::job::ingest::Reads;
-use crate::protocol::messages::epoch_counter;
 use crate::rpc::VERSION;
 
 /// Describes the finished run. The whole team must call this, but only rank 0 has the figures for each node, the
@@ -72,6 +71,7 @@ pub(super) fn describe(
         peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
         hottest: statistics.tally.hottest.clone(),
         wall_seconds: run_stats.started.elapsed().as_secs_f64(),
+        sent_bytes: sent_by_phase(&per_node),
         phases: run_stats.phases.clone(),
         faults: node_context.job_update.borrow().faults.clone(),
         per_node,
@@ -83,10 +83,18 @@ pub(super) fn describe(
     Ok((run, measurements))
 }
 
+fn sent_by_phase(loads: &[NodeLoad]) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::new();
+    for (phase, bytes) in loads.iter().flat_map(|load| &load.sent_bytes) {
+        *totals.entry(phase.clone()).or_default() += bytes;
+    }
+    totals
+}
+
 fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
     let (team, node_context) = (&*context.team, &*context.node);
     let mut run_stats = node_context.run_stats.lock();
-    run_stats.end_phase(epoch_counter(context.view.epoch), team.time_at_barriers());
+    run_stats.end_phase(context.usage());
     let (cpu, peak_rss_bytes) = resources_used();
     let Config { node, memory, .. } = *context.config();
     if peak_rss_bytes > memory {
@@ -109,27 +117,6 @@ fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
         cpu_seconds: cpu.as_secs_f64(),
         ..run_stats.load.clone()
     }
-}
-
-/// This process's processor time and peak resident memory.
-fn resources_used() -> (Duration, u64) {
-    // SAFETY: all zeros is a valid `rusage`, and `getrusage` writes nothing but the one that it is given.
-    let usage = unsafe {
-        let mut usage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage
-    };
-    let time = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-    (
-        time(usage.ru_utime) + time(usage.ru_stime),
-        own_peak_kibibytes().unwrap_or(u64::MAX).min(usage.ru_maxrss as u64) * 1024,
-    )
-}
-
-/// The peak resident memory of this process alone. `getrusage` would give its parent's, if that is higher.
-fn own_peak_kibibytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }
 
 /// For each percentage of the bases from 0 to 100, the length and the number of the longest contigs that hold so much.
