@@ -29,7 +29,7 @@ node's threads are idle. `bench/run default_loss` measures it. It has not been r
 
 ## The choice
 
-**Survivors remember their results** (`pairs/src/memo.rs`): where the reads of each batch lie, and the extension of each
+**Survivors remember their results** (`Memo` in `pairs/src/lib.rs`): where the reads of each batch lie, and the extension of each
 end. Batch numbers and unitig ids are the same in every team, so the new team runs the stage from the top and skips what
 anyone remembers. An undisturbed run pays two reductions, and keeps 32 bytes for each pair until it has published. Its
 nodes' peaks added up to 4.4 GB against 4.1, in memory that is the first to spill. A team that is killed whole still

@@ -65,10 +65,11 @@ pub(crate) fn run(
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
     }
-    let Joined { contigs, library, figures } = match joined? {
+    let Joined { contigs, library, figures, totals } = match joined? {
         Ok(joined) => joined,
         Err(unusable) => return Ok(Err(unusable)),
     };
+    totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
 
@@ -95,8 +96,8 @@ pub(crate) fn run(
 fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) -> Result<Result<Joined, Unusable>> {
     let reads = &context.reads;
     let get = |number| reads.store.get(number).inspect(|_| context.progress.advance());
-    let pairs = (reads.summary.pairs / reads.batches.max(1) as u64 + 1) as usize * reads.share.len();
-    let batches = Batches { numbers: &reads.share, pairs, get: &get };
+    let batches =
+        Batches { numbers: &reads.share, all_batches: reads.batches, all_pairs: reads.summary.pairs, get: &get };
     context.progress.expect(reads.share.len());
     let enter = |step| match step {
         Step::Recruit => {

@@ -1,67 +1,34 @@
-//! The ids of unitigs and of their ends, and how to find the node that holds a unitig.
+//! How to find the node that holds a unitig, given its id.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
+pub use thresh_rules::{UnitigEnd, UnitigId};
 
 use crate::shuffle::{BucketId, BucketLayout, Record, Word};
-
-/// The position of a unitig in the canonical order of its graph, from 0 and without gaps. It depends only on the
-/// graph's sequences, and not on the number of nodes or threads.
-pub type UnitigId = u64;
-
-/// One of the two ends of a unitig. Ends are ordered by the unitig's id, with the first end before the last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct UnitigEnd(u64);
-
-impl UnitigEnd {
-    /// The first end of a unitig, where its sequence begins, and the last end, where its sequence stops.
-    #[inline]
-    pub fn both(unitig: UnitigId) -> [Self; 2] {
-        [Self(2 * unitig), Self(2 * unitig + 1)]
-    }
-
-    /// The unitig that this is an end of.
-    #[inline]
-    pub fn unitig(self) -> UnitigId {
-        self.0 / 2
-    }
-
-    /// Whether this is the end at which the unitig's sequence stops.
-    #[inline]
-    pub fn is_last(self) -> bool {
-        self.0 % 2 == 1
-    }
-
-    /// The other end of the same unitig.
-    #[inline]
-    pub fn opposite(self) -> Self {
-        Self(self.0 ^ 1)
-    }
-
-    /// Twice the unitig's id, plus one for the last end. This numbers all ends from 0 without gaps.
-    #[inline]
-    pub fn number(self) -> u64 {
-        self.0
-    }
-
-    /// The end that has this [`number`](Self::number).
-    #[inline]
-    pub fn from_number(number: u64) -> Self {
-        Self(number)
-    }
-}
 
 impl Record<'_> for UnitigEnd {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        self.0.write(out);
+        self.number().write(out);
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        Self(u64::take(words))
+        Self::from_number(u64::take(words))
+    }
+}
+
+impl Record<'_> for Option<UnitigEnd> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        self.map_or(0, |end| end.number() + 1).write(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        u64::take(words).checked_sub(1).map(UnitigEnd::from_number)
     }
 }
 

@@ -2,16 +2,18 @@
 //! explains the words *anchor*, *extension*, *path* and *connection*. This crate moves the data, and
 //! [`contigs`] lists the steps.
 //!
-//! | Step | Who does the work | What travels |
-//! |---|---|---|
-//! | [`survey`] | Every node, for its own unitigs | Histograms of depth |
-//! | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 16 bytes for every second k-mer near an end of an anchor |
-//! | `PlacedReads::place` | The same owners | 16 bytes there and back, for two k-mers of each read |
-//! | `PlacedReads::recruit` | The node that holds each batch | About one read for each pair, to its anchor's owner |
-//! | `Anchors::extend` | The owner of each anchor | About every 14th k-mer of each extension, to be looked up |
-//! | `Anchors::join` | The same owners | Connections between anchors |
-//! | `Anchors::extend_open_ends` | The same owners | The reads of the few anchors behind an open end |
-//! | `Anchors::spell` | The owner of each chain | Each anchor once |
+//! | Stage | Step | Who does the work | What travels |
+//! |---|---|---|---|
+//! | `placing` | [`survey`] | Every node, for its own unitigs | Histograms of depth |
+//! | | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 16 bytes for every second k-mer near an end of an anchor |
+//! | | `PlacedReads::place` | The same owners | 16 bytes there and back, for two k-mers of each read |
+//! | `evidence` | `Recruits::gather` | The node that holds each batch | About one read for each pair, to its anchor's owner |
+//! | | `Evidence::extend` | The owner of each anchor | About every 14th k-mer of each extension, to be looked up |
+//! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
+//! | `layout` | `Layout::of` | The same owners | Connections between anchors |
+//! | | `Layout::spell` | The owner of each chain | Each anchor once |
+//!
+//! Each stage imports only from those before it, and counts what goes in and what comes out: see [`Joined::totals`].
 //!
 //! Every function that takes a [`Team`] is collective: all nodes must call it, in the same order.
 //! No node holds more than its share of anything, and all that grows with the input is kept in the node's memory pool, one
@@ -20,28 +22,40 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod anchors;
-mod chains;
-mod consensus;
-mod extend;
-mod index;
-mod join;
-mod memo;
-mod place;
-mod read;
-mod spell;
+mod evidence;
+mod layout;
+mod placing;
+mod setting;
+mod totals;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, UnitigGraph};
 use thresh_rules::pairs::{Library, PairRules, Unusable};
 
-pub use crate::anchors::survey;
-use crate::anchors::{Anchors, Setting};
-use crate::index::AnchorIndex;
-pub use crate::memo::Memo;
-pub use crate::place::Batches;
-use crate::place::PlacedReads;
-pub use crate::spell::Figures;
+use crate::evidence::{Evidence, ExtensionMemo, Recruits};
+pub use crate::layout::Figures;
+use crate::layout::Layout;
+use crate::placing::{AnchorIndex, PlacedReads, PlacementMemo};
+pub use crate::placing::{Batches, survey};
+use crate::setting::Setting;
+pub use crate::totals::Total;
+use crate::totals::Totals;
+
+/// What a node remembers of its work when the team changes, so that the loss of another node does not undo it. It may be
+/// used only with one graph and one set of reads.
+///
+/// The two dearest steps give small results: where the reads of a batch lie, and the extension of an end. Both are
+/// pure functions of the graph and the reads, and batch numbers and unitig ids do not depend on the team. So a new team
+/// runs all steps again from the top, but looks up only the batches and extends only the ends that nobody remembers.
+/// Nothing here is needed for a right answer.
+#[derive(Default)]
+pub struct Memo {
+    placements: PlacementMemo,
+    /// The extensions by the reads of each end alone.
+    first_extensions: ExtensionMemo,
+    /// The extensions of open ends by the reads of the anchors behind them too.
+    second_extensions: ExtensionMemo,
+}
 
 /// What the pairs have made of a graph.
 pub struct Joined {
@@ -51,6 +65,8 @@ pub struct Joined {
     pub library: Library,
     /// The figures of all nodes together.
     pub figures: Figures,
+    /// What the stages must have conserved. The contigs may be published only if each of these adds up.
+    pub totals: Vec<Total>,
 }
 
 /// The steps after the first, which are announced as they begin.
@@ -74,24 +90,26 @@ pub fn contigs<const W: usize>(
     memo: &Memo,
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
-    let index = AnchorIndex::<W>::build(team, graph, rules)?;
-    let (placed, inserts) = PlacedReads::place(team, &index, rules, batches, memo)?;
+    let totals = &Totals::default();
+    let index = AnchorIndex::<W>::build(team, graph, rules, totals)?;
+    let (placed, inserts) = PlacedReads::place(team, &index, rules, batches, &memo.placements, totals)?;
     let library = match inserts.library() {
         Ok(library) => library,
         Err(unusable) => return Ok(Err(unusable)),
     };
-    let setting = Setting { graph, rules, library: &library };
+
     announce(Step::Recruit);
-    let recruits = placed.recruit(team, setting, batches)?;
+    let setting = Setting { graph, rules, library: &library, totals };
+    let recruits = Recruits::gather(team, setting, placed, batches)?;
 
     announce(Step::Extend);
-    let mut anchors = Anchors::extend(team, setting, &index, &recruits, &memo.first_extensions)?;
-    anchors.join(team)?;
-    anchors.extend_open_ends(team, &index, recruits, &memo.second_extensions)?;
+    let mut evidence = Evidence::extend(team, setting, &index, &recruits, &memo.first_extensions)?;
+    let requests = Layout::of(team, &evidence)?.requests_of_open_ends(team)?;
+    evidence.extend_again(team, &index, recruits, requests, &memo.second_extensions)?;
     drop(index);
-    anchors.join(team)?;
+    let layout = Layout::of(team, &evidence)?;
 
     announce(Step::Spell);
-    let (contigs, figures) = anchors.spell(team)?;
-    Ok(Ok(Joined { contigs, library, figures }))
+    let (contigs, figures) = layout.spell(team)?;
+    Ok(Ok(Joined { contigs, figures, totals: totals.of_team(team)?, library }))
 }

@@ -51,6 +51,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod clean;
+mod ends;
 pub mod format;
 mod no_contigs;
 pub mod pairs;
@@ -64,6 +65,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
 pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
+pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
 pub use crate::pairs::Haplotypes;
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};

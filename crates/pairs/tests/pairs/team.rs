@@ -41,12 +41,13 @@ pub fn join_with_memos(
         let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
         let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
-        let batches = Batches { numbers: &share, pairs: 500 * share.len(), get: &get };
-        let Joined { contigs, figures, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
+        let batches = Batches { numbers: &share, all_batches: batches.len(), all_pairs: summary.pairs, get: &get };
+        let Joined { contigs, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
         {
             Ok(joined) => joined,
             Err(unusable) => return Ok(Err(unusable)),
         };
+        assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
         assert_eq!(figures.accounted_for, figures.in_graph);
         let (writer, mut text) = (FastaWriter::new(&contigs), Vec::new());
         (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut text))?;

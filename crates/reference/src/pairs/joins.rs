@@ -1,5 +1,6 @@
 //! Threads the extensions through the anchors, joins their ends, and spells the chains by walking along them.
 
+use thresh_rules::UnitigEnd;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
 
@@ -48,14 +49,19 @@ impl Layout {
         let offer = |(end, connections): (usize, &Vec<Oriented>)| {
             let (own, &(connection, is_outward)) = (&ends[end].extension, connections.first()?);
             let offers = judge(end, connections) == Verdict::Unique
-                && anchors.rules.offers_join(end as u64, &connection, own.bases.len(), own.stop);
+                && anchors.rules.offers_join(
+                    UnitigEnd::from_number(end as u64),
+                    &connection,
+                    own.bases.len(),
+                    own.stop,
+                );
             let Connection { neighbour, offset, source, gap, .. } = connection;
             let mut between = Vec::new();
             if gap > 0 {
-                let bases = &ends[source as usize].extension.bases[offset as usize..][..gap as usize];
+                let bases = &ends[source.number() as usize].extension.bases[offset as usize..][..gap as usize];
                 between = if is_outward { bases.to_vec() } else { reverse_complement(bases) };
             }
-            offers.then_some(Join { neighbour: neighbour as usize, gap, between })
+            offers.then_some(Join { neighbour: neighbour.number() as usize, gap, between })
         };
         let offers: Vec<Option<Join>> = connections(anchors, ends, &roles).iter().enumerate().map(offer).collect();
         let is_accepted = |end: usize, join: &Join| {
@@ -124,11 +130,13 @@ impl Layout {
 fn connections(anchors: &Anchors, ends: &[Extended], roles: &[Role]) -> Vec<Vec<Oriented>> {
     let mut connections = vec![Vec::new(); ends.len()];
     for (source, extended) in ends.iter().enumerate().filter(|(source, _)| roles[source / 2] == Role::Anchor) {
-        let path = extended.path.iter().copied().filter(|hit| roles[hit.exit as usize / 2] == Role::Anchor);
+        let path = extended.path.iter().copied().filter(|hit| roles[hit.exit.unitig() as usize] == Role::Anchor);
         let depth = anchors.rules.depth(anchors.coverage(source / 2));
-        for [(exit, outward), (entry, inward)] in anchors.rules.connections(source as u64, depth, path) {
-            connections[exit as usize].push((outward, true));
-            connections[entry as usize].push((inward, false));
+        for [(exit, outward), (entry, inward)] in
+            anchors.rules.connections(UnitigEnd::from_number(source as u64), depth, path)
+        {
+            connections[exit.number() as usize].push((outward, true));
+            connections[entry.number() as usize].push((inward, false));
         }
     }
     connections.iter_mut().for_each(|connections| connections.sort_unstable());

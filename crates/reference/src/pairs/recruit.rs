@@ -5,6 +5,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use thresh_dna::Kmer;
 use thresh_reads::PackedRead;
+use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::{
     InsertSample, LONGEST_READ, Library, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature,
     fingerprint, is_indexed,
@@ -83,13 +84,13 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
             let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
             let both_ways = pairs.flat_map_iter(|[first, second]| [[first, second], [second, first]]);
             let found: Vec<_> = both_ways.flat_map_iter(|pair| self.recruits(pair, library)).collect();
-            found.into_iter().for_each(|(end, read)| by_end[end as usize].push(read));
+            found.into_iter().for_each(|(end, read)| by_end[end.number() as usize].push(read));
         }
         by_end
     }
 
     /// What the placements of one read send to which ends.
-    fn recruits<'r>(&self, [read, mate]: [PackedRead<'r>; 2], library: &Library) -> Vec<(u64, Recruited<'r>)> {
+    fn recruits<'r>(&self, [read, mate]: [PackedRead<'r>; 2], library: &Library) -> Vec<(UnitigEnd, Recruited<'r>)> {
         let (rules, [own, other]) = (&self.anchors.rules, [read, mate].map(usable_bases));
         let [own_start, other_start] = [&own, &other].map(|bases| pack(&bases[..bases.len().min(SIGNATURE_BASES)]));
         let mut recruits = Vec::new();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, Spectrum};
 
 use super::{Haplotypes, PairRules};
-use crate::{Coverage, Options};
+use crate::{Coverage, Options, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
 const LEAST_ANCHOR_KMERS: u64 = 20;
@@ -192,7 +192,7 @@ pub fn fingerprint<const W: usize>(forward: Kmer<W>, reverse: Kmer<W>) -> (u64, 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     /// The end of the anchor that the k-mer points towards.
-    pub end: u64,
+    pub end: UnitigEnd,
     /// The number of the anchor's k-mers before this one, or [`Position::FAR`] if there are more.
     pub before: u16,
     /// The number of those after it, or [`Position::FAR`] if there are more.
@@ -210,9 +210,10 @@ impl Position {
     /// The position of k-mer number `at` of the `kmers` in an anchor, on the anchor's own strand. Gives `None` if it is
     /// so far from both ends that it is left out of the index.
     #[inline]
-    pub fn new(anchor: u64, depth: Depth, at: u64, kmers: u64) -> Option<Self> {
+    pub fn new(anchor: UnitigId, depth: Depth, at: u64, kmers: u64) -> Option<Self> {
         let [before, after] = [at, kmers - 1 - at].map(|distance| distance.min(Self::FAR.into()) as u16);
-        (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end: 2 * anchor + 1, before, after, depth })
+        let [_, end] = UnitigEnd::both(anchor);
+        (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end, before, after, depth })
     }
 
     /// About how many of the `kmers` of an anchor are in the index.
@@ -224,19 +225,24 @@ impl Position {
     #[inline]
     pub fn reversed_if(self, reverse: bool) -> Self {
         let (before, after) = if reverse { (self.after, self.before) } else { (self.before, self.after) };
-        Self { end: self.end ^ u64::from(reverse), before, after, depth: self.depth }
+        Self { end: self.end.opposite_if(reverse), before, after, depth: self.depth }
     }
 
     /// Packs the position into a word, which is never `u64::MAX`.
     #[inline]
     pub fn to_word(self) -> u64 {
-        self.end << 30 | u64::from(self.before) << 19 | u64::from(self.after) << 8 | u64::from(self.depth.0)
+        self.end.number() << 30 | u64::from(self.before) << 19 | u64::from(self.after) << 8 | u64::from(self.depth.0)
     }
 
     /// The inverse of [`Position::to_word`].
     #[inline]
     pub fn from_word(word: u64) -> Self {
         let distance = |shift: u32| (word >> shift) as u16 & Self::FAR;
-        Self { end: word >> 30, before: distance(19), after: distance(8), depth: Depth(word as u8) }
+        Self {
+            end: UnitigEnd::from_number(word >> 30),
+            before: distance(19),
+            after: distance(8),
+            depth: Depth(word as u8),
+        }
     }
 }

@@ -63,9 +63,9 @@ impl InsertSample {
             let (to_start, to_mate) = (-read.from_end, mate.from_start);
             let insert =
                 usize::try_from(to_start - to_mate).ok().filter(|insert| (1..=LONGEST_INSERT).contains(insert));
-            let insert = insert.filter(|_| mate.end == read.end ^ 1);
+            let insert = insert.filter(|_| mate.end == read.end.opposite());
             match to_start as usize {
-                ..LONGEST_INSERT if mate.end / 2 == read.end / 2 => self.same_anchor.add(insert),
+                ..LONGEST_INSERT if mate.end.unitig() == read.end.unitig() => self.same_anchor.add(insert),
                 LONGEST_INSERT..FARTHEST_START => self.unbiased.add(insert),
                 _ => (),
             }

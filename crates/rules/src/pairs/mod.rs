@@ -27,7 +27,7 @@
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
 //!    [`PairRules::is_written_alone`] for the unitigs that are in no chain.
 //!
-//! Unitigs are named by their ids. Their *ends* are numbered: twice the id for the first end, and one more for the
+//! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
 //! the order of the reads or on where anything is computed.
 

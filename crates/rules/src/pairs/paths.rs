@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::consensus::{Stop, has_tandem_repeat};
 use super::{Depth, PairRules, Position};
-use crate::Coverage;
+use crate::{Coverage, UnitigEnd, UnitigId};
 
 /// The most times that repeats and alleles are set aside before the ends are joined.
 pub const THREADING_ROUNDS: usize = 2;
@@ -27,7 +27,7 @@ const SEARCHED_BASES: usize = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hit {
     /// The end by which the extension would leave it.
-    pub exit: u64,
+    pub exit: UnitigEnd,
     /// Where its first base lies, counted from the first base of the extension.
     pub start: i32,
     /// The number of its k-mers, or a number beyond the reach of any extension.
@@ -43,11 +43,11 @@ pub struct Hit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Connection {
     /// The end by which the neighbour is entered.
-    pub neighbour: u64,
+    pub neighbour: UnitigEnd,
     /// Where in the extension the first of the two anchors ends.
     pub offset: i32,
     /// The end whose extension it is.
-    pub source: u64,
+    pub source: UnitigEnd,
     /// The number of bases between the two anchors. It is negative if they overlap.
     pub gap: i32,
     /// The depth of the neighbour.
@@ -64,7 +64,7 @@ pub enum Verdict {
     /// Its anchor has several copies with different neighbours, and is set aside.
     Repeat,
     /// Its neighbours are alleles. The unitigs with these ids are set aside, and the deepest neighbour stays.
-    Alleles(Vec<u64>),
+    Alleles(Vec<UnitigId>),
 }
 
 /// What has become of a unitig.
@@ -128,14 +128,14 @@ impl PairRules {
     /// left out. Each is given from both of its ends: first from the one that the extension leaves by.
     pub fn connections(
         &self,
-        source: u64,
+        source: UnitigEnd,
         source_depth: Depth,
         path: impl Iterator<Item = Hit>,
-    ) -> impl Iterator<Item = [(u64, Connection); 2]> {
+    ) -> impl Iterator<Item = [(UnitigEnd, Connection); 2]> {
         let k = self.k as i32;
         path.scan((source, 0, source_depth), move |last, hit| {
             let next = (hit.exit, hit.start + hit.kmers + k - 1, Depth(hit.depth));
-            let ((exit, offset, depth), entry) = (std::mem::replace(last, next), hit.exit ^ 1);
+            let ((exit, offset, depth), entry) = (std::mem::replace(last, next), hit.exit.opposite());
             let to = |neighbour, depth| Connection { neighbour, offset, source, gap: hit.start - offset, depth };
             Some([(exit, to(entry, Depth(hit.depth))), (entry, to(exit, depth))])
         })
@@ -150,12 +150,12 @@ impl PairRules {
         if connections.iter().all(agrees) {
             return Verdict::Unique;
         }
-        let neighbours = connections.iter().map(|connection| (connection.depth, connection.neighbour / 2));
+        let neighbours = connections.iter().map(|connection| (connection.depth, connection.neighbour.unitig()));
         let (_, deepest) = neighbours.clone().max().expect("there is a connection");
         let others = neighbours.filter(|&(_, id)| id != deepest);
         let is_one_copy = self.depth(anchor) < Depth::percent(140);
         if self.collapses && is_one_copy && others.clone().all(|(depth, _)| depth < Depth::percent(80)) {
-            let mut ids: Vec<u64> = others.map(|(_, id)| id).collect();
+            let mut ids: Vec<UnitigId> = others.map(|(_, id)| id).collect();
             ids.dedup();
             Verdict::Alleles(ids)
         } else if anchor.kmers <= LONGEST_REPEAT_KMERS {
@@ -168,9 +168,9 @@ impl PairRules {
     /// Whether an end that is [`Verdict::Unique`] offers to be joined by its first connection. `len` and `stop` are
     /// those of its own extension. Two ends are joined if both offer, and if they are the same where they overlap.
     /// When alleles are collapsed they may differ there, and the anchor that is spelt first has its way.
-    pub fn offers_join(&self, end: u64, connection: &Connection, len: usize, stop: Stop) -> bool {
+    pub fn offers_join(&self, end: UnitigEnd, connection: &Connection, len: usize, stop: Stop) -> bool {
         let reaches_neighbour = len as i32 >= connection.gap + self.k as i32;
-        connection.neighbour / 2 != end / 2 && (reaches_neighbour || stop != Stop::Repeat)
+        connection.neighbour.unitig() != end.unitig() && (reaches_neighbour || stop != Stop::Repeat)
     }
 
     /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is

@@ -8,6 +8,7 @@
 use thresh_dna::mix;
 
 use super::{Library, PairRules, Position};
+use crate::UnitigEnd;
 
 /// Bases beyond this many are not used to extend anchors.
 pub const LONGEST_READ: usize = 400;
@@ -47,7 +48,7 @@ impl Signature {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Placement {
     /// The end that the read points towards.
-    pub(super) end: u64,
+    pub(super) end: UnitigEnd,
     /// Where the read starts, counted from that end. It is negative.
     pub(super) from_end: i32,
     /// Where the read starts, counted from the anchor's first base.
@@ -61,21 +62,21 @@ pub enum Recruit {
     /// The read's last `bases` bases lie just beyond this end.
     Ahead {
         /// The end.
-        end: u64,
+        end: UnitigEnd,
         /// How far the read hangs over it.
         bases: usize,
     },
     /// The reverse complement of the read's first `bases` bases lies just beyond this end.
     Behind {
         /// The end.
-        end: u64,
+        end: UnitigEnd,
         /// How far the read hangs over it.
         bases: usize,
     },
     /// The reverse complement of the whole mate lies one insert on, and may reach beyond this end.
     Mate {
         /// The end.
-        end: u64,
+        end: UnitigEnd,
         /// Where the insert begins, counted from that end. It is negative.
         insert_start: i32,
     },
@@ -114,7 +115,7 @@ impl PairRules {
         let overhang = from_end + len as i32;
         let recruits = [
             (overhang > 0).then_some(Recruit::Ahead { end, bases: overhang as usize }),
-            (from_start < 0).then_some(Recruit::Behind { end: end ^ 1, bases: -from_start as usize }),
+            (from_start < 0).then_some(Recruit::Behind { end: end.opposite(), bases: -from_start as usize }),
             (from_end + library.longest > 0).then_some(Recruit::Mate { end, insert_start: from_end }),
         ];
         recruits.into_iter().flatten()

@@ -13,6 +13,8 @@ use thresh_graph::{Sequence, Unitig, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{PairRules, Position, fingerprint};
 
+use crate::totals::Totals;
+
 /// Stands for no position, in a slot of a table and in an answer.
 const ABSENT: u64 = u64::MAX;
 /// A task remembers this many of its recent questions. A satellite repeat can fill a large share of the reads, and
@@ -36,7 +38,7 @@ enum Tables {
 
 impl<const W: usize> AnchorIndex<W> {
     /// Indexes the k-mers of the anchors on all nodes.
-    pub fn build(team: &Team, graph: &UnitigGraph, rules: &PairRules) -> Result<Self> {
+    pub fn build(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
         assert!(graph.ids().total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         let k = rules.k;
         let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.coverage(k));
@@ -47,6 +49,7 @@ impl<const W: usize> AnchorIndex<W> {
         let layout = BucketLayout::for_words(team, total(team, entries.iter().sum())?);
 
         let (_, inbox) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
+            let mut sent = 0;
             for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
                 let coverage = anchor.coverage(k);
                 let depth = rules.depth(coverage);
@@ -55,10 +58,13 @@ impl<const W: usize> AnchorIndex<W> {
                     let kmer = anchor.sequence.kmer::<W>(at, k);
                     let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
                     outbox.send_by_hash(key, &[key, position.reversed_if(!is_lesser).to_word()])?;
+                    sent += 1;
                 }
             }
+            totals.indexed_kmers.went_in(sent);
             Ok(())
         })?;
+        totals.indexed_kmers.came_out(inbox.words() / 2);
         if 4 * (inbox.words() * size_of::<Word>()) as u64 > team.pool().limit() {
             return Ok(Self { k, layout, tables: Tables::Entries(inbox) });
         }

@@ -9,13 +9,17 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all, total};
-use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, Unitig};
+use thresh_graph::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all, total};
+use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::Coverage;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
 
-use crate::anchors::{Anchors, UnitigState};
+use super::bucket::{Join, LayoutBucket};
+use super::chains::Labelled;
+use super::join::Layout;
+use crate::evidence::AnchorBucket;
+use crate::setting::Setting;
 
 /// What became of the unitigs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +55,7 @@ impl Add for Figures {
 
 /// A unitig on its way to the node that spells its chain.
 struct Member<'a> {
-    label: u64,
+    label: UnitigId,
     unitig: Unitig<'a>,
     sides: [Side<'a>; 2],
 }
@@ -60,7 +64,7 @@ struct Member<'a> {
 #[derive(Clone, Copy)]
 struct Side<'a> {
     /// The end by which the next member is entered, if there is one.
-    neighbour: Option<u64>,
+    neighbour: Option<UnitigEnd>,
     /// The number of bases by which the two overlap.
     overlap: usize,
     /// The bases up to the next member, or else the extension that is written.
@@ -69,53 +73,56 @@ struct Side<'a> {
 
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        ([self.label, self.unitig.id, self.unitig.total_count], self.unitig.sequence).write(out);
+        (self.label, self.unitig.id, self.unitig.total_count, self.unitig.sequence).write(out);
         for side in self.sides {
-            ([side.neighbour.map_or(0, |end| end + 1), side.overlap as u64], side.bases).write(out);
+            (side.neighbour, side.overlap as u64, side.bases).write(out);
         }
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let ([label, id, total_count], sequence) = Record::take(words);
+        let (label, id, total_count, sequence) = Record::take(words);
         let sides = [(); 2].map(|()| {
-            let ([neighbour, overlap], bases): ([u64; 2], _) = Record::take(words);
-            Side { neighbour: neighbour.checked_sub(1), overlap: overlap as usize, bases }
+            let (neighbour, overlap, bases): (_, u64, _) = Record::take(words);
+            Side { neighbour, overlap: overlap as usize, bases }
         });
         Self { label, unitig: Unitig { id, sequence, total_count }, sides }
     }
 }
 
-impl Anchors<'_> {
+impl Layout<'_> {
     /// Spells the chains, and the unitigs that are written alone, and sorts those contigs over the team. Also gives the figures
     /// of all nodes together.
     pub fn spell(self, team: &Team) -> Result<(Contigs, Figures)> {
-        let (graph, rules, labels) = (self.setting.graph, self.setting.rules, self.label_chains(team)?);
-        let layout = BucketLayout::for_words(team, total(team, 24 * labels.iter().map(Vec::len).sum::<usize>())?);
+        let (evidence, labels) = (self.evidence, self.label_chains(team)?);
+        let Setting { graph, rules, totals, .. } = evidence.setting;
+        let layout =
+            BucketLayout::for_words(team, total(team, 6 * labels.iter().map(RecordList::words).sum::<usize>())?);
         let tasks = self.buckets.into_iter().zip(labels).enumerate().collect();
         let (sent, inbox) =
             all_to_all(team, layout.with_volume(team, 16 * graph.ids().total()), tasks, |task, outbox| {
-                let (bucket, (anchors, labels)) = task;
-                let (anchors, mut labels, mut figures) = (anchors.into_inner()?, labels.iter(), Figures::default());
-                for (unitig, (_, state)) in graph.bucket(bucket)?.iter().zip(anchors.unitigs()) {
-                    figures = figures + figures_of(unitig, state);
-                    let label =
-                        if state.is_joined() { labels.next().expect("it was labelled").label } else { unitig.id };
-                    let beyond = [0, 1].map(|end| bases_beyond(state, end));
+                let (bucket, (laid, labels)) = task;
+                let (anchors, laid, labels) = (evidence.buckets[bucket].read()?, laid.into_inner()?, labels.read()?);
+                let (mut labels, mut figures) = (Labelled::read_all(&labels), Figures::default());
+                for unitig in graph.bucket(bucket)?.iter() {
+                    let (ends, role, is_joined) =
+                        (UnitigEnd::both(unitig.id), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
+                    figures = figures + figures_of(unitig, &laid);
+                    let label = if is_joined { labels.next().expect("it was labelled").label } else { unitig.id };
+                    let beyond = ends.map(|end| bases_beyond(&anchors, &laid, end));
                     let len = unitig.sequence.len() + beyond.iter().map(|bases| bases.sequence().len()).sum::<usize>();
-                    let extension =
-                        |end: usize| state.ends().get(end).map_or(0, |it| it.extension.bases.sequence().len());
-                    let is_written_alone = rules.is_written_alone(state.coverage, state.role, [0, 1].map(extension));
-                    if !(state.is_joined() || is_written_alone && len >= rules.min_contig_len) {
+                    let extension = |end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() };
+                    let is_written_alone = rules.is_written_alone(unitig.coverage(rules.k), role, ends.map(extension));
+                    if !(is_joined || is_written_alone && len >= rules.min_contig_len) {
                         figures.accounted_for = figures.accounted_for.wrapping_add(checksum(unitig.sequence));
                         continue;
                     }
-                    let sides = [0, 1].map(|end| {
-                        let join = state.ends().get(end).and_then(|end| end.join.as_ref());
-                        let overlap = join.map_or(0, |join| (-join.gap).max(0) as usize);
-                        Side { neighbour: join.map(|join| join.neighbour), overlap, bases: beyond[end].sequence() }
+                    let sides = ends.map(|end| {
+                        let (join, bases) = (laid.join(end), beyond[end.side()].sequence());
+                        Side { neighbour: join.map(|it| it.neighbour), overlap: join.map_or(0, Join::overlap), bases }
                     });
                     outbox.send_by_hash(mix(label), &Member { label, unitig, sides })?;
                 }
+                totals.joined_ends.went_in(figures.joined_ends as usize);
                 Ok(figures)
             })?;
 
@@ -123,8 +130,11 @@ impl Anchors<'_> {
             let mut members: Vec<Member> = bucket.records().collect();
             members.sort_unstable_by_key(|member| (member.label, member.unitig.id));
             let mut contigs = ContigList::new(rules.k);
+            let mut joins = 0;
             let chains = members.chunk_by(|a, b| a.label == b.label);
-            let accounted_for = chains.map(|chain| spell_chain(rules, chain, &mut contigs)).fold(0, u64::wrapping_add);
+            let accounted_for =
+                chains.map(|chain| spell_chain(rules, chain, &mut contigs, &mut joins)).fold(0, u64::wrapping_add);
+            totals.joined_ends.came_out(2 * joins);
             Ok((contigs.store(team)?, Figures { accounted_for, ..Figures::default() }))
         })?;
         let (lists, read_back): (Vec<_>, Vec<_>) = spelt.into_iter().unzip();
@@ -134,33 +144,39 @@ impl Anchors<'_> {
     }
 }
 
-fn figures_of(unitig: Unitig, state: &UnitigState) -> Figures {
+fn figures_of(unitig: Unitig, laid: &LayoutBucket) -> Figures {
+    let role = laid.role(unitig.id);
     Figures {
-        anchors: (state.role != Role::NoAnchor).into(),
-        repeats: (state.role == Role::Repeat).into(),
-        alleles: (state.role == Role::Allele).into(),
-        joined_ends: state.ends().iter().filter(|end| end.join.is_some()).count() as u64,
+        anchors: (role != Role::NoAnchor).into(),
+        repeats: (role == Role::Repeat).into(),
+        alleles: (role == Role::Allele).into(),
+        joined_ends: laid.joined_ends(unitig.id) as u64,
         in_graph: checksum(unitig.sequence),
         accounted_for: 0,
     }
 }
 
 /// The bases that follow the first or the last end of a unitig in its contig, before any further anchor.
-fn bases_beyond(state: &UnitigState, end: usize) -> SequenceBuf {
-    let Some(end) = state.ends().get(end).filter(|_| state.role == Role::Anchor) else { return SequenceBuf::default() };
-    let flank = || end.extension.bases.sequence().part(0..end.extension.uncontested);
-    end.join.as_ref().map_or_else(flank, |join| join.between.clone())
+fn bases_beyond(anchors: &AnchorBucket, laid: &LayoutBucket, end: UnitigEnd) -> SequenceBuf {
+    if laid.role(end.unitig()) != Role::Anchor {
+        return SequenceBuf::default();
+    }
+    let extension = &anchors.end(end).extension;
+    let flank = || extension.bases.sequence().part(0..extension.uncontested);
+    laid.join(end).map_or_else(flank, |join| join.between.clone())
 }
 
 /// Adds the contig of one chain, whose members are in the order of their ids. Gives the checksum of those members as
-/// they stand in it.
-fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) -> u64 {
-    let member =
-        |end: u64| &members[members.binary_search_by_key(&(end / 2), |it| it.unitig.id).expect("the chain is whole")];
-    let side = |end: u64| member(end).sides[end as usize % 2];
-    let mut ends = members.iter().flat_map(|member| [0, 1].map(|end| 2 * member.unitig.id + end));
+/// they stand in it, and counts the `joins` that it passes.
+fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, joins: &mut usize) -> u64 {
+    let member = |end: UnitigEnd| {
+        &members[members.binary_search_by_key(&end.unitig(), |it| it.unitig.id).expect("the chain is whole")]
+    };
+    let side = |end: UnitigEnd| member(end).sides[end.side()];
+    let mut ends = members.iter().flat_map(|member| UnitigEnd::both(member.unitig.id));
     // A circle has no open end, and begins with its least member.
-    let first_entry = ends.find(|&end| side(end).neighbour.is_none()).unwrap_or(2 * members[0].unitig.id);
+    let first_entry =
+        ends.find(|&end| side(end).neighbour.is_none()).unwrap_or(UnitigEnd::both(members[0].unitig.id)[0]);
 
     let (mut contig, mut places) = (SequenceBuf::default(), Vec::new());
     let flank = |side: Side| if side.neighbour.is_none() { side.bases.len() } else { 0 };
@@ -168,8 +184,8 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
     contig.append(side(first_entry).bases.reversed_if(true), 0..flanks[0]);
     let (mut next, mut overlap, mut visits) = (Some(first_entry), 0, Vec::new());
     while let Some(entry) = next {
-        let (is_reversed, start) = (entry % 2 == 1, contig.sequence().len() - overlap);
-        let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry ^ 1));
+        let (is_reversed, start) = (entry.is_last(), contig.sequence().len() - overlap);
+        let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry.opposite()));
         // Where two alleles overlap, only the first is written, so the second cannot be read back there.
         let hidden = if rules.collapses { overlap } else { 0 };
         places.push((sequence.part(0..hidden), start + hidden..start + sequence.len(), is_reversed));
@@ -177,10 +193,11 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList) 
         // An anchor whose first bases have given way to the other allele is not a step of the path.
         let is_whole = || (0..hidden).all(|at| contig.sequence().base(start + at) == sequence.base(at));
         if rules.keeps_paths && is_whole() {
-            visits.push(Visit { start, len: sequence.len(), unitig: entry / 2, is_reversed });
+            visits.push(Visit { start, len: sequence.len(), unitig: entry.unitig(), is_reversed });
         }
         contig.append(after.bases, 0..after.bases.len());
         flanks[1] = flank(after);
+        *joins += usize::from(after.neighbour.is_some());
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
 

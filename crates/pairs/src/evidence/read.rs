@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 
+use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, Word};
-use thresh_rules::pairs::Library;
+use thresh_rules::pairs::{LONGEST_READ, Library};
 
-/// A bucket holds far fewer ends than this many bits can number, so the low bits of an end's number identify it.
-const END_BITS: u32 = 24;
+/// A bucket holds fewer ends than this many bits can number, so the low bits of an end's number identify it.
+pub(super) const END_BITS: u32 = 24;
 /// The start of an insert is negative. It is stored with this added, and zero stands for an overhang.
 const START_BIAS: i32 = 1 << 12;
 
@@ -18,15 +19,23 @@ pub(crate) struct Header(u64);
 impl Header {
     /// `insert_start` is where the insert of a mate begins, counted from the end. An overhang has none.
     #[inline]
-    pub fn new(end: u64, signature: u16, insert_start: Option<i32>, len: usize) -> Self {
+    pub fn new(end: UnitigEnd, signature: u16, insert_start: Option<i32>, len: usize) -> Self {
+        assert!(len <= LONGEST_READ && insert_start.is_none_or(|start| (1 - START_BIAS..0).contains(&start)));
         let start = insert_start.map_or(0, |start| start + START_BIAS) as u64;
-        Self(end << (64 - END_BITS) | u64::from(signature) << 24 | start << 12 | len as u64)
+        Self(end.number() << (64 - END_BITS) | u64::from(signature) << 24 | start << 12 | len as u64)
     }
 
     /// The end that recruited the read, given the first end of its bucket.
     #[inline]
-    pub fn end(self, first_end: u64) -> u64 {
-        first_end + ((self.0 >> (64 - END_BITS)).wrapping_sub(first_end) & ((1 << END_BITS) - 1))
+    pub fn end(self, first_end: UnitigEnd) -> UnitigEnd {
+        let first = first_end.number();
+        UnitigEnd::from_number(first + (self.end_bits().wrapping_sub(first) & ((1 << END_BITS) - 1)))
+    }
+
+    /// The low bits of that end's number.
+    #[inline]
+    pub fn end_bits(self) -> u64 {
+        self.0 >> (64 - END_BITS)
     }
 
     #[inline]
@@ -66,7 +75,7 @@ impl Read<'_> {
     }
 
     /// Appends the record of this read for an end that lies `distance` bases further on, if it can reach beyond that.
-    pub fn write_moved(&self, end: u64, distance: i32, library: &Library, out: &mut Vec<Word>) {
+    pub fn write_moved(&self, end: UnitigEnd, distance: i32, library: &Library, out: &mut Vec<Word>) {
         let (signature, len) = (self.header.signature(), self.header.len());
         match self.header.insert_start().map(|start| start - distance) {
             Some(start) if start + library.longest > 0 => {

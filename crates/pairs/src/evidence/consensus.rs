@@ -12,8 +12,8 @@ use thresh_rules::pairs::consensus::{
 };
 use thresh_rules::pairs::{LONGEST_READ, Library};
 
-use crate::anchors::Extension;
-use crate::read::Read;
+use super::anchors::Extension;
+use super::read::Read;
 
 const SLOT_BITS: u32 = 13;
 const NO_SEED: u16 = u16::MAX;

@@ -1,0 +1,109 @@
+//! The extensions of the anchors in one bucket of the graph, and their paths.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use thresh_graph::{SequenceBuf, UnitigBucket, UnitigEnd, UnitigId};
+use thresh_pool::Spill;
+use thresh_rules::Coverage;
+use thresh_rules::pairs::Hit;
+use thresh_rules::pairs::consensus::Stop;
+
+use super::read::END_BITS;
+use crate::setting::Setting;
+
+/// The unitigs of one bucket, whose ids are consecutive.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AnchorBucket {
+    first_id: UnitigId,
+    unitigs: Vec<Extended>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Extended {
+    coverage: Coverage,
+    /// Its first end and its last. Most unitigs are no anchors, and have none.
+    ends: Option<Box<[End; 2]>>,
+}
+
+/// One end of an anchor.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct End {
+    pub extension: Extension,
+    /// The anchors that the extension runs through.
+    pub path: Vec<Hit>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub bases: SequenceBuf,
+    /// The number of bases before the first on which several reads disagreed with the rest.
+    pub uncontested: usize,
+    pub stop: Stop,
+}
+
+impl Extension {
+    pub fn len(&self) -> usize {
+        self.bases.sequence().len()
+    }
+}
+
+impl AnchorBucket {
+    /// The unitigs of one of the graph's buckets, before any is extended.
+    pub(super) fn new(Setting { graph, rules, .. }: Setting, bucket: usize, unitigs: &UnitigBucket) -> Self {
+        let ids = graph.ids().of_local_bucket(bucket);
+        assert!(2 * (ids.end - ids.start) <= 1 << END_BITS, "a bucket of the graph has too many unitigs");
+        let unitigs = unitigs.iter().map(|unitig| {
+            let coverage = unitig.coverage(rules.k);
+            Extended { coverage, ends: rules.is_anchor(coverage).then(Box::default) }
+        });
+        Self { first_id: ids.start, unitigs: unitigs.collect() }
+    }
+
+    /// The ids of all unitigs in the bucket, whether they are anchors or not.
+    pub fn ids(&self) -> std::ops::Range<UnitigId> {
+        self.first_id..self.first_id + self.unitigs.len() as u64
+    }
+
+    /// The first end of the first unitig.
+    pub(super) fn first_end(&self) -> UnitigEnd {
+        UnitigEnd::both(self.first_id)[0]
+    }
+
+    fn unitig(&self, id: UnitigId) -> &Extended {
+        &self.unitigs[(id - self.first_id) as usize]
+    }
+
+    pub fn coverage(&self, id: UnitigId) -> Coverage {
+        self.unitig(id).coverage
+    }
+
+    pub fn is_anchor(&self, id: UnitigId) -> bool {
+        self.unitig(id).ends.is_some()
+    }
+
+    pub fn end(&self, end: UnitigEnd) -> &End {
+        &self.unitig(end.unitig()).ends.as_ref().expect("the unitig is an anchor")[end.side()]
+    }
+
+    pub(super) fn end_mut(&mut self, end: UnitigEnd) -> &mut End {
+        let unitig = &mut self.unitigs[(end.unitig() - self.first_id) as usize];
+        &mut unitig.ends.as_mut().expect("the unitig is an anchor")[end.side()]
+    }
+}
+
+impl Spill for AnchorBucket {
+    fn heap_bytes(&self) -> usize {
+        let of_end = |end: &End| size_of::<End>() + end.extension.len() / 4 + end.path.capacity() * size_of::<Hit>();
+        let ends = self.unitigs.iter().flat_map(|unitig| unitig.ends.as_deref()).flatten();
+        size_of_val(&self.unitigs[..]) + ends.map(of_end).sum::<usize>()
+    }
+
+    fn to_bytes(&self) -> Cow<'_, [u8]> {
+        postcard::to_stdvec(self).expect("plain data can be encoded").into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        postcard::from_bytes(bytes).expect("this process encoded it")
+    }
+}

@@ -1,0 +1,228 @@
+//! Extends the ends of the anchors on the nodes that own them, and finds the paths of the extensions.
+
+use std::collections::BTreeMap;
+
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
+use thresh_graph::{UnitigBucket, UnitigEnd};
+use thresh_pool::SpillCell;
+use thresh_rules::Coverage;
+
+use super::anchors::{AnchorBucket, Extension};
+use super::consensus::Extender;
+use super::memo::ExtensionMemo;
+use super::read::Read;
+use super::recruit::Recruits;
+use crate::placing::{AnchorIndex, Answers, indexed_kmers};
+use crate::setting::Setting;
+
+/// The extensions of this node's anchors, and their paths.
+pub(crate) struct Evidence<'a> {
+    pub setting: Setting<'a>,
+    /// One for each of the graph's buckets on this node.
+    pub buckets: Vec<SpillCell<AnchorBucket>>,
+}
+
+/// Asks for the reads of the end `behind`, on behalf of the `open` end that lies `distance` bases further on.
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub behind: UnitigEnd,
+    pub open: UnitigEnd,
+    pub distance: i32,
+}
+
+impl Record<'_> for Request {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.behind, self.open, self.distance as u64).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (behind, open, distance): (_, _, u64) = Record::take(words);
+        Self { behind, open, distance: distance as i32 }
+    }
+}
+
+/// The answer to a [`Request`].
+struct Supplied<'a> {
+    open: UnitigEnd,
+    /// The coverage of the anchor that has recruited the reads.
+    coverage: Coverage,
+    /// The records of the reads, as the open end sees them.
+    reads: &'a [Word],
+}
+
+impl<'a> Record<'a> for Supplied<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.open, self.coverage.kmers, self.coverage.total_count, self.reads).write(out);
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (open, kmers, total_count, reads) = Record::take(words);
+        Self { open, coverage: Coverage { kmers, total_count }, reads }
+    }
+}
+
+impl<'a> Evidence<'a> {
+    /// Extends each end of each anchor by the reads that it has recruited.
+    pub fn extend<const W: usize>(
+        team: &Team,
+        setting: Setting<'a>,
+        index: &AnchorIndex<W>,
+        recruits: &Recruits,
+        memo: &ExtensionMemo,
+    ) -> Result<Self> {
+        let (graph, recalled) = (setting.graph, memo.recall(team, setting)?);
+        let extended = team.map(graph.buckets(), |bucket| {
+            let unitigs = graph.bucket(bucket)?;
+            let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
+            let (known, mut new) = (recalled.take(bucket)?, Vec::new());
+            recruits.for_each_part(team, bucket, |reads| {
+                setting.totals.recruited_reads.came_out(reads.len());
+                setting.totals.recruited_bases.came_out(reads.iter().map(|read| read.header.len()).sum());
+                new.extend(extend_ends(setting, &unitigs, &anchors, reads, None, &known))
+            })?;
+            memo.remember(team, &new)?;
+            let extended = adopt(&mut anchors, known.into_iter().chain(new));
+            Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
+        })?;
+        let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
+        let mut evidence = Self { setting, buckets };
+        evidence.find_paths(team, index, &extended)?;
+        Ok(evidence)
+    }
+
+    /// Extends some ends once more, with the reads of other ends as well as their own. `requests` has the
+    /// [`Request`]s that each of this node's buckets must answer.
+    pub fn extend_again<const W: usize>(
+        &mut self,
+        team: &Team,
+        index: &AnchorIndex<W>,
+        recruits: Recruits,
+        requests: Vec<RecordList>,
+        memo: &ExtensionMemo,
+    ) -> Result<()> {
+        let setting = self.setting;
+        let tasks = self.buckets.iter().enumerate().zip(requests).collect();
+        let (_, inbox) = all_to_all(team, setting.buckets_per_unitig(team, 16), tasks, |task, outbox| {
+            let ((bucket, anchors), requests) = task;
+            let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
+            requests.sort_unstable_by_key(|request| request.behind);
+            let mut moved = vec![Vec::new(); requests.len()];
+            recruits.drain(bucket, |read| {
+                let end = read.header.end(anchors.first_end());
+                let first = requests.partition_point(|request| request.behind < end);
+                for (request, out) in requests.iter().zip(&mut moved).skip(first).take_while(|(it, _)| it.behind == end)
+                {
+                    read.write_moved(request.open, request.distance, setting.library, out);
+                }
+            })?;
+            requests.iter().zip(&moved).try_for_each(|(&Request { behind, open, .. }, reads)| {
+                setting.send(
+                    outbox,
+                    open.unitig(),
+                    &Supplied { open, coverage: anchors.coverage(behind.unitig()), reads },
+                )
+            })
+        })?;
+
+        let recalled = memo.recall(team, setting)?;
+        let extended = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, anchors)| {
+            let (unitigs, known, bucket) = (setting.graph.bucket(bucket)?, recalled.take(bucket)?, inbox.take(bucket)?);
+            let (mut reads, mut coverages) = (Vec::new(), BTreeMap::<UnitigEnd, Coverage>::new());
+            for supplied in bucket.records::<Supplied>() {
+                *coverages.entry(supplied.open).or_default() += supplied.coverage;
+                reads.extend(Read::read_all(supplied.reads));
+            }
+            let new = extend_ends(setting, &unitigs, &*anchors.read()?, reads, Some(&coverages), &known);
+            memo.remember(team, &new)?;
+            Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, known.into_iter().chain(new)))?, team.pool())?)
+        })?;
+        self.find_paths(team, index, &extended)
+    }
+
+    /// Looks up the extensions of some ends of each bucket, and notes their paths.
+    fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex<W>, ends: &[RecordList]) -> Result<()> {
+        let Setting { graph, rules, .. } = self.setting;
+        let (k, questions) = (rules.k, 20 * ends.iter().map(RecordList::words).sum::<usize>());
+        let found = index.look_up(
+            team,
+            (ends.len(), questions),
+            |bucket, questions| {
+                let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
+                // For each end, the number of its probes and then the probes themselves.
+                let mut notes: Vec<i16> = Vec::new();
+                for end in UnitigEnd::read_all(&ends[bucket].read()?) {
+                    let anchor = unitigs.get(end.unitig()).towards(end);
+                    let extension = anchors.end(end).extension.bases.sequence();
+                    let mut whole = anchor.part(anchor.len() - (k - 1)..anchor.len());
+                    whole.append(extension, 0..extension.len());
+                    let probes = rules.probes(indexed_kmers(whole.sequence(), k).map(|at| at as i32 + 1 - k as i32));
+                    notes.push(probes.len() as i16);
+                    for at in probes {
+                        questions.ask(Some(whole.sequence().kmer((at + k as i32 - 1) as usize, k)))?;
+                        notes.push(at as i16);
+                    }
+                }
+                Ok(SpillCell::new(notes, team.pool())?)
+            },
+            |notes, Answers(words)| Ok((notes, SpillCell::new(words, team.pool())?)),
+        )?;
+        team.map(self.buckets.iter_mut().zip(ends).zip(found).collect(), |((anchors, ends), (notes, words))| {
+            let (mut notes, words) = (notes.into_inner()?.into_iter(), words.into_inner()?);
+            let (mut found, ends) = (Answers::positions(&words), ends.read()?);
+            Ok(anchors.update(|anchors| {
+                for end in UnitigEnd::read_all(&ends) {
+                    let count = notes.next().expect("each end has its number of probes") as usize;
+                    let probes: Vec<_> = notes.by_ref().take(count).map(i32::from).zip(&mut found).collect();
+                    anchors.end_mut(end).path = rules.path(&probes);
+                }
+            })?)
+        })?;
+        Ok(())
+    }
+}
+
+/// Extends the ends of one bucket that have reads, except those whose extension is `known`. If the reads of an
+/// end were recruited by several anchors, `coverages` has the coverage of those together.
+fn extend_ends(
+    setting: Setting,
+    unitigs: &UnitigBucket,
+    anchors: &AnchorBucket,
+    mut reads: Vec<Read>,
+    coverages: Option<&BTreeMap<UnitigEnd, Coverage>>,
+    known: &[(UnitigEnd, Extension)],
+) -> Vec<(UnitigEnd, Extension)> {
+    let first_end = anchors.first_end();
+    let end_of = |read: &Read| read.header.end(first_end);
+    if !known.is_empty() {
+        let place = |end: UnitigEnd| (end.number() - first_end.number()) as usize;
+        let mut is_known = vec![false; 2 * anchors.ids().count()];
+        known.iter().for_each(|(end, _)| is_known[place(*end)] = true);
+        reads.retain(|read| !is_known[place(end_of(read))]);
+    }
+    reads.sort_unstable_by(Read::compare);
+    reads.dedup_by_key(|read| (end_of(read), read.header.signature()));
+
+    let (mut extender, mut extended) = (Extender::new(), Vec::new());
+    for reads in reads.chunk_by(|a, b| end_of(a) == end_of(b)) {
+        let end = end_of(&reads[0]);
+        let caller = setting.rules.caller(coverages.map_or(anchors.coverage(end.unitig()), |together| together[&end]));
+        let anchor = unitigs.get(end.unitig()).towards(end);
+        extended.push((end, extender.extend(anchor, reads, setting.library, caller)));
+    }
+    extended
+}
+
+/// Gives each end its new extension, unless the one that it has is better. Returns the records of the ends
+/// that have changed.
+fn adopt(anchors: &mut AnchorBucket, extensions: impl Iterator<Item = (UnitigEnd, Extension)>) -> Vec<Word> {
+    let mut extended = Vec::new();
+    for (end, new) in extensions {
+        let earlier = &mut anchors.end_mut(end).extension;
+        if new.stop.replaces(new.len(), earlier.len()) {
+            *earlier = new;
+            end.write(&mut extended);
+        }
+    }
+    extended
+}

@@ -1,0 +1,82 @@
+//! The extensions that a node remembers when the team changes. See [`Memo`](crate::Memo).
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
+use thresh_graph::{Sequence, UnitigEnd};
+use thresh_pool::Priority;
+use thresh_rules::pairs::consensus::Stop;
+
+use super::anchors::Extension;
+use crate::setting::Setting;
+
+const STOPS: [Stop; 3] = [Stop::OutOfReads, Stop::Disagreement, Stop::Repeat];
+
+/// The extensions that this node has made in one pass, in any team.
+#[derive(Default)]
+pub(crate) struct ExtensionMemo(Mutex<Vec<Arc<RecordList>>>);
+
+/// The record of an extension.
+struct Remembered<'a> {
+    end: UnitigEnd,
+    uncontested: usize,
+    stop: Stop,
+    bases: Sequence<'a>,
+}
+
+impl<'a> Record<'a> for Remembered<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        let stop = STOPS.iter().position(|&other| other == self.stop).expect("every reason is listed");
+        (self.end, (self.uncontested * STOPS.len() + stop) as u64, self.bases).write(out);
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (end, both, bases): (_, u64, _) = Record::take(words);
+        Self { end, uncontested: both as usize / STOPS.len(), stop: STOPS[both as usize % STOPS.len()], bases }
+    }
+}
+
+impl ExtensionMemo {
+    /// Remembers some extensions, each with its end.
+    pub(super) fn remember(&self, team: &Team, extensions: &[(UnitigEnd, Extension)]) -> Result<()> {
+        let mut records = Vec::<Word>::new();
+        for &(end, Extension { ref bases, uncontested, stop }) in extensions {
+            Remembered { end, uncontested, stop, bases: bases.sequence() }.write(&mut records);
+        }
+        let list = RecordList::with_priority(records, Priority::Low, team.pool())?;
+        self.0.lock().push(Arc::new(list));
+        Ok(())
+    }
+
+    /// Sends every extension that any node remembers to the present owner of its end. The whole team must call this.
+    pub(super) fn recall(&self, team: &Team, setting: Setting) -> Result<Recalled> {
+        let lists = self.0.lock().clone();
+        let Some(layout) = setting.buckets_for(team, lists.iter().map(|list| list.words()).sum())? else {
+            return Ok(Recalled(None));
+        };
+        let (_, inbox) = all_to_all(team, layout, lists, |list, outbox| {
+            Remembered::read_all(&list.read()?).try_for_each(|it| setting.send(outbox, it.end.unitig(), &it))
+        })?;
+        Ok(Recalled(Some(inbox)))
+    }
+}
+
+/// The remembered extensions of this node's ends.
+pub(super) struct Recalled(Option<Inbox>);
+
+impl Recalled {
+    /// Takes out those of one bucket, in the order of their ends.
+    pub fn take(&self, bucket: usize) -> Result<Vec<(UnitigEnd, Extension)>> {
+        let Some(inbox) = &self.0 else { return Ok(Vec::new()) };
+        let extension = |Remembered { end, uncontested, stop, bases }| {
+            (end, Extension { bases: bases.part(0..bases.len()), uncontested, stop })
+        };
+        let mut extensions: Vec<_> = inbox.take(bucket)?.records().map(extension).collect();
+        // A node that was left out for a while may remember an end that another has extended since.
+        extensions.sort_unstable_by_key(|&(end, _)| end);
+        extensions.dedup_by_key(|&mut (end, _)| end);
+        Ok(extensions)
+    }
+}

@@ -1,0 +1,19 @@
+//! The second stage: from the placed reads to the evidence that one end of an anchor is followed by another.
+//!
+//! Each end is sent the reads that it [recruits](Recruits), and is extended by their consensus. The extension is looked
+//! up in the index, which gives its path. The [`Evidence`] is those extensions and paths, each kept by the owner of its
+//! anchor. A layout asks it for the [connections](Evidence::send_connections) between the anchors that are not set aside.
+
+mod anchors;
+mod connections;
+mod consensus;
+mod extend;
+mod memo;
+mod read;
+mod recruit;
+
+pub(crate) use self::anchors::AnchorBucket;
+pub(crate) use self::connections::{Connections, SkippedHits};
+pub(crate) use self::extend::{Evidence, Request};
+pub(crate) use self::memo::ExtensionMemo;
+pub(crate) use self::recruit::Recruits;

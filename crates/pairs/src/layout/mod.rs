@@ -1,0 +1,13 @@
+//! The third stage: from the evidence to chains of anchors, which are spelt last.
+//!
+//! A [`Layout`] gives each unitig its role, and each end of an anchor at most one join. Joins are mutual, so they make
+//! chains. It is a function of the evidence alone, and is made afresh when the evidence has grown.
+
+mod bucket;
+mod chains;
+mod join;
+mod open_ends;
+mod spell;
+
+pub(crate) use self::join::Layout;
+pub use self::spell::Figures;

@@ -1,0 +1,26 @@
+//! The first stage: finds where the reads lie in the anchors.
+//!
+//! The anchors' k-mers go into an [`AnchorIndex`], in which any sequence can be looked up. Each node then looks up the
+//! reads of its own batches. Only the fingerprints of k-mers travel, and the positions stay with the batch. The pairs
+//! that lie within one anchor give the sizes of the inserts.
+
+mod index;
+mod reads;
+mod usable;
+
+use thresh_exchange::{Result, Team};
+use thresh_graph::UnitigGraph;
+use thresh_rules::pairs::DepthSurvey;
+
+pub(crate) use self::index::{AnchorIndex, Answers, indexed_kmers};
+pub use self::reads::Batches;
+pub(crate) use self::reads::{PlacedPair, PlacedReads, PlacementMemo};
+
+/// Surveys the depths of the unitigs on all nodes.
+pub fn survey(team: &Team, graph: &UnitigGraph) -> Result<DepthSurvey> {
+    let parts = team.for_each(graph.buckets().len(), DepthSurvey::default, |survey, bucket| {
+        graph.bucket(bucket)?.iter().for_each(|unitig| survey.add(unitig.coverage(graph.k()), graph.k()));
+        Ok(())
+    })?;
+    team.all_reduce(parts.into_iter().fold(DepthSurvey::default(), DepthSurvey::merge), DepthSurvey::merge)
+}

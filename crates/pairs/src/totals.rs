@@ -1,0 +1,74 @@
+//! The counts by which each stage shows that what went in has come out.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use thresh_exchange::{Result, Team};
+
+/// One quantity, as it went into a step and as it came out. Over all nodes, the two must be equal.
+#[derive(Default)]
+pub(crate) struct Conserved {
+    before: AtomicU64,
+    after: AtomicU64,
+}
+
+impl Conserved {
+    /// Counts what goes in. A task should add its whole share at once.
+    pub fn went_in(&self, amount: usize) {
+        self.before.fetch_add(amount as u64, Relaxed);
+    }
+
+    /// Counts what has come out.
+    pub fn came_out(&self, amount: usize) {
+        self.after.fetch_add(amount as u64, Relaxed);
+    }
+
+    fn both(&self) -> [u64; 2] {
+        [self.before.load(Relaxed), self.after.load(Relaxed)]
+    }
+}
+
+/// What one node has counted, in all stages.
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// The k-mers that are sent to the index, and those that it has taken in.
+    pub indexed_kmers: Conserved,
+    /// The pairs in the reads, and those whose positions are known.
+    pub pairs: Conserved,
+    /// The reads that are sent to an end, and those that the ends have been given.
+    pub recruited_reads: Conserved,
+    /// The bases of those reads.
+    pub recruited_bases: Conserved,
+    /// The connections that are sent to an end, and those that have been judged.
+    pub connections: Conserved,
+    /// The ends that are joined, and the joined ends that the spelling of a chain has passed through.
+    pub joined_ends: Conserved,
+}
+
+/// A quantity of all nodes together, which must have been conserved.
+#[derive(Clone, Copy, Debug)]
+pub struct Total {
+    /// What has been counted, as the subject of a sentence.
+    pub what: &'static str,
+    /// The amount that went in.
+    pub expected: u64,
+    /// The amount that came out.
+    pub found: u64,
+}
+
+impl Totals {
+    /// Adds up the counts of all nodes.
+    pub fn of_team(&self, team: &Team) -> Result<Vec<Total>> {
+        let named = [
+            ("the k-mers in the index of the anchors", &self.indexed_kmers),
+            ("the pairs that were placed", &self.pairs),
+            ("the reads that reached the ends of the anchors", &self.recruited_reads),
+            ("the bases of the reads that reached those ends", &self.recruited_bases),
+            ("the connections that were judged", &self.connections),
+            ("the joined ends in the contigs", &self.joined_ends),
+        ];
+        let own: Vec<u64> = named.iter().flat_map(|(_, counts)| counts.both()).collect();
+        let sums = team.all_reduce(own, |one, other| one.iter().zip(other).map(|(a, b)| a + b).collect())?;
+        let totals = named.iter().zip(sums.as_chunks().0);
+        Ok(totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect())
+    }
+}
