@@ -6,10 +6,12 @@ use bytes::Bytes;
 use thresh_dna::Stretches;
 
 use crate::layout::{self, Entries, Parts};
+use crate::quality::SCORES_SEARCHED;
 use crate::read::{Gaps, PackedRead, PackedReads};
 use crate::summary::{Summary, SummaryBuilder};
 
-/// Reads in their input order, without names or qualities. Clones share the bytes, which are always well-formed.
+/// Reads in their input order, without names, and of their qualities only
+/// [where they end in low ones](PackedRead::low_quality_tail). Clones share the bytes, which are always well-formed.
 ///
 /// A batch holds either only single reads or only pairs. In a batch of pairs, reads `2i` and `2i + 1` are mates. Both
 /// are as they were sequenced: the second is not reverse-complemented.
@@ -130,7 +132,8 @@ impl fmt::Debug for Batch {
     }
 }
 
-/// Returns whether the reads' lengths add up to the number of bases, and all runs of unknown letters lie within them.
+/// Returns whether the reads' lengths add up to the number of bases, all runs of unknown letters lie within them, and
+/// every low-quality tail belongs to a read.
 fn tables_fit(parts: &Parts) -> bool {
     let (mut runs, mut gaps) = (Entries(parts.runs), Entries(parts.gaps));
     let totals = runs.try_fold((0u64, 0u64), |(reads, bases), [length, repeats]| {
@@ -138,7 +141,12 @@ fn tables_fit(parts: &Parts) -> bool {
     });
     let gaps_end =
         gaps.try_fold(0u64, |end, [distance, length]| end.checked_add(distance + length).filter(|_| length > 0));
-    (runs.0.is_empty() && gaps.0.is_empty())
+    let mut low_quality = Entries(parts.low_quality);
+    let reads_to_last_tail = low_quality.try_fold(0u64, |reads, [skipped, length]| {
+        reads.checked_add(skipped + 1).filter(|_| (1..=SCORES_SEARCHED as u64).contains(&length))
+    });
+    (runs.0.is_empty() && gaps.0.is_empty() && low_quality.0.is_empty())
+        && reads_to_last_tail.is_some_and(|reads| reads <= parts.reads)
         && totals == Some((parts.reads, parts.bases.into()))
         && (!parts.paired || parts.reads.is_multiple_of(2))
         && parts.reads >> layout::NUMBER_BITS == 0

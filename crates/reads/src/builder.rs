@@ -5,6 +5,7 @@ use std::ops::Range;
 use crate::batch::Batch;
 use crate::layout::{Parts, push_entry};
 use crate::pack::{self, LANES, Packed};
+use crate::quality::low_quality_tail;
 use crate::read::PackedRead;
 
 /// Collects reads into a batch. The same reads give the same bytes, whichever method added them.
@@ -24,6 +25,9 @@ pub struct BatchBuilder {
     /// The latest run of letters other than ACGT, which is not yet entered in `gaps`, and the end of the one before it.
     open_gap: Range<usize>,
     closed_gap_end: usize,
+    low_quality: Vec<u8>,
+    /// The number of reads up to the latest one that has a low-quality tail, and including it.
+    reads_to_low_quality: u64,
 }
 
 impl Batch {
@@ -49,7 +53,14 @@ impl BatchBuilder {
     /// Adds a read given as letters. Any byte other than ACGT, in either case, is recorded as unknown.
     pub fn push(&mut self, letters: &[u8]) {
         self.extend(letters);
-        self.end_read();
+        self.end_read(0);
+    }
+
+    /// Adds a read given as letters, with its qualities as they are written in FASTQ.
+    pub fn push_with_qualities(&mut self, letters: &[u8], qualities: &[u8]) {
+        assert_eq!(letters.len(), qualities.len(), "each letter has one quality");
+        self.extend(letters);
+        self.end_read(low_quality_tail(qualities));
     }
 
     /// Adds a read that is already packed: `bases` is its range within `packed`, which needs no padding.
@@ -62,7 +73,7 @@ impl BatchBuilder {
             let word = u64::from_le_bytes(rest.first_chunk().copied().unwrap_or_else(|| padded(rest, 0)));
             self.append(word >> (at % 4 * 2), STEP.min(bases.end - at));
         }
-        self.end_read();
+        self.end_read(0);
     }
 
     /// Adds a read of another batch.
@@ -81,7 +92,7 @@ impl BatchBuilder {
         if read.has_unknown() {
             read.unknown().for_each(|run| self.add_gap(start + run.start..start + run.end));
         }
-        self.end_read();
+        self.end_read(read.low_quality_tail());
     }
 
     /// Returns the number of letters added so far.
@@ -112,8 +123,8 @@ impl BatchBuilder {
         self.words.push(self.partial_word.to_le());
         let packed = &bytemuck::cast_slice(&self.words)[..self.bases.div_ceil(4)];
         let (bases, reads) = (self.bases as u32, self.reads);
-        let batch =
-            Batch::from_parts(&Parts { last, paired, bases, reads, packed, runs: &self.runs, gaps: &self.gaps });
+        let (runs, gaps, low_quality) = (&self.runs, &self.gaps, &self.low_quality);
+        let batch = Batch::from_parts(&Parts { last, paired, bases, reads, packed, runs, gaps, low_quality });
         self.clear();
         batch
     }
@@ -215,8 +226,13 @@ impl BatchBuilder {
         }
     }
 
+    /// Ends the current read, whose last `low_quality_tail` letters have low qualities.
     #[inline]
-    pub(crate) fn end_read(&mut self) {
+    pub(crate) fn end_read(&mut self, low_quality_tail: usize) {
+        if low_quality_tail > 0 {
+            push_entry(&mut self.low_quality, [self.reads - self.reads_to_low_quality, low_quality_tail as u64]);
+            self.reads_to_low_quality = self.reads + 1;
+        }
         let length = (self.bases - self.read_start) as u64;
         if self.open_run[0] != length {
             self.close_run();

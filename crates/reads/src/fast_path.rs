@@ -6,6 +6,7 @@ use std::arch::x86_64::*;
 
 use crate::builder::BatchBuilder;
 use crate::pack::{LANES, avx2, is_letter};
+use crate::quality::low_quality_tail;
 
 /// Packs the leading records of `text` that start before byte `limit`, until the builder holds `most_reads`. Passes
 /// each one's header line, without the `@`, to `on_header`. Returns the number of bytes that the records take.
@@ -23,20 +24,20 @@ pub fn pack_records(
     let mut rest = text;
     while text.len() - rest.len() < limit
         && builder.reads() < most_reads
-        && let Some([header, letters, after]) = record(rest)
+        && let Some([header, letters, qualities, after]) = record(rest)
         && (builder.extend_with(letters, |letters| avx2::pack(letters)) || letters.iter().all(is_letter))
     {
-        builder.end_read();
+        builder.end_read(low_quality_tail(qualities));
         on_header(header);
         rest = after;
     }
     text.len() - rest.len()
 }
 
-/// Returns the header and the letters of the first record, and the text from the next record's `@` on.
+/// Returns the header, the letters and the qualities of the first record, and the text from the next record's `@` on.
 #[inline]
 #[target_feature(enable = "avx2,bmi2")]
-fn record(text: &[u8]) -> Option<[&[u8]; 3]> {
+fn record(text: &[u8]) -> Option<[&[u8]; 4]> {
     let (header, rest) = line(text.strip_prefix(b"@")?)?;
     let (letters, rest) = line(rest)?;
     let rest = match rest.strip_prefix(b"+\n") {
@@ -46,7 +47,7 @@ fn record(text: &[u8]) -> Option<[&[u8]; 3]> {
     // The qualities' length is known, so the search for the next record need not wait for a pass over them.
     let (qualities, rest) = rest.split_at_checked(letters.len())?;
     let rest = rest.strip_prefix(b"\n").or_else(|| rest.strip_prefix(b"\r\n"))?;
-    (rest.starts_with(b"@") && has_no_controls(qualities)).then_some([header, letters, rest])
+    (rest.starts_with(b"@") && has_no_controls(qualities)).then_some([header, letters, qualities, rest])
 }
 
 /// Whether no byte is a control character, as zero, CR and LF are.

@@ -5,22 +5,23 @@
 //! | 8 | XXH3 of all that follows |
 //! | 1, 1 | version; flags: 1 for the last batch of a source, plus 2 if the batch holds pairs |
 //! | 4, 8 | letters; reads |
-//! | 8, 8 | sizes in bytes of the two tables |
+//! | 8, 8, 8 | sizes in bytes of the three tables |
 //! | ceil(letters / 4) | all reads back to back, two bits a letter, those other than ACGT as A |
 //! | 128 | zeros, which kernels may load |
 //! | | *runs*: an entry (length, repeats) for each run of equally long reads |
 //! | | *gaps*: an entry (distance from the last gap's end, length) for each run of letters other than ACGT |
+//! | | *low quality*: an entry (reads since the last entry's, length) for each read with a low-quality tail |
 //!
-//! An entry is two LEB128 numbers. Untrimmed reads thus cost two bits a letter and nothing more.
+//! An entry is two LEB128 numbers. Untrimmed reads thus cost two bits a letter, and about two bytes for a bad tail.
 
 use thresh_dna::Stretches;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// No number in a batch has more bits than this, so that totals over all batches of a job cannot overflow.
 pub const NUMBER_BITS: u32 = 42;
 const CHECKSUM_BYTES: usize = 8;
-const HEADER_BYTES: usize = 38;
+const HEADER_BYTES: usize = 46;
 
 /// The fields of a batch.
 pub struct Parts<'a> {
@@ -32,19 +33,20 @@ pub struct Parts<'a> {
     pub packed: &'a [u8],
     pub runs: &'a [u8],
     pub gaps: &'a [u8],
+    pub low_quality: &'a [u8],
 }
 
 impl<'a> Parts<'a> {
     pub fn join(&self) -> Vec<u8> {
-        let body_bytes = self.packed.len() + Stretches::PADDING + self.runs.len() + self.gaps.len();
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + body_bytes);
+        let body = [self.packed, &[0; Stretches::PADDING], self.runs, self.gaps, self.low_quality];
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + body.iter().map(|part| part.len()).sum::<usize>());
         bytes.extend([0; CHECKSUM_BYTES]);
         bytes.extend([VERSION, u8::from(self.last) | u8::from(self.paired) << 1]);
         bytes.extend(self.bases.to_le_bytes());
-        for number in [self.reads, self.runs.len() as u64, self.gaps.len() as u64] {
+        for number in [self.reads, self.runs.len() as u64, self.gaps.len() as u64, self.low_quality.len() as u64] {
             bytes.extend(number.to_le_bytes());
         }
-        for part in [self.packed, &[0; Stretches::PADDING], self.runs, self.gaps] {
+        for part in body {
             bytes.extend_from_slice(part);
         }
         let checksum = xxh3_64(&bytes[CHECKSUM_BYTES..]);
@@ -60,11 +62,14 @@ impl<'a> Parts<'a> {
         let bases = u32::from_le_bytes(take(&mut rest)?);
         let reads = u64::from_le_bytes(take(&mut rest)?);
         let runs_bytes = usize::try_from(u64::from_le_bytes(take(&mut rest)?)).ok()?;
-        let gaps_bytes = u64::from_le_bytes(take(&mut rest)?);
+        let gaps_bytes = usize::try_from(u64::from_le_bytes(take(&mut rest)?)).ok()?;
+        let low_quality_bytes = u64::from_le_bytes(take(&mut rest)?);
         let (packed, tables) = rest.split_at_checked(bases.div_ceil(4) as usize + Stretches::PADDING)?;
-        let (runs, gaps) = tables.split_at_checked(runs_bytes)?;
+        let (runs, tables) = tables.split_at_checked(runs_bytes)?;
+        let (gaps, low_quality) = tables.split_at_checked(gaps_bytes)?;
         let (last, paired) = (flags & 1 != 0, flags & 2 != 0);
-        (gaps.len() as u64 == gaps_bytes).then_some(Self { last, paired, bases, reads, packed, runs, gaps })
+        let parts = Self { last, paired, bases, reads, packed, runs, gaps, low_quality };
+        (low_quality.len() as u64 == low_quality_bytes).then_some(parts)
     }
 }
 

@@ -8,6 +8,7 @@ use crate::builder::BatchBuilder;
 use crate::error::{Cause, Damage, Place};
 use crate::names::{MAX_HEADER_BYTES, name_in};
 use crate::pack::is_letter;
+use crate::quality::{SCORES_SEARCHED, low_quality_tail};
 use crate::window::{Text, Then, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +117,8 @@ pub struct Parser<'a, T> {
     format: Format,
     /// The header line of the current record.
     header: Vec<u8>,
+    /// The last [`SCORES_SEARCHED`] qualities of the current record. FASTA has none.
+    qualities: Vec<u8>,
     record_offset: u64,
     /// The records before the current one, if the parser has seen them all.
     records_before: Option<u64>,
@@ -130,7 +133,7 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// Makes a parser for a window that is at the start of a record in the middle of its text.
     pub fn from_record(window: Window<'a, T>, format: Format) -> Self {
-        Self { window, format, header: Vec::new(), record_offset: 0, records_before: None }
+        Self { window, format, header: Vec::new(), qualities: Vec::new(), record_offset: 0, records_before: None }
     }
 
     pub fn offset(&self) -> u64 {
@@ -156,7 +159,7 @@ impl<'a, T: Text> Parser<'a, T> {
     ) -> Result<(), Cause> {
         while self.offset() < limit.offset && builder.reads() < limit.reads && !self.is_at_end()? {
             self.record(builder)?;
-            builder.end_read();
+            builder.end_read(low_quality_tail(&self.qualities));
             on_header(self.header.get(1..).unwrap_or_default());
             #[cfg(target_arch = "x86_64")]
             self.pack_quickly(limit, builder, on_header)?;
@@ -219,11 +222,23 @@ impl<'a, T: Text> Parser<'a, T> {
             Some(_) => return Err(self.damaged(Damage::NoSeparator)),
             None => return Err(self.damaged(Damage::CutOff)),
         };
-        match self.line(|_| Ok(()))? {
+        match self.quality_line()? {
             (qualities, _) if qualities == letters => self.window.skip_blank_lines().map(drop),
             (qualities, Then::EndOfText) if qualities < letters => Err(self.damaged(Damage::CutOff)),
             (qualities, _) => Err(self.damaged(Damage::UnequalQuality { letters, qualities })),
         }
+    }
+
+    fn quality_line(&mut self) -> Result<(u64, Then), Cause> {
+        let mut last = std::mem::take(&mut self.qualities);
+        last.clear();
+        let outcome = self.line(|piece| {
+            last.extend_from_slice(piece);
+            last.drain(..last.len().saturating_sub(SCORES_SEARCHED));
+            Ok(())
+        });
+        self.qualities = last;
+        outcome
     }
 
     fn header_line(&mut self) -> Result<(), Cause> {

@@ -15,6 +15,8 @@ pub struct PackedRead<'a> {
     packed: &'a [u8],
     start: u32,
     end: u32,
+    /// Where the low-quality tail begins. If there is none, that is at `end` or beyond it.
+    low_quality_start: u32,
     /// The batch's runs of unknown letters, from the first one that ends after `start`.
     gaps: Gaps<'a>,
 }
@@ -86,6 +88,12 @@ impl<'a> PackedRead<'a> {
         gaps.scan(0, |start, gap| Some(std::mem::replace(start, gap.end)..gap.start)).filter(|run| !run.is_empty())
     }
 
+    /// The number of letters at the read's end that lie in its [low-quality tail](crate::low_quality_tail).
+    #[inline]
+    pub fn low_quality_tail(&self) -> usize {
+        self.end.saturating_sub(self.low_quality_start) as usize
+    }
+
     /// The first `length` letters of the read, or all of it if it is shorter.
     #[inline]
     pub fn truncated(self, length: usize) -> Self {
@@ -141,12 +149,21 @@ pub struct PackedReads<'a> {
     repeats: u64,
     /// The tails that are to be left out of the reads still to come.
     tails: &'a [Range<u32>],
+    /// The number of reads before the next one with a low-quality tail, the length of that tail, and the later entries.
+    next_low_quality: [u64; 2],
+    low_quality: Entries<'a>,
 }
+
+/// Stands for the entry after the last. No batch has so many reads.
+const NO_MORE_TAILS: [u64; 2] = [u64::MAX, 0];
 
 impl<'a> PackedReads<'a> {
     pub(crate) fn new(parts: &Parts<'a>, tails: &'a [Range<u32>]) -> Self {
-        let read = PackedRead { packed: parts.packed, start: 0, end: 0, gaps: Gaps::new(parts.gaps) };
-        Self { read, runs: Entries(parts.runs), length: 0, repeats: 0, tails }
+        let read =
+            PackedRead { packed: parts.packed, start: 0, end: 0, low_quality_start: 0, gaps: Gaps::new(parts.gaps) };
+        let mut low_quality = Entries(parts.low_quality);
+        let next_low_quality = low_quality.next().unwrap_or(NO_MORE_TAILS);
+        Self { read, runs: Entries(parts.runs), length: 0, repeats: 0, tails, next_low_quality, low_quality }
     }
 }
 
@@ -162,6 +179,13 @@ impl<'a> Iterator for PackedReads<'a> {
         self.repeats -= 1;
         let read = &mut self.read;
         (read.start, read.end) = (read.end, read.end + self.length);
+        read.low_quality_start = read.end;
+        if let [0, length] = self.next_low_quality {
+            read.low_quality_start -= self.length.min(length as u32);
+            self.next_low_quality = self.low_quality.next().unwrap_or(NO_MORE_TAILS);
+        } else {
+            self.next_low_quality[0] -= 1;
+        }
         while read.gaps.end <= read.start && read.gaps.next().is_some() {}
         if let [tail, later @ ..] = self.tails
             && tail.end == read.end

@@ -9,13 +9,18 @@ use thresh_rules::trim::{
 /// Returns a new batch with the same reads or pairs, trimmed.
 pub fn trim(batch: &Batch) -> Batch {
     let (reads, mut builder) = (Vec::from_iter(batch.reads()), BatchBuilder::default());
+    let mut good_lengths = batch.packed_reads().map(|read| read.len() - read.low_quality_tail());
     for fragment in reads.chunks(if batch.is_paired() { 2 } else { 1 }) {
         let as_compared = |read: &Vec<u8>| read.iter().map(|&it| if it == b'N' { b'A' } else { it }).collect();
         let mates: Vec<Vec<u8>> = fragment.iter().map(as_compared).collect();
         let by_overlap = || if let [first, second] = &mates[..] { overlap(first, second) } else { None };
         let insert = mates.iter().filter_map(|mate| known_adapter(mate)).min().or_else(by_overlap);
         for (read, mate) in fragment.iter().zip(&mates) {
-            let length = insert.filter(|&insert| insert < mate.len()).unwrap_or_else(|| mate.len() - poly_g_tail(mate));
+            let good = good_lengths.next().expect("there is one for each read");
+            let length = match insert {
+                Some(insert) if insert < mate.len() => insert.min(good),
+                _ => good - poly_g_tail(&mate[..good]),
+            };
             builder.push(&read[..length]);
         }
     }

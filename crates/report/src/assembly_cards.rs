@@ -74,6 +74,7 @@ fn trimming(run: &Run) -> String {
     let rows = [
         ["Adapters".into(), exact(trimming.adapter_reads), exact(trimming.adapter_bases)],
         ["of which dimers".into(), exact(trimming.dimer_reads), "–".into()],
+        ["Low-quality tails".into(), exact(trimming.low_quality_reads), exact(trimming.low_quality_bases)],
         ["Poly-G tails".into(), exact(trimming.poly_g_reads), exact(trimming.poly_g_bases)],
     ];
     let note = format!("{:.2}% of the bases were trimmed.", 100.0 * trimming.bases() as f64 / run.bases.max(1) as f64);

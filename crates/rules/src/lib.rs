@@ -86,7 +86,7 @@ pub struct Options {
     pub min_contig_len: usize,
     /// Whether to write `graph.gfa` as well.
     pub gfa: bool,
-    /// Whether adapters and poly-G tails are [trimmed](trim) from the reads before anything else is done with them.
+    /// Whether adapters, low-quality tails and poly-G tails are [trimmed](trim) from the reads before all else.
     pub trim: bool,
     /// What is done with the alleles of a heterozygous sample. It needs pairs.
     pub haplotypes: Haplotypes,

@@ -1,8 +1,10 @@
 //! Defines which bases are trimmed from the 3' end of each read before it is assembled.
 //!
 //! A read that is longer than its insert runs on into the adapter. On two-colour sequencers it then continues with G,
-//! which is what they call when there is no signal. Trimming depends only on the bases of one read or of one pair. An
-//! unknown letter is compared as if it were A. Reads are shortened, perhaps to nothing, but never removed.
+//! which is what they call when there is no signal. Any read may also end in bases that were hardly legible. Their errors
+//! are not random: after some motifs, most reads of one strand have the same wrong bases. Trimming depends only on one
+//! read or one pair. An unknown letter is compared as if it were A.
+//! Reads are shortened, perhaps to nothing, but never removed.
 //!
 //! 1. **Known adapters.** An adapter begins at a position of a read if the bases from there on resemble the start of
 //!    one of the [`ADAPTERS`], as [`is_adapter`] decides. The first such position counts. An adapter dimer often lacks
@@ -13,7 +15,8 @@
 //!    unknown adapters too, and those of which only a base or two were read.
 //! 3. The length of the insert is the least position that step 1 finds in either mate. If it finds none, it is that of
 //!    step 2. Both mates are cut to this length.
-//! 4. **Poly-G.** A read that step 3 has not shortened loses its poly-G tail, if [`may_end_in_poly_g`] holds for it. The
+//! 4. **Low quality.** A read loses what is left of its low-quality tail, which the parser has noted.
+//! 5. **Poly-G.** A read that step 3 has not shortened then loses its poly-G tail, if [`may_end_in_poly_g`] holds. The
 //!    tail is the shortest suffix with the greatest score, where each base scores [`poly_g_score`]. It is trimmed only if
 //!    that score is at least [`LEAST_POLY_G_SCORE`].
 //!

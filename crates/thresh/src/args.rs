@@ -62,7 +62,7 @@ pub struct Assembly {
     #[arg(long)]
     unitigs: bool,
 
-    /// Do not trim adapters and poly-G tails from the reads. --unitigs and --serve imply this
+    /// Do not trim adapters, low-quality tails and poly-G tails. --unitigs and --serve imply this
     #[arg(long)]
     no_trim: bool,
 

@@ -68,18 +68,22 @@ impl Tails {
 
     #[inline(always)]
     fn add(&mut self, read: &PackedRead, insert: usize) {
-        let totals = &mut self.totals;
-        let (trimmed, reads, bases) = if insert < read.len() {
-            totals.dimer_reads += u64::from(insert == 0);
-            (read.len() - insert, &mut totals.adapter_reads, &mut totals.adapter_bases)
-        } else {
-            (poly_g_tail(read), &mut totals.poly_g_reads, &mut totals.poly_g_bases)
-        };
-        if trimmed > 0 {
-            *reads += 1;
-            *bases += trimmed as u64;
-            self.spans.push(read.span().end - trimmed as u32..read.span().end);
+        let (totals, before_adapter) = (&mut self.totals, insert.min(read.len()));
+        let good = before_adapter.min(read.len() - read.low_quality_tail());
+        let kept = if insert < read.len() { good } else { good - poly_g_tail(&read.truncated(good)) };
+        if kept == read.len() {
+            return;
         }
+        totals.dimer_reads += u64::from(insert == 0);
+        for (trimmed, reads, bases) in [
+            (read.len() - before_adapter, &mut totals.adapter_reads, &mut totals.adapter_bases),
+            (before_adapter - good, &mut totals.low_quality_reads, &mut totals.low_quality_bases),
+            (good - kept, &mut totals.poly_g_reads, &mut totals.poly_g_bases),
+        ] {
+            *reads += u64::from(trimmed > 0);
+            *bases += trimmed as u64;
+        }
+        self.spans.push(read.span().start + kept as u32..read.span().end);
     }
 }
 

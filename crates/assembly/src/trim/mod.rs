@@ -1,4 +1,4 @@
-//! Trims adapters and poly-G tails, so that the stages see only trimmed reads.
+//! Trims adapters, low-quality tails and poly-G tails, so that the stages see only trimmed reads.
 //!
 //! Saved batches stay the reads as given. One pass over them finds the tails that are to go, and adds up what remains.
 //! Each node remembers the tails of the batches that it has seen, and hands the stages a view of each batch that shares

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use thresh_reads::Batch;
+use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::trim::{ADAPTERS, STEM_LENGTH};
 
 use super::kernel::Tails;
@@ -21,6 +21,15 @@ fn sequence(insert: &[u8], adapters: [&[u8]; 2], lengths: [usize; 2]) -> [Vec<u8
 
 fn kit(index: usize) -> [&'static [u8]; 2] {
     ADAPTERS[index].map(|adapter| &adapter[..])
+}
+
+/// Packs reads, each of which is given with the length of its low-quality tail.
+fn with_low_quality<'a>(reads: impl IntoIterator<Item = (&'a [u8], usize)>) -> BatchBuilder {
+    let mut builder = BatchBuilder::default();
+    for (read, tail) in reads {
+        builder.push_with_qualities(read, &[vec![b'I'; read.len() - tail], vec![b'#'; tail]].concat());
+    }
+    builder
 }
 
 fn trimmed(batch: &Batch) -> Batch {
@@ -82,6 +91,17 @@ fn only_a_run_of_g_at_the_end_of_a_read_is_trimmed() {
 }
 
 #[test]
+fn a_low_quality_tail_hides_neither_an_adapter_nor_poly_g() {
+    fastrand::seed(5);
+    let [first, second] = sequence(&bases(100), kit(0), [150, 150]);
+    let before_junk = [&b"ACTACTCATCAT"[..], &[b'G'; 30], b"ACTCA"].concat();
+    let batch = with_low_quality([(&first[..], 60), (&second, 20), (&before_junk, 5)]).finish(false);
+    assert_eq!(lengths(&batch), [90, 100, 12]);
+    let totals = Tails::of(&batch).totals;
+    assert_eq!([totals.adapter_bases, totals.low_quality_bases, totals.poly_g_bases], [100, 15, 30]);
+}
+
+#[test]
 fn the_kernel_agrees_with_the_reference() {
     fastrand::seed(4);
     let draw_pair = |_| {
@@ -101,7 +121,9 @@ fn the_kernel_agrees_with_the_reference() {
     };
     let pairs: Vec<_> = (0..20_000).map(draw_pair).collect();
     for pairs in pairs.chunks(50) {
-        for batch in [Batch::from_pairs(pairs.to_vec(), false), Batch::from_reads(pairs.as_flattened(), false)] {
+        let draw_tail = |read: &Vec<u8>| fastrand::usize(..=read.len()) * usize::from(fastrand::u8(..4) == 0);
+        let packed = || with_low_quality(pairs.as_flattened().iter().map(|read| (&read[..], draw_tail(read))));
+        for batch in [packed().finish_pairs(false), packed().finish(false)] {
             let (found, expected) = (trimmed(&batch), thresh_reference::trim(&batch));
             assert_eq!(Vec::from_iter(found.reads()), Vec::from_iter(expected.reads()));
             assert_eq!(found.summary(), expected.summary());

@@ -65,6 +65,26 @@ fn pairs_keep_their_mates_and_can_be_cut_short_in_place() {
 }
 
 #[test]
+fn low_quality_tails_survive_encoding_copying_and_cutting() {
+    for seed in 0..300 {
+        let (random, mut builder, mut tails) = (&mut Rng::with_seed(seed), BatchBuilder::default(), Vec::new());
+        for _ in 0..seed {
+            let letters = read(random);
+            let tail = if random.u64(..=seed % 7 * 40) == 0 { random.usize(..letters.len().max(1)) } else { 0 };
+            builder.push_with_qualities(&letters, &[vec![b'I'; letters.len() - tail], vec![b'#'; tail]].concat());
+            tails.push(tail);
+        }
+        let batch = Batch::decode(builder.finish(false).bytes().clone()).unwrap();
+        for (read, tail) in batch.packed_reads().zip(tails) {
+            assert_eq!(read.low_quality_tail(), tail);
+            assert_eq!(read.truncated(read.len().saturating_sub(5)).low_quality_tail(), tail.saturating_sub(5));
+            builder.push_read(read);
+        }
+        assert_eq!(builder.finish(false), batch);
+    }
+}
+
+#[test]
 fn packed_sequences_give_the_same_batch_as_their_letters() {
     let random = &mut Rng::with_seed(1);
     let letters = pick(random, b"ACGT", 200);
@@ -90,7 +110,12 @@ fn every_flipped_bit_and_every_cut_is_caught() {
 
 #[test]
 fn the_format_is_pinned_and_takes_two_bits_a_base() {
-    assert_eq!(Batch::from_reads(["ACGTNNacgt", "", "GATTACA"], true).digest(), 0x2b804d7033b6b8b7);
-    assert_eq!(Batch::from_pairs([["ACGTNNacgt", "GATTACA"]], true).digest(), 0x51c576fa2f43c207);
-    assert_eq!(Batch::from_reads(vec![[b'C'; 150]; 1000], false).bytes().len(), 150 * 1000 / 4 + 170);
+    assert_eq!(Batch::from_reads(["ACGTNNacgt", "", "GATTACA"], true).digest(), 0xa922f9eb2d7fa0c3);
+    assert_eq!(Batch::from_pairs([["ACGTNNacgt", "GATTACA"]], true).digest(), 0x59e89bc85d28139a);
+    assert_eq!(Batch::from_reads(vec![[b'C'; 150]; 1000], false).bytes().len(), 150 * 1000 / 4 + 178);
+
+    let mut builder = BatchBuilder::default();
+    (0..1000).for_each(|_| builder.push_with_qualities(&[b'C'; 150], &[[b'I'; 75], [b'#'; 75]].concat()));
+    let with_tails = builder.finish(false);
+    assert_eq!((with_tails.bytes().len(), with_tails.digest()), (150 * 1000 / 4 + 178 + 2 * 1000, 0xa2731c4a9cb5ade6));
 }

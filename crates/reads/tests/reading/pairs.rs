@@ -26,8 +26,8 @@ pub fn sample_lane(random: &mut Rng, records: usize, batch_bytes: u64) -> (Lane<
     let batch_bytes = if kind == 1 { batch_bytes } else { batch_bytes.div_ceil(2) };
     let count = (first.text.len() as u64).div_ceil(batch_bytes).max(1);
     let batch = |ordinal| {
-        let within = pairs.iter().filter(|((offset, _), _)| offset / batch_bytes == ordinal);
-        Batch::from_pairs(within.map(|(first, second)| [&first.1, &second.1]), ordinal + 1 == count)
+        let within = pairs.iter().filter(|(first, _)| first.offset / batch_bytes == ordinal);
+        packed(within.flat_map(|&(first, second)| [first, second])).finish_pairs(ordinal + 1 == count)
     };
     let batches = (0..count).map(batch).collect();
     (if kind == 1 { Lane::Interleaved(first.text) } else { Lane::Paired(first.text, second.text) }, batches)

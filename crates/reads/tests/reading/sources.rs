@@ -31,7 +31,7 @@ fn reads_and_names_are_those_of_needletail() {
     for seed in 0..100 {
         let mut sample = Sample::new(&mut Rng::with_seed(seed), 50, false);
         // Needletail takes a final empty read for a cut-off one.
-        while let Some((offset, _)) = sample.records.pop_if(|(_, letters)| letters.is_empty()) {
+        while let Some(Record { offset, .. }) = sample.records.pop_if(|record| record.letters.is_empty()) {
             sample.text.truncate(offset as usize);
         }
         let (mut theirs, mut ours) = (Vec::new(), Vec::new());
@@ -56,9 +56,14 @@ fn a_record_may_be_longer_than_many_batches() {
     let letters = pick(&mut Rng::with_seed(1), b"ACGTACGTACGTN", 1_000_000);
     let wrapped = letters.chunks(60).collect::<Vec<_>>().join(&b'\n');
     let fasta = |body: &[u8]| [b">long\n", body, b"\n"].concat();
-    let fastq = [b"@long\n", &letters[..], b"\n+\n", &vec![b'@'; letters.len()], b"\n"].concat();
-    for record in [fasta(&wrapped), fasta(&letters), fastq] {
-        let records = vec![(0, letters.clone()), (record.len() as u64, letters.clone())];
+    let qualities = [vec![b'@'; letters.len() - 500], vec![b'#'; 500]].concat();
+    let fastq = [b"@long\n", &letters[..], b"\n+\n", &qualities, b"\n"].concat();
+    for (record, qualities) in [(fasta(&wrapped), None), (fasta(&letters), None), (fastq, Some(qualities))] {
+        let records = Vec::from([0, record.len() as u64].map(|offset| Record {
+            offset,
+            letters: letters.clone(),
+            qualities: qualities.clone(),
+        }));
         let sample = Sample { text: record.repeat(2), records };
         assert_eq!(one_by_one(&sample.text, 300_000).unwrap(), sample.batches(300_000));
         assert_eq!(from_stream(&sample.text[..], 300_000, 1).unwrap(), sample.batches(300_000));

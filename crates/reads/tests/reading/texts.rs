@@ -5,13 +5,33 @@ use std::io::{self, Read, Write};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
-use thresh_reads::{Batch, Input, InputError, Scratch, for_each_batch, for_each_batch_of};
+use thresh_reads::{Batch, BatchBuilder, Input, InputError, Scratch, for_each_batch, for_each_batch_of};
 
-/// A well-formed text, with the offset and the letters of each record.
+/// A well-formed text, with its records.
 #[derive(Default)]
 pub struct Sample {
     pub text: Vec<u8>,
-    pub records: Vec<(u64, Vec<u8>)>,
+    pub records: Vec<Record>,
+}
+
+pub struct Record {
+    /// Where it starts in its text.
+    pub offset: u64,
+    pub letters: Vec<u8>,
+    /// FASTA has none.
+    pub qualities: Option<Vec<u8>>,
+}
+
+/// A builder that holds these records.
+pub fn packed<'a>(records: impl Iterator<Item = &'a Record>) -> BatchBuilder {
+    let mut builder = BatchBuilder::default();
+    for Record { letters, qualities, .. } in records {
+        match qualities {
+            Some(qualities) => builder.push_with_qualities(letters, qualities),
+            None => builder.push(letters),
+        }
+    }
+    builder
 }
 
 pub fn pick(random: &mut Rng, alphabet: &[u8], count: usize) -> Vec<u8> {
@@ -42,13 +62,19 @@ impl Sample {
             let marker = if fastq { '@' } else { '>' };
             let mut lines =
                 vec![[format!("{marker}{} ", name(number)).into(), pick(random, b"@+> \tA", comment_bytes)].concat()];
-            if fastq {
+            let qualities = fastq.then(|| {
+                let (mut qualities, tails) = (pick(random, b"@+>AF", letters.len()), &mut random.clone());
+                let tail = tails.usize(..=letters.len()) * tails.usize(..2);
+                qualities.splice(letters.len() - tail.., pick(tails, b"##+>", tail));
+                qualities
+            });
+            if let Some(qualities) = &qualities {
                 let separator = if random.u8(..8) == 0 { format!("+r{number}") } else { "+".into() };
-                lines.extend([letters.clone(), separator.into(), pick(random, b"@+>AF", letters.len())]);
+                lines.extend([letters.clone(), separator.into(), qualities.clone()]);
             } else {
                 lines.extend(letters.chunks(random.usize(1..200)).map(Vec::from));
             }
-            placed.push((text.len() as u64, letters));
+            placed.push(Record { offset: text.len() as u64, letters, qualities });
             text.extend(lines.join(ending));
             text.extend(ending);
         }
@@ -63,10 +89,8 @@ impl Sample {
     /// The batches by their definition.
     pub fn batches(&self, batch_bytes: u64) -> Vec<Batch> {
         let count = (self.text.len() as u64).div_ceil(batch_bytes).max(1);
-        let reads = |ordinal| self.records.iter().filter(move |(offset, _)| offset / batch_bytes == ordinal);
-        (0..count)
-            .map(|ordinal| Batch::from_reads(reads(ordinal).map(|(_, read)| read), ordinal + 1 == count))
-            .collect()
+        let reads = |ordinal| self.records.iter().filter(move |record| record.offset / batch_bytes == ordinal);
+        (0..count).map(|ordinal| packed(reads(ordinal)).finish(ordinal + 1 == count)).collect()
     }
 }
 
