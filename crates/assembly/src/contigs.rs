@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
-use thresh_graph::{KmerChecksum, UnitigGraph};
+use thresh_graph::{Contigs, KmerChecksum, UnitigGraph};
 use thresh_report::{Pairing, Round};
 use thresh_rules::Rules;
 use thresh_table::Tally;
@@ -23,6 +23,14 @@ pub struct Assembly {
     pub statistics: Statistics,
 }
 
+/// One node's share of the sequences that are written.
+pub struct Sequences {
+    /// Those of `contigs.fa`.
+    pub contigs: Contigs,
+    /// Those of `alternates.fa`. Only pairs give any.
+    pub alternates: Option<Contigs>,
+}
+
 /// What the stages so far have measured. A stage that has something to report adds a field here.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Statistics {
@@ -32,6 +40,10 @@ pub struct Statistics {
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
+    /// The number of alternates.
+    pub alternates: u64,
+    /// Their total length.
+    pub alternate_bases: u64,
     /// What the user should know about the input.
     pub warnings: Vec<String>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.
@@ -45,14 +57,13 @@ pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
     Ok(assembly)
 }
 
-/// Reads back what [`save`] saved, and spreads the graph over the present team. The whole team must call this.
+/// Reads back what [`save`] saved, spreads the graph over the present team, and checks that it has the k-mers that were
+/// saved. The whole team must call this.
 pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Assembly> {
     let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
     let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
-    Ok(Assembly {
-        graph: UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?,
-        rules,
-        kmers,
-        statistics,
-    })
+    let graph = UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?;
+    let found = context.team.all_reduce(graph.kmer_checksum(context.team)?, |a, b| a + b)?;
+    context.verify("the k-mers in the restored graph", found, kmers)?;
+    Ok(Assembly { graph, rules, kmers, statistics })
 }

@@ -50,7 +50,7 @@ use thresh_rules::RoundSpec;
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints};
 pub use crate::context::{Context, Node, Tuning};
-pub use crate::contigs::{Assembly, Statistics};
+pub use crate::contigs::{Assembly, Sequences, Statistics};
 pub use crate::count::{ServedShards, Tables};
 pub use crate::measure::{Lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
@@ -65,15 +65,15 @@ pub use crate::trim::{TailCache, TrimmedReads};
 ///
 /// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
 /// library, the unitigs themselves are the contigs.
-pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<(Contigs, Assembly)> {
+pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<(Sequences, Assembly)> {
     let (series, mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
-            Ok((contigs, mut assembly)) => {
+            Ok((sequences, mut assembly)) => {
                 assembly.statistics.sample = series.sample.clone();
-                return Ok((contigs, assembly));
+                return Ok((sequences, assembly));
             }
             Err(unusable) => warnings.push(unusable.to_string()),
         }
@@ -81,7 +81,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
     assembly.statistics.sample = series.sample;
-    Ok((Contigs::of_unitigs(&assembly.graph), assembly))
+    Ok((Sequences { contigs: Contigs::of_unitigs(&assembly.graph), alternates: None }, assembly))
 }
 
 /// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.

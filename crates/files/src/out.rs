@@ -21,6 +21,8 @@ use crate::{destructive, is_taken, name, names_in, not_ours, sync_folder};
 
 /// The contigs.
 pub const CONTIGS: &str = "contigs.fa";
+/// The sequence that only the other haplotype has.
+pub const ALTERNATES: &str = "alternates.fa";
 /// The list of parts, which takes the place of the contigs under `--parts`.
 pub const MANIFEST: &str = "manifest.json";
 /// The graph.

@@ -3,10 +3,12 @@
 //! Unlike the unitigs of a graph, contigs may share k-mers, because each copy of a repeat can be part of another contig.
 //! No two contigs are equal, on either strand.
 
-use std::io;
+use std::ops::Add;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use thresh_dna::with_width;
+use serde::{Deserialize, Serialize};
+use thresh_dna::{mix, with_width};
 use thresh_exchange::{Result, Team};
 use thresh_rules::format::Visit;
 use thresh_rules::sort_key;
@@ -14,7 +16,7 @@ use thresh_rules::sort_key;
 use crate::graph::UnitigGraph;
 use crate::ids::IdRanges;
 use crate::paths::Path;
-use crate::piece;
+use crate::piece::{self, Piece};
 use crate::sequence::Sequence;
 use crate::shuffle::{Record, RecordList, Word};
 use crate::sorted::{SortedSequences, StoredChunk};
@@ -25,6 +27,8 @@ pub struct Contigs {
     pub(crate) sorted: Arc<SortedSequences>,
     /// The paths that were added with the contigs on this node, wherever those contigs are now.
     pub(crate) paths: Vec<Arc<RecordList>>,
+    /// The checksums of the contigs that this node has listed, and of the duplicates that it has left out.
+    totals: ContigTotals,
 }
 
 /// A contig that this node holds.
@@ -48,12 +52,13 @@ pub struct ContigList {
     k: usize,
     records: Vec<Word>,
     paths: Vec<Word>,
+    checksum: u64,
 }
 
 impl ContigList {
     /// Makes an empty list for paths of k-mers of length `k`.
     pub fn new(k: usize) -> Self {
-        Self { k, records: Vec::new(), paths: Vec::new() }
+        Self { k, records: Vec::new(), paths: Vec::new(), checksum: 0 }
     }
 
     /// Adds a contig of at least k bases, which may be given on either strand.
@@ -70,6 +75,7 @@ impl ContigList {
         // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
         let reverse = by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt();
         piece::write(&mut self.records, [false; 2], total_count, sequence.len(), sequence.reversed_if(reverse).words());
+        self.checksum = self.checksum.wrapping_add(checksum(sequence.reversed_if(reverse), total_count));
         if reverse {
             visits = visits.into_iter().rev().map(|visit| visit.on_other_strand(sequence.len())).collect();
         }
@@ -85,6 +91,7 @@ impl ContigList {
             k: self.k,
             records: RecordList::new(self.records, team.pool())?,
             paths: paths.map(Arc::new),
+            checksum: self.checksum,
         })
     }
 }
@@ -94,12 +101,13 @@ pub struct StoredContigs {
     k: usize,
     records: RecordList,
     paths: Option<Arc<RecordList>>,
+    checksum: u64,
 }
 
 impl Contigs {
     /// Takes each unitig of a graph as a contig, whose name is the unitig's id. Nothing is copied or sent.
     pub fn of_unitigs(graph: &UnitigGraph) -> Self {
-        Self { sorted: graph.unitigs.clone(), paths: Vec::new() }
+        Self { sorted: graph.unitigs.clone(), paths: Vec::new(), totals: ContigTotals::default() }
     }
 
     /// Takes each contig as a unitig of a graph. No k-mer may occur twice among them.
@@ -112,19 +120,25 @@ impl Contigs {
     pub fn sort(team: &Team, k: usize, lists: &[StoredContigs]) -> Result<Self> {
         assert!(lists.iter().all(|list| list.k == k), "all contigs are paths of k-mers of the same length");
         let paths = lists.iter().filter_map(|list| list.paths.clone()).collect();
+        let (listed, left_out) = (lists.iter().map(|list| list.checksum).fold(0, u64::wrapping_add), AtomicU64::new(0));
+        let note = |piece: Piece| _ = left_out.fetch_add(checksum(piece.sequence, piece.total_count), Relaxed);
         let lists = lists.iter().map(|list| Source::List(&list.records)).collect();
-        Ok(Self { sorted: Arc::new(with_width!(k, W => SortedSequences::sort::<W>(team, k, lists))?), paths })
+        let sorted =
+            Arc::new(with_width!(k, W => SortedSequences::sort_noting_duplicates::<W>(team, k, lists, &note))?);
+        Ok(Self { sorted, paths, totals: ContigTotals { bases: 0, listed, sorted: left_out.into_inner() } })
     }
 
-    /// Rebuilds contigs from the [`Chunk::to_bytes`](crate::Chunk::to_bytes) of all their chunks. Each node reads any
-    /// share of those, which it numbers from 0 to `count`. Their paths are not restored.
-    pub fn restore(
-        team: &Team,
-        k: usize,
-        count: usize,
-        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
-    ) -> Result<Self> {
-        Ok(Self { sorted: Arc::new(SortedSequences::restore(team, k, count, read)?), paths: Vec::new() })
+    /// Reads the contigs back, and gives what all nodes have found. The whole team must call this.
+    pub fn totals(&self, team: &Team) -> Result<ContigTotals> {
+        let of_chunks = team.map(self.chunks().iter().collect(), |chunk: &StoredChunk| {
+            let totals = |contig: Contig| ContigTotals {
+                bases: contig.sequence.len() as u64,
+                listed: 0,
+                sorted: checksum(contig.sequence, contig.total_count),
+            };
+            Ok(chunk.read()?.contigs().map(totals).fold(ContigTotals::default(), Add::add))
+        })?;
+        team.all_reduce(of_chunks.into_iter().fold(self.totals, Add::add), Add::add)
     }
 
     /// The length of the k-mers that the contigs are paths of.
@@ -147,4 +161,31 @@ impl Contigs {
         let names = self.names().local();
         names.end - names.start
     }
+}
+
+/// The length of a set of contigs, and the two checksums that show whether sorting has lost or changed any.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ContigTotals {
+    /// The bases in all contigs.
+    pub bases: u64,
+    /// The checksum of the contigs as they were added to their lists.
+    pub listed: u64,
+    /// The checksum of the sorted contigs, and of the duplicates that were left out. It must equal `listed`.
+    pub sorted: u64,
+}
+
+impl Add for ContigTotals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            bases: self.bases + other.bases,
+            listed: self.listed.wrapping_add(other.listed),
+            sorted: self.sorted.wrapping_add(other.sorted),
+        }
+    }
+}
+
+fn checksum(sequence: Sequence, total_count: u64) -> u64 {
+    sequence.words().fold(mix(total_count) ^ sequence.len() as u64, |state, word| mix(state ^ word).wrapping_add(1))
 }

@@ -48,7 +48,7 @@ mod text;
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;
-pub use contigs::{Contig, ContigList, Contigs, StoredContigs};
+pub use contigs::{Contig, ContigList, ContigTotals, Contigs, StoredContigs};
 pub use filter::Flags;
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};

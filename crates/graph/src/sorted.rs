@@ -34,6 +34,16 @@ impl SortedSequences {
     /// Sorts the records in the sources of all nodes, each of which must be on its canonical strand already. Of equal
     /// sequences, only the one with the greatest total count is kept.
     pub fn sort<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
+        Self::sort_noting_duplicates::<W>(team, k, sources, &|_| ())
+    }
+
+    /// Like [`sort`](Self::sort), and shows `note` each sequence that is not kept.
+    pub fn sort_noting_duplicates<const W: usize>(
+        team: &Team,
+        k: usize,
+        sources: Vec<Source>,
+        note: &(dyn Fn(Piece) + Sync),
+    ) -> Result<Self> {
         let layout = BucketLayout::for_sources(team, &sources)?;
         let (_, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
             source.for_each_slice(|records| {
@@ -41,7 +51,7 @@ impl SortedSequences {
                     .try_for_each(|piece| outbox.send_by_hash(bucket_hash::<W>(piece.sequence, k), &piece))
             })
         })?;
-        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
+        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k, note).store(team))?;
         Self::number(team, k, layout, chunks)
     }
 
@@ -113,7 +123,7 @@ impl Chunk {
         Ok(StoredChunk { count: self.count, cell: Arc::new(SpillCell::new(self, team.pool())?) })
     }
 
-    fn sorted<const W: usize>(bucket: Bucket, k: usize) -> Self {
+    fn sorted<const W: usize>(bucket: Bucket, k: usize, note_duplicate: &dyn Fn(Piece)) -> Self {
         let mut unsorted = Vec::new();
         bucket.copy_to(&mut unsorted);
         let piece_at = |offset: usize| Piece::read(&unsorted[offset..]);
@@ -131,12 +141,17 @@ impl Chunk {
             });
         }
         let bases_at = |offset| piece_at(offset).sequence.bases();
-        order.dedup_by(|later, earlier| later.0 == earlier.0 && bases_at(later.1).eq(bases_at(earlier.1)));
+        order.dedup_by(|later, earlier| {
+            let is_duplicate = later.0 == earlier.0 && bases_at(later.1).eq(bases_at(earlier.1));
+            if is_duplicate {
+                note_duplicate(piece_at(later.1));
+            }
+            is_duplicate
+        });
         Self::of(order.iter().map(|&(_, offset)| piece_at(offset)), unsorted.len())
     }
 
-    /// Encodes the chunk so that it can be saved, and later passed to [`UnitigGraph::restore`](crate::UnitigGraph::restore)
-    /// or [`Contigs::restore`](crate::Contigs::restore).
+    /// Encodes the chunk so that it can be saved, and later passed to [`UnitigGraph::restore`](crate::UnitigGraph::restore).
     pub fn to_bytes(&self) -> Vec<u8> {
         self.records.as_flattened().to_vec()
     }

@@ -20,12 +20,18 @@ use crate::sorted::SortedSequences;
 /// Writes this node's part of `contigs.fa`.
 pub struct FastaWriter<'a> {
     contigs: &'a SortedSequences,
+    write_header: fn(&SequenceHeader, &mut Vec<u8>),
 }
 
 impl<'a> FastaWriter<'a> {
     /// Prepares to write the contigs under their names.
     pub fn new(contigs: &'a Contigs) -> Self {
-        Self { contigs: &contigs.sorted }
+        Self { contigs: &contigs.sorted, write_header: SequenceHeader::write_fasta_header }
+    }
+
+    /// Prepares to write `alternates.fa` instead.
+    pub fn of_alternates(alternates: &'a Contigs) -> Self {
+        Self { contigs: &alternates.sorted, write_header: |header, out| header.write_alternate_header(out, None) }
     }
 
     /// The number of pieces in this node's text.
@@ -33,7 +39,7 @@ impl<'a> FastaWriter<'a> {
         self.contigs.chunks.len()
     }
 
-    /// The length of a piece in bytes. This is several times faster than writing the piece.
+    /// The length of a piece of `contigs.fa` in bytes. This is several times faster than writing the piece.
     pub fn bytes(&self, piece: usize) -> Result<u64> {
         let bucket = UnitigBucket::load(self.contigs, piece)?;
         Ok(with_headers(&bucket, self.contigs.k).map(|(header, _)| header.fasta_bytes()).sum())
@@ -42,7 +48,7 @@ impl<'a> FastaWriter<'a> {
     /// Appends a piece to `out`.
     pub fn write(&self, piece: usize, out: &mut Vec<u8>) -> Result<()> {
         for (header, sequence) in with_headers(&UnitigBucket::load(self.contigs, piece)?, self.contigs.k) {
-            header.write_fasta_header(out);
+            (self.write_header)(&header, out);
             sequence.write_letters(out);
             out.push(b'\n');
         }

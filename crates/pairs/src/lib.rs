@@ -61,6 +61,8 @@ pub struct Memo {
 pub struct Joined {
     /// This node's share of the contigs.
     pub contigs: Contigs,
+    /// This node's share of the alternates.
+    pub alternates: Contigs,
     /// The inserts, as measured in the graph.
     pub library: Library,
     /// The figures of all nodes together.
@@ -110,6 +112,7 @@ pub fn contigs<const W: usize>(
     let layout = Layout::of(team, &evidence)?;
 
     announce(Step::Spell);
+    let alternates = layout.alternates(team)?;
     let (contigs, figures) = layout.spell(team)?;
-    Ok(Ok(Joined { contigs, figures, totals: totals.of_team(team)?, library }))
+    Ok(Ok(Joined { contigs, alternates, figures, totals: totals.of_team(team)?, library }))
 }

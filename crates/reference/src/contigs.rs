@@ -28,6 +28,22 @@ impl Contig {
     }
 }
 
+/// All sequences that an assembly writes.
+#[derive(Clone, Debug, Default)]
+pub struct Sequences {
+    /// Those of `contigs.fa`.
+    pub contigs: Vec<Contig>,
+    /// Those of `alternates.fa`.
+    pub alternates: Vec<Contig>,
+}
+
+impl Sequences {
+    /// Puts both lists in canonical form and order.
+    pub fn sorted(self, k: usize) -> Self {
+        Self { contigs: sort_contigs(self.contigs, k), alternates: sort_contigs(self.alternates, k) }
+    }
+}
+
 /// Turns each contig to its canonical strand, and sorts them. Of contigs that are equal, only the one with the greatest
 /// total count is kept.
 pub fn sort_contigs(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
@@ -53,9 +69,18 @@ fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
 
 /// Returns the text of `contigs.fa` for sorted contigs, which are named by their positions.
 pub fn fasta(contigs: &[Contig], k: usize) -> Vec<u8> {
+    text(contigs, k, SequenceHeader::write_fasta_header)
+}
+
+/// Returns the text of `alternates.fa` for sorted alternates.
+pub fn alternates_fasta(alternates: &[Contig], k: usize) -> Vec<u8> {
+    text(alternates, k, |header, out| header.write_alternate_header(out, None))
+}
+
+fn text(contigs: &[Contig], k: usize, write_header: impl Fn(&SequenceHeader, &mut Vec<u8>)) -> Vec<u8> {
     let mut out = Vec::new();
     for (name, Contig { bases, total_count, .. }) in (0..).zip(contigs) {
-        SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k }.write_fasta_header(&mut out);
+        write_header(&SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k }, &mut out);
         out.extend(bases.iter().map(|&base| LETTERS[usize::from(base)]));
         out.push(b'\n');
     }

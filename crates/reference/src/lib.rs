@@ -28,7 +28,7 @@ use thresh_dna::{Spectrum, with_width};
 use thresh_rules::pairs::Unusable;
 use thresh_rules::{Options, ReadFacts, RoundSpec, Rules};
 
-pub use crate::contigs::{Contig, fasta, sort_contigs};
+pub use crate::contigs::{Contig, Sequences, alternates_fasta, fasta, sort_contigs};
 pub use crate::gfa::gfa;
 pub use crate::graph::{Flags, Links, UnitigGraph};
 pub use crate::junctions::End;
@@ -55,13 +55,15 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         let contigs = pairs::contigs(&built.graph, reads, options).map_err(|reason| unusable_pairs = Some(reason));
         Some((contigs.ok()?, built))
     });
-    let (contigs, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
+    let (sequences, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &options.rounds(&facts));
-        (built.graph.unitigs.iter().enumerate().map(Contig::of_unitig).collect(), built)
+        let contigs = built.graph.unitigs.iter().enumerate().map(Contig::of_unitig).collect();
+        (Sequences { contigs, alternates: Vec::new() }, built)
     });
-    let contigs = sort_contigs(contigs, graph.k);
+    let Sequences { contigs, alternates } = sequences.sorted(graph.k);
     Assembly {
         contigs: fasta(&contigs, graph.k),
+        alternates: (!options.unitigs).then(|| alternates_fasta(&alternates, graph.k)),
         gfa: options.gfa.then(|| gfa(&graph, (!options.unitigs).then_some(&contigs))),
         spectrum,
         reads: given.reads,
@@ -94,10 +96,10 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
     Built { graph: outcome.graph, spectrum, rounds }
 }
 
-/// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted contigs, or the reason why the pairs
+/// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used.
-pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<Contig>, Unusable> {
-    Ok(sort_contigs(pairs::contigs(graph, reads, options)?, graph.k))
+pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
+    Ok(pairs::contigs(graph, reads, options)?.sorted(graph.k))
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

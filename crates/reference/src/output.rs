@@ -14,6 +14,8 @@ use thresh_rules::{NoContigs, Options};
 pub struct Assembly {
     /// The bytes of `contigs.fa`.
     pub contigs: Vec<u8>,
+    /// The bytes of `alternates.fa`, unless plain unitigs were asked for.
+    pub alternates: Option<Vec<u8>>,
     /// The bytes of `graph.gfa`, if it was asked for.
     pub gfa: Option<Vec<u8>>,
     /// The spectrum of the first round.
@@ -59,6 +61,7 @@ impl Assembly {
             let drafts = Drafts::of_lone_writer(out_dir);
             let mut files = vec![drafts.write(out::SPECTRUM, spectrum_tsv(&self.spectrum).as_bytes())?];
             files.extend(self.gfa.as_ref().map(|gfa| drafts.write(out::GRAPH, gfa)).transpose()?);
+            files.extend(self.alternates.as_ref().map(|text| drafts.write(out::ALTERNATES, text)).transpose()?);
             files.push(drafts.write(out::CONTIGS, &self.contigs)?);
             drafts.prepare_swap(&files)?;
             drafts.publish(&files, "thresh reference".into(), force)

@@ -50,6 +50,10 @@ pub struct Run {
     pub n50: u64,
     /// The length of the longest contig.
     pub longest_contig: u64,
+    /// Sequences in `alternates.fa`, which only the other haplotype has.
+    pub alternates: u64,
+    /// Their total length.
+    pub alternate_bases: u64,
     /// The genome's size and heterozygosity, the coverage and the error rate, if the coverage is high enough to tell.
     #[serde(flatten, serialize_with = "Estimate::serialize")]
     pub estimate: Option<Estimate>,

@@ -15,6 +15,7 @@ impl Run {
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             Some(self.describe_genome()),
             Some(self.describe_contigs()),
+            self.describe_alternates(),
             Some(self.describe_resources()),
         ];
         lines.into_iter().flatten().collect()
@@ -56,6 +57,19 @@ impl Run {
             exact(self.longest_contig),
             self.kmer_completeness.map(completeness).unwrap_or_default(),
         )
+    }
+
+    /// Says how much of the other haplotype was kept beside the contigs, if alleles were collapsed.
+    pub(crate) fn describe_alternates(&self) -> Option<String> {
+        let is_collapsed = self.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
+        (is_collapsed || self.alternates > 0).then(|| {
+            format!(
+                "alternates: {} of the other haplotype, total {} bp ({} of the contigs' length), in alternates.fa",
+                plural(self.alternates as usize, "sequence"),
+                exact(self.alternate_bases),
+                text::percent(self.alternate_bases as f64 / self.contig_bases.max(1) as f64),
+            )
+        })
     }
 
     fn describe_resources(&self) -> String {

@@ -50,6 +50,8 @@ fn empty_run() -> Run {
         rounds: vec![Round { k: 31, min_count: 2, ..Round::default() }],
         contigs: 0,
         contig_bases: 0,
+        alternates: 0,
+        alternate_bases: 0,
         n50: 0,
         longest_contig: 0,
         estimate: None,

@@ -1,5 +1,5 @@
-//! The text of `contigs.fa`, `graph.gfa` and `spectrum.tsv`. It is computed with integers only, so that every machine
-//! writes the same bytes.
+//! The text of `contigs.fa`, `alternates.fa`, `graph.gfa` and `spectrum.tsv`. It is computed with integers only, so that
+//! every machine writes the same bytes.
 //!
 //! `graph.gfa` begins with [`GFA_HEADER`]. Then come the unitigs in order, each as a segment line followed by its
 //! links. Two ends are linked if they overlap by k-1 bases. Each link is written once, in the form that
@@ -15,6 +15,15 @@ use thresh_dna::Spectrum;
 
 /// The first line of `graph.gfa`.
 pub const GFA_HEADER: &[u8] = b"H\tVN:Z:1.0\n";
+
+/// Where an alternate branches off a contig.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The name of the contig.
+    pub contig: u64,
+    /// The number of its bases before the branch.
+    pub position: u64,
+}
 
 /// The name and the tags of a contig in FASTA, or of a segment in GFA.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +43,16 @@ impl SequenceHeader {
     #[inline]
     pub fn write_fasta_header(&self, out: &mut Vec<u8>) {
         write_number(out, b">", self.name);
+        self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
+    }
+
+    /// Appends the header line of a sequence of `alternates.fa`, with its place if that is known.
+    pub fn write_alternate_header(&self, out: &mut Vec<u8>, place: Option<Place>) {
+        write_number(out, b">alt", self.name);
+        if let Some(Place { contig, position }) = place {
+            write_number(out, b" CT:Z:", contig);
+            write_number(out, b" PO:i:", position);
+        }
         self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
     }
 

@@ -56,10 +56,10 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
-        let (contigs, Assembly { graph, statistics, .. }) =
+        let (sequences, Assembly { graph, statistics, .. }) =
             thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
-        publish::publish(context, &reads, trimmed.trimming(), &contigs, &graph, &statistics)
+        publish::publish(context, &reads, trimmed.trimming(), &sequences, &graph, &statistics)
             .inspect(|_| cache.pairs.clear())
     })
 }

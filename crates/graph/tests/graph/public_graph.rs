@@ -165,3 +165,30 @@ fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
         }
     }
 }
+
+#[test]
+fn a_contig_that_is_damaged_in_its_last_shuffle_fails_the_checksum() {
+    const MARK: [u8; 8] = *b"\x1b\x5a\xc3\x96\x71\xe8\x2d\xb4";
+    let totals = |flipped_bits: u8| {
+        let damage = move |frame: &mut [u8]| {
+            if let Some(at) = frame.windows(MARK.len()).position(|bytes| bytes == MARK) {
+                frame[at] ^= flipped_bits;
+            }
+        };
+        let totals = Team::run_with_damage(3, damage, |team| {
+            let (mut rng, mut list) = (Rng::with_seed(team.rank() as u64), ContigList::new(31));
+            for _ in 0..50 {
+                let mut flank = || Vec::from_iter((0..64).map(|_| rng.u8(..4)));
+                let middle = MARK.iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
+                let contig: SequenceBuf = flank().into_iter().chain(middle).chain(flank()).collect();
+                // A duplicate is left out, which is no damage.
+                (0..2).for_each(|count| list.push(contig.sequence(), count));
+            }
+            Contigs::sort(team, 31, &[list.store(team).unwrap()]).unwrap().totals(team).unwrap()
+        });
+        totals[0]
+    };
+    let [sound, damaged] = [0, 1].map(totals);
+    assert!(sound.listed == sound.sorted && sound.bases == 3 * 50 * 160);
+    assert!(damaged.listed == sound.listed && damaged.sorted != damaged.listed);
+}

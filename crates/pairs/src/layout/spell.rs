@@ -90,6 +90,21 @@ impl<'a> Record<'a> for Member<'a> {
 }
 
 impl Layout<'_> {
+    /// Sorts the alternates over the team.
+    pub fn alternates(&self, team: &Team) -> Result<Contigs> {
+        let Setting { graph, rules, .. } = self.evidence.setting;
+        let lists = team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
+            let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
+            for unitig in graph.bucket(bucket)?.iter() {
+                if rules.is_alternate(unitig.coverage(rules.k), laid.role(unitig.id)) {
+                    list.push(unitig.sequence, unitig.total_count);
+                }
+            }
+            list.store(team)
+        })?;
+        Contigs::sort(team, rules.k, &lists)
+    }
+
     /// Spells the chains, and the unitigs that are written alone, and sorts those contigs over the team. Also gives the figures
     /// of all nodes together.
     pub fn spell(self, team: &Team) -> Result<(Contigs, Figures)> {

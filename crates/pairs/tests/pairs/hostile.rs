@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use thresh_pairs::Memo;
 use thresh_reads::Batch;
-use thresh_reference::Reads;
+use thresh_reference::{Reads, Sequences, alternates_fasta, fasta, gfa};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::sample::{Letters, Pair, Sequencer, mutated, options, random, reverse_complement, sequences};
@@ -77,7 +77,7 @@ fn sample(rng: &mut Rng, k: usize) -> Vec<Pair> {
 #[test]
 fn any_team_gives_the_contigs_of_the_reference() {
     let seeds = std::env::var("THRESH_PAIR_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    let mut with_joins = 0;
+    let (mut with_joins, mut with_alternates) = (0, 0);
     for seed in 0..seeds {
         let rng = &mut Rng::with_seed(seed);
         let k = [15, 21, 31, 33, 63, 65, 97, 127][rng.usize(..8)];
@@ -87,8 +87,10 @@ fn any_team_gives_the_contigs_of_the_reference() {
             sample(rng, k).chunks(rng.usize(100..900)).map(|pairs| Batch::from_pairs(pairs.to_vec(), false)).collect();
         let reads = Reads::from_batches(batches.clone());
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
-        let expected = thresh_reference::join_by_pairs(&graph, &reads, &options)
-            .map(|contigs| [thresh_reference::fasta(&contigs, k), thresh_reference::gfa(&graph, Some(&contigs))]);
+        let expected =
+            thresh_reference::join_by_pairs(&graph, &reads, &options).map(|Sequences { contigs, alternates }| {
+                [fasta(&contigs, k), gfa(&graph, Some(&contigs)), alternates_fasta(&alternates, k)]
+            });
 
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
@@ -107,8 +109,9 @@ fn any_team_gives_the_contigs_of_the_reference() {
             memos[2] = Memo::default();
             assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");
         }
-        let [fasta, gfa] = expected.unwrap_or_default();
+        let [fasta, gfa, alternates] = expected.unwrap_or_default();
         crate::paths::check(&fasta, &gfa, k);
+        with_alternates += u64::from(!alternates.is_empty());
         let contigs = sequences(&fasta);
         let canonical: BTreeSet<_> =
             contigs.iter().map(|contig| contig.clone().min(reverse_complement(contig))).collect();
@@ -116,5 +119,6 @@ fn any_team_gives_the_contigs_of_the_reference() {
         let longest_unitig = graph.unitigs.iter().map(|unitig| unitig.bases.len()).max();
         with_joins += u64::from(contigs.first().map(Vec::len) > longest_unitig);
     }
+    assert!(20 * with_alternates > seeds, "only {with_alternates} samples had alternates");
     assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig longer than any unitig");
 }

@@ -123,6 +123,24 @@ fn alleles_are_collapsed_unless_they_are_to_be_kept() {
 }
 
 #[test]
+fn what_only_one_haplotype_has_is_in_the_contigs_or_the_alternates() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (mut one, half) = (random(&mut rng, 20_000), Sequencer { coverage: 20, ..Sequencer::USUAL });
+        let mut other = mutated(&mut rng, &one, 400);
+        let own = [2000, 3000].map(|len| random(&mut rng, len));
+        one.splice(10_000..10_000, own[0].clone());
+        other.splice(10_000..10_000, own[1].clone());
+        let pairs = [half.pairs(&mut rng, &one), half.pairs(&mut rng, &other)].concat();
+        let assembly = assemble(&Reads::from_pairs(pairs), &options(K));
+        let [contigs, alternates] = [assembly.contigs, assembly.alternates.unwrap()].map(|text| sequences(&text));
+        let written = [&contigs[..], &alternates[..]].concat().join(&b'N');
+        let pieces = || own.iter().flat_map(|own| own.chunks(100));
+        assert!(pieces().filter(|piece| occurs_in(piece, &written)).count() >= 48);
+        assert!(alternates.concat().len() < 5000);
+    }
+}
+
+#[test]
 fn subgenomes_two_percent_apart_are_neither_collapsed_nor_mixed() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let one = random(&mut rng, 20_000);

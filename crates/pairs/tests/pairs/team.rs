@@ -8,13 +8,13 @@ use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
 
-/// Gives the texts of `contigs.fa` and `graph.gfa`. Each node has a pool of `pool_bytes`.
+/// Gives the texts of `contigs.fa`, `graph.gfa` and `alternates.fa`. Each node has a pool of `pool_bytes`.
 pub fn join(
     (nodes, pool_bytes): (usize, u64),
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
     options: &Options,
-) -> Result<[Vec<u8>; 2], Unusable> {
+) -> Result<[Vec<u8>; 3], Unusable> {
     join_with_memos(&Vec::from_iter((0..nodes).map(|_| Memo::default())), pool_bytes, graph, batches, true, options)
 }
 
@@ -26,7 +26,7 @@ pub fn join_with_memos(
     batches: &[Batch],
     are_readable: bool,
     options: &Options,
-) -> Result<[Vec<u8>; 2], Unusable> {
+) -> Result<[Vec<u8>; 3], Unusable> {
     let nodes = memos.len();
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
@@ -42,7 +42,7 @@ pub fn join_with_memos(
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
         let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
         let batches = Batches { numbers: &share, all_batches: batches.len(), all_pairs: summary.pairs, get: &get };
-        let Joined { contigs, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
+        let Joined { contigs, alternates, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
         {
             Ok(joined) => joined,
             Err(unusable) => return Ok(Err(unusable)),
@@ -53,8 +53,10 @@ pub fn join_with_memos(
         (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut text))?;
         let (writer, mut gfa) = (GfaWriter::with_paths(team, &graph, &contigs)?, Vec::new());
         (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut gfa))?;
-        Ok(Ok([text, gfa]))
+        let (writer, mut of_alternates) = (FastaWriter::of_alternates(&alternates), Vec::new());
+        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut of_alternates))?;
+        Ok(Ok([text, gfa, of_alternates]))
     });
     let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
-    Ok([0, 1].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
+    Ok([0, 1, 2].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
 }

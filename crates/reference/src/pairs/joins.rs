@@ -74,6 +74,13 @@ impl Layout {
         Self { roles, joins: joins.collect() }
     }
 
+    /// Gives the alternates.
+    pub fn alternates(&self, anchors: &Anchors) -> Vec<Contig> {
+        let unitigs = anchors.graph.unitigs.iter().enumerate();
+        let alternates = unitigs.filter(|&(id, _)| anchors.rules.is_alternate(anchors.coverage(id), self.roles[id]));
+        alternates.map(Contig::of_unitig).collect()
+    }
+
     /// Gives the contigs that are written.
     pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
         let (rules, mut contigs) = (&anchors.rules, Vec::new());

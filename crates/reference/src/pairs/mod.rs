@@ -13,12 +13,12 @@ use thresh_rules::{Coverage, Options};
 use self::consensus::Extension;
 use self::joins::Layout;
 use self::recruit::{AnchorIndex, Recruited};
-use crate::contigs::Contig;
+use crate::contigs::Sequences;
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
-/// Gives the contigs of a graph, in no particular order, or the reason why the pairs cannot be used.
-pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Vec<Contig>, Unusable> {
+/// Gives the contigs and the alternates of a graph, in no particular order, or the reason why the pairs cannot be used.
+pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
     let k = graph.k;
     let mut survey = DepthSurvey::default();
     graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), k));
@@ -34,7 +34,8 @@ pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<
         let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)])).collect();
         let layout = Layout::of(&anchors, &ends);
         ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
-        Ok(Layout::of(&anchors, &ends).spell(&anchors, &ends))
+        let layout = Layout::of(&anchors, &ends);
+        Ok(Sequences { contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
     })
 }
 

@@ -25,7 +25,8 @@
 //! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
-//!    [`PairRules::is_written_alone`] for the unitigs that are in no chain.
+//!    [`PairRules::is_written_alone`] for the unitigs that are in no chain, and [`PairRules::is_alternate`] for those
+//!    that were set aside as the other allele.
 //!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on

@@ -168,9 +168,12 @@ impl Sandbox {
 
     /// Checks that two output folders hold the same results, byte for byte.
     pub fn assert_same(&self, found: &str, expected: &str, context: &str) {
-        for name in ["contigs.fa", "spectrum.tsv", "graph.gfa"] {
+        for name in ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa"] {
             let [found, expected] = [found, expected].map(|out| fs::read(self.path(out).join(name)).ok());
-            assert!(expected.is_some() || name == "graph.gfa", "there is no {name} to compare with");
+            assert!(
+                expected.is_some() || !["contigs.fa", "spectrum.tsv"].contains(&name),
+                "there is no {name} to compare with"
+            );
             assert!(found == expected, "{name} differs: {context}");
         }
     }

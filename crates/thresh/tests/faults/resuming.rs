@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use thresh_cluster::Phase;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup};
 use crate::rig::Spot;
@@ -186,4 +187,29 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
     job.start_all();
     let run = job.succeeds();
     assert!(run.rounds.len() > 1 && run.phases.iter().any(|phase| phase.k == run.rounds[0].k));
+}
+
+/// The parts of a checkpoint have checksums of their own, but those are taken only as the parts are written.
+#[test]
+fn a_graph_that_was_damaged_before_it_was_saved_is_not_published() {
+    const HEADER_BYTES: usize = 32;
+    let mut job = interrupted(Spot::PUBLISH);
+    for path in job.all().flat_map(|node| checkpoint_files(&job, node)) {
+        let mut bytes = fs::read(&path).unwrap();
+        let mut rest = &mut bytes[..];
+        while let Some(header) = rest.split_off_mut(..HEADER_BYTES) {
+            let header: &mut [[u8; 8]] = header.as_chunks_mut().0;
+            let body = rest.split_off_mut(..u64::from_le_bytes(header[1]) as usize).unwrap();
+            if u64::from_le_bytes(header[0]) != u64::MAX && !body.is_empty() {
+                // This is one base of the part's first unitig, beyond its first k-mer.
+                body[8 + 40] ^= 1;
+                header[2] = xxh3_64(body).to_le_bytes();
+                header[3] = xxh3_64(header[..3].as_flattened()).to_le_bytes();
+            }
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    job.release_all();
+    job.start_all();
+    job.fails("the k-mers in the restored graph");
 }

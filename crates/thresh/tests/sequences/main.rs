@@ -27,8 +27,9 @@ use parking_lot::Mutex;
 use crate::command::{Command, Input, OPTIONS, SAMPLES, Start};
 use crate::common::{Sandbox, random_letters};
 
-const IN_OUT: [&str; 13] = [
+const IN_OUT: [&str; 14] = [
     "contigs.fa",
+    "alternates.fa",
     "graph.gfa",
     "spectrum.tsv",
     "run.json",
@@ -53,9 +54,9 @@ const IN_STATE: [&str; 8] = [
     "rendezvous-1/minutes",
 ];
 
-/// The contigs, the spectrum and the graph.
-type Files = [Option<Vec<u8>>; 3];
-const RESULTS: [&str; 3] = ["contigs.fa", "spectrum.tsv", "graph.gfa"];
+/// The contigs, the spectrum, the graph and the alternates.
+type Files = [Option<Vec<u8>>; 4];
+const RESULTS: [&str; 4] = ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa"];
 
 /// The reference's answer for each sample and each choice of options.
 static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {

@@ -12,18 +12,18 @@ mod manifest;
 mod record;
 mod writing;
 
-use thresh_assembly::Statistics;
+use thresh_assembly::{Sequences, Statistics};
 use thresh_exchange::{Interrupted, Result};
 use thresh_files::Drafts;
-use thresh_files::out::{CONTIGS, GRAPH};
-use thresh_graph::{Contigs, FastaWriter, GfaWriter, UnitigGraph};
+use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH};
+use thresh_graph::{FastaWriter, GfaWriter, UnitigGraph};
 use thresh_report::{Round, Run};
 use thresh_rules::NoContigs;
 
 pub(crate) use self::confirm::Publication;
 pub(super) use self::confirm::{Confirmed, confirm};
 use self::manifest::Manifest;
-use self::writing::{Text, rendered};
+use self::writing::{Text, WritePiece, rendered};
 use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
@@ -34,13 +34,14 @@ pub(super) fn publish(
     context: &EpochContext,
     reads: &Reads,
     trimming: Option<thresh_report::Trimming>,
-    contigs: &Contigs,
+    sequences: &Sequences,
     graph: &UnitigGraph,
     statistics: &Statistics,
 ) -> Result<()> {
+    let contigs = &sequences.contigs;
     context.enter(contigs.k(), Phase::PUBLISH);
     let drafts = folder::drafts(context);
-    let manifest = write_drafts(context, &drafts, contigs, graph)?;
+    let manifest = write_drafts(context, &drafts, sequences, graph)?;
     context.team.wait_for_self(context.node.store.sync())??;
     let (run, measurements) = record::describe(context, reads, trimming, statistics, contigs, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
@@ -51,20 +52,33 @@ pub(super) fn publish(
     Ok(())
 }
 
-fn write_drafts(context: &EpochContext, drafts: &Drafts, contigs: &Contigs, graph: &UnitigGraph) -> Result<Manifest> {
+fn write_drafts(
+    context: &EpochContext,
+    drafts: &Drafts,
+    sequences: &Sequences,
+    graph: &UnitigGraph,
+) -> Result<Manifest> {
     let (team, options) = (&*context.team, &context.config().spec.options);
+    let Sequences { contigs, alternates } = sequences;
     let writer = FastaWriter::new(contigs);
     let sizes = team.map((0..writer.pieces()).collect(), |piece| writer.bytes(piece))?;
     let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| writer.write(piece, out) };
     let mut manifest = Manifest::from([(CONTIGS, writing::write(context, drafts, &fasta)?)]);
+    let mut measure_and_write = |name, pieces: usize, write_piece: &WritePiece| -> Result<()> {
+        let sizes =
+            team.map((0..pieces).collect(), |piece| Ok(rendered(write_piece, piece, &mut Vec::new())?.len() as u64))?;
+        manifest.insert(name, writing::write(context, drafts, &Text { name, sizes, write_piece })?);
+        Ok(())
+    };
+    match alternates.as_ref().map(FastaWriter::of_alternates) {
+        Some(writer) => measure_and_write(ALTERNATES, writer.pieces(), &|piece, out| writer.write(piece, out))?,
+        None if options.unitigs => (),
+        None => measure_and_write(ALTERNATES, 0, &|_, _| Ok(()))?,
+    }
     if options.gfa {
         let writer =
             if options.unitigs { GfaWriter::new(team, graph)? } else { GfaWriter::with_paths(team, graph, contigs)? };
-        let write_piece = &|piece, out: &mut Vec<u8>| writer.write(piece, out);
-        let sizes = team.map((0..writer.pieces()).collect(), |piece| {
-            Ok(rendered(write_piece, piece, &mut Vec::new())?.len() as u64)
-        })?;
-        manifest.insert(GRAPH, writing::write(context, drafts, &Text { name: GRAPH, sizes, write_piece })?);
+        measure_and_write(GRAPH, writer.pieces(), &|piece, out| writer.write(piece, out))?;
     }
     Ok(manifest)
 }

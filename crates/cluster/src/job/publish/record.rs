@@ -60,6 +60,8 @@ pub(super) fn describe(
         warnings: statistics.warnings.clone(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
+        alternates: statistics.alternates,
+        alternate_bases: statistics.alternate_bases,
         contigs_crc32,
         n50: nx.get(50).copied().unwrap_or(0),
         longest_contig: nx.first().copied().unwrap_or(0),

@@ -28,9 +28,11 @@ pub(super) struct Text<'a> {
     pub name: &'static str,
     /// The size of each piece.
     pub sizes: Vec<u64>,
-    /// Appends the text of one piece to a buffer.
-    pub write_piece: &'a (dyn Fn(usize, &mut Vec<u8>) -> Result<()> + Sync),
+    pub write_piece: &'a WritePiece<'a>,
 }
+
+/// Appends the text of one piece to a buffer.
+pub(super) type WritePiece<'a> = dyn Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a;
 
 /// Receives text from other members, and writes each sender's text into the file that is meant for it.
 struct Files {
