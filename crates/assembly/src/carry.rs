@@ -29,8 +29,8 @@ pub(crate) fn save(assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carr
 }
 
 /// Takes up what [`save`] saved.
-pub(crate) fn load(_: &Context, checkpoint: Checkpoint) -> Result<Carried> {
-    Ok(Carried { statistics: checkpoint.summary(), contigs: Some(checkpoint) })
+pub(crate) fn load(_: &Context, checkpoint: Checkpoint) -> Result<Option<Carried>> {
+    Ok(Some(Carried { statistics: checkpoint.summary(), contigs: Some(checkpoint) }))
 }
 
 /// Leaves out the contigs that are too short to hold a k-mer of the next round.

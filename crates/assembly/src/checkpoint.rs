@@ -77,8 +77,8 @@ pub(crate) fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
 }
 
 /// Reads back what [`save_value`] saved.
-pub(crate) fn load_value<T: DeserializeOwned>(_: &Context, checkpoint: Checkpoint) -> Result<T> {
-    Ok(checkpoint.summary())
+pub(crate) fn load_value<T: DeserializeOwned>(_: &Context, checkpoint: Checkpoint) -> Result<Option<T>> {
+    Ok(Some(checkpoint.summary()))
 }
 
 fn encode(summary: &impl Serialize) -> Vec<u8> {

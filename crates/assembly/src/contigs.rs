@@ -57,13 +57,15 @@ pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
     Ok(assembly)
 }
 
-/// Reads back what [`save`] saved, spreads the graph over the present team, and checks that it has the k-mers that were
-/// saved. The whole team must call this.
-pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Assembly> {
+/// Reads back what [`save`] saved, and spreads the graph over the present team. Gives `None` unless it then has the
+/// k-mers that were saved. The whole team must call this.
+pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Option<Assembly>> {
     let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
     let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
     let graph = UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?;
     let found = context.team.all_reduce(graph.kmer_checksum(context.team)?, |a, b| a + b)?;
-    context.verify("the k-mers in the restored graph", found, kmers)?;
-    Ok(Assembly { graph, rules, kmers, statistics })
+    if found != kmers && context.team.rank() == 0 {
+        tracing::warn!("the restored graph fails its checksum, so it is built again; this is a bug or faulty memory");
+    }
+    Ok((found == kmers).then_some(Assembly { graph, rules, kmers, statistics }))
 }

@@ -42,15 +42,15 @@ impl<'a, T: 'a> Stage<'a, T> {
     }
 
     /// Saves the output of this stage with `save`. If the team holds it already, it is read back with `load` instead,
-    /// and neither this stage nor any before it runs.
+    /// and neither this stage nor any before it runs. If `load` finds it damaged, it gives `None`, and they run after all.
     pub fn checkpoint<U>(
         self,
         save: impl FnOnce(T, Slot) -> Result<U> + 'a,
-        load: impl FnOnce(&Context, Checkpoint) -> Result<U> + 'a,
+        load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
     ) -> Stage<'a, U> {
         let (context, key, number) = (self.context, self.key, self.number);
-        let compute = move || match context.checkpoints.find(key)? {
-            Some(checkpoint) => load(context, checkpoint),
+        let compute = move || match context.checkpoints.find(key)?.map_or(Ok(None), |found| load(context, found))? {
+            Some(output) => Ok(output),
             None => save(self.run()?, Slot { context, key }),
         };
         Stage { context, key, number, compute: Box::new(compute) }

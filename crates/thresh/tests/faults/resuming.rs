@@ -191,7 +191,7 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
 
 /// The parts of a checkpoint have checksums of their own, but those are taken only as the parts are written.
 #[test]
-fn a_graph_that_was_damaged_before_it_was_saved_is_not_published() {
+fn a_graph_that_was_damaged_before_it_was_saved_is_built_again() {
     const HEADER_BYTES: usize = 32;
     let mut job = interrupted(Spot::PUBLISH);
     for path in job.all().flat_map(|node| checkpoint_files(&job, node)) {
@@ -211,5 +211,5 @@ fn a_graph_that_was_damaged_before_it_was_saved_is_not_published() {
     }
     job.release_all();
     job.start_all();
-    job.fails("the k-mers in the restored graph");
+    assert!(job.succeeds().phases.iter().any(|phase| phase.phase == "count"));
 }
