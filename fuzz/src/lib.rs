@@ -141,7 +141,7 @@ pub fn configure(folder: &Path) -> Config {
         out: folder.into(),
         force: false,
         request: Default::default(),
-        unread_pipes: Vec::new(),
+        unconfirmed_streams: Vec::new(),
         spill_dir: folder.into(),
         threads: 1,
         memory: 256 << 20,

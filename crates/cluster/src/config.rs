@@ -96,8 +96,9 @@ pub struct Config {
     pub location: Location,
     /// The files and streams that this node's command names.
     pub inputs: Vec<Declared>,
-    /// The streams among those inputs that this process is to fill from pipes, and of whose content it has no record.
-    pub unread_pipes: Vec<String>,
+    /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
+    /// job is not resumed if one of them is closed.
+    pub unconfirmed_streams: Vec<String>,
     /// Where results go.
     pub out: PathBuf,
     /// Whether another job's results may be overwritten there.

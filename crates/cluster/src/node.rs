@@ -55,12 +55,14 @@ pub struct Node {
     pending_links: Arc<PendingLinks>,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
+    /// See [`out::forfeited`].
+    forfeited: Option<u64>,
 }
 
 impl Node {
     /// Reads and checks what is on the node's disk.
     pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
-        let config = Arc::new(config);
+        let (forfeited, config) = (out::forfeited(&config), Arc::new(config));
         let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
         let open = move || io::Result::Ok((Store::open(own.clone(), incarnation)?, ManifestFile::open(own, job_id)?));
         let (store, manifest) = platform.scheduler.offload(open).await?;
@@ -110,7 +112,17 @@ impl Node {
         };
         let batch_forwarder = RpcClient::new(platform.network.clone(), &context.config.spec.peers);
         let pending_links = Arc::default();
-        Ok(Arc::new(Self { context, platform, raft, discovery, leader, follower, pending_links, batch_forwarder }))
+        Ok(Arc::new(Self {
+            context,
+            platform,
+            raft,
+            discovery,
+            leader,
+            follower,
+            pending_links,
+            batch_forwarder,
+            forfeited,
+        }))
     }
 
     /// How the job stands, if this node is its leader.
@@ -140,10 +152,11 @@ impl Node {
         ));
         tasks.spawn(epochs.run());
         let peers = &config.spec.peers;
-        let outcome = self.follower.run().await;
-        if matches!(outcome, Outcome::Published(_)) {
+        let mut outcome = self.follower.run().await;
+        if let Outcome::Published(place) = outcome {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
-            out::finish(&self.context.config, self.context.job_update.borrow().job);
+            let job = self.context.job_update.borrow().job;
+            outcome = out::finish(config, job, self.forfeited, place);
         }
         on_end(&outcome);
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));

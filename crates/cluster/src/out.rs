@@ -3,9 +3,10 @@
 use std::io;
 use std::path::Path;
 
-use thresh_files::out;
+use thresh_files::{Drafts, out};
 
 use crate::config::Config;
+use crate::protocol::job_state::Outcome;
 use crate::source::hash_of;
 
 /// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, which is the same job
@@ -27,14 +28,35 @@ pub(crate) fn ensure_replaceable(config: &Config, job: u64) -> io::Result<()> {
     out::ensure_unfinished(&config.out, |found| config.force || found == assembly_id(config, job))
 }
 
-/// Leaves OUT as it should be after `job` has succeeded.
-pub(crate) fn finish(config: &Config, job: u64) {
-    out::end_serving(&config.out, assembly_id(config, job));
-    if !is_published_here(config, job) && out::finished(&config.out).is_ok_and(|found| found.is_some()) {
-        let (out, node) = (config.out.display(), config.node);
-        tracing::warn!(
-            "node {node} was absent when another host published, so {out} here still holds an older assembly"
-        );
+/// The id of the finished assembly that `--force` allows this process to replace: the one that OUT holds at its start.
+pub(crate) fn forfeited(config: &Config) -> Option<u64> {
+    out::finished(&config.out).ok()?.filter(|_| config.force)
+}
+
+/// Leaves OUT as it should be after `job` has succeeded, with its contigs in `place`, and gives this node's outcome.
+///
+/// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
+/// taken for this job's. It removes that as the members did theirs, but only if it is the one that was `forfeited`. Any
+/// other may be newer than this job's, so it stays, and the node fails.
+pub(crate) fn finish(config: &Config, job: u64, forfeited: Option<u64>, place: String) -> Outcome {
+    let id = assembly_id(config, job);
+    out::end_serving(&config.out, id);
+    let Some(other) = out::finished(&config.out).ok().flatten().filter(|&found| found != id) else {
+        return Outcome::Published(place);
+    };
+    let removed = if forfeited == Some(other) {
+        let drafts = Drafts::new(&config.out, id, 0, config.incarnation);
+        drafts.prepare_swap(&[]).and_then(|()| drafts.remove_old_assembly(true))
+    } else {
+        Err(io::Error::other("it has appeared since this command began"))
+    };
+    match removed {
+        Ok(()) => Outcome::Published(place),
+        Err(reason) => Outcome::Refused(format!(
+            "the job has put its contigs in {place}, but {} holds another assembly, which was not removed: {reason}; \
+             do not take that for this job's",
+            describe_place(config, &config.out)
+        )),
     }
 }
 

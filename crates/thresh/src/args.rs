@@ -110,7 +110,7 @@ pub struct Cluster {
     #[arg(long)]
     pub keep_state: bool,
 
-    /// Take each pipe among READS, and each --stream of a finished job, from the saved batches
+    /// Take each pipe among READS, and each --stream that has been closed, from the saved batches
     #[arg(long)]
     pub use_saved_pipes: bool,
 

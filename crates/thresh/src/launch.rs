@@ -5,6 +5,7 @@
 //! ended writes that there. The launcher takes no part in the job itself. It restarts dead nodes only if the job cannot
 //! go on without them.
 
+use std::cell::Cell;
 use std::io::{BufRead, BufReader, PipeWriter, Write};
 use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
@@ -59,6 +60,9 @@ pub struct ChildArgs {
     state_dir: PathBuf,
     #[arg(long)]
     rank: usize,
+    /// Whether whatever the nodes have saved is known to be this command's.
+    #[arg(long)]
+    owns_state: bool,
 }
 
 /// Runs a whole job on this machine.
@@ -94,13 +98,13 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
     memory::prepare_children(&config);
 
-    let cleanup = attempt.cleanup();
+    let (cleanup, is_resuming) = (attempt.cleanup(), attempt.is_resuming());
     let (first_attempt, pipes) = attempt.begin(state)?;
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     state.write(PEERS, &peers.join("\n"))?;
-    let (mut children, outcome) = Children::start(state, peers, listeners, log)?;
+    let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);
     cleanup.run(state, &outcome);
@@ -113,6 +117,9 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     let Launch { mut config, threads, secret_file, launcher, mark, first_attempt } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
     config.threads = threads[args.rank];
+    if args.owns_state {
+        config.unconfirmed_streams.clear();
+    }
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let state = StateDir::create(&args.state_dir)?;
     first_attempt.create_folder(&state, args.rank, mark)?;
@@ -136,6 +143,8 @@ struct Children {
     state: StateDir,
     peers: Vec<String>,
     log: Level,
+    /// Whether the job began with this command, or has been resumed by it. Restarting all nodes then changes no reads.
+    owns_state: bool,
     outcome_pipe: PipeWriter,
     /// Each node's process, and the number of times that it has been restarted.
     processes: Vec<(Child, usize)>,
@@ -147,6 +156,7 @@ impl Children {
         peers: Vec<String>,
         listeners: Vec<TcpListener>,
         log: Level,
+        owns_state: bool,
     ) -> Result<(Self, oneshot::Receiver<Outcome>)> {
         let (reader, outcome_pipe) = std::io::pipe()?;
         let (sender, outcome) = oneshot::channel();
@@ -154,7 +164,7 @@ impl Children {
             let mut outcomes = BufReader::new(reader).lines().filter_map(|line| serde_json::from_str(&line.ok()?).ok());
             outcomes.next().map(|outcome| sender.send(outcome))
         });
-        let mut children = Self { state: state.clone(), peers, log, outcome_pipe, processes: Vec::new() };
+        let mut children = Self { state: state.clone(), peers, log, owns_state, outcome_pipe, processes: Vec::new() };
         let started: Vec<_> =
             listeners.into_par_iter().enumerate().map(|(node, listener)| children.spawn(node, listener)).collect();
         let mut all_started = Ok(());
@@ -174,14 +184,16 @@ impl Children {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
-            .arg(self.state.path());
+            .arg(self.state.path())
+            .args(self.owns_state.then_some("--owns-state"));
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
         started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
     }
 
     async fn supervise(&mut self, client: &Client, outcome: oneshot::Receiver<Outcome>) -> Result<Outcome> {
-        let moving = watch::Sender::new(Instant::now());
+        let (moving, has_had_team) = (watch::Sender::new(Instant::now()), Cell::new(false));
         let progress = progress::show(client, |status| {
+            has_had_team.update(|before| before || status.nodes.iter().any(|node| node.phase.is_some()));
             if status.pause.is_none() {
                 moving.send_replace(Instant::now());
             }
@@ -190,6 +202,7 @@ impl Children {
             loop {
                 tokio::time::sleep(SUPERVISION).await;
                 if moving.borrow().elapsed() > STANDSTILL {
+                    self.owns_state |= has_had_team.get();
                     self.restart_dead()?;
                 }
             }

@@ -34,7 +34,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
-    config.unread_pipes = pipes.unread();
+    config.unconfirmed_streams.extend(pipes.unread());
     state.write(PEERS, &config.spec.peers.join("\n"))?;
     let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
     node::into_result(node.run(pipes, hook)?)

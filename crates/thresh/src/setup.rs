@@ -40,6 +40,8 @@ pub fn configure(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
         "--send-buffer must be from 4K to 1G"
     );
+    // A name is part of the job's identity, so a named command finds no other sample's state.
+    let means_saved_streams = cluster.use_saved_pipes || cluster.job_name.is_some();
     let mut config = Config {
         job_id,
         spec: spec(job, peers)?,
@@ -48,7 +50,7 @@ pub fn configure(
         location: Location { host: host(job), rack: cluster.rack.clone() },
         request: output::request(job, &inputs)?,
         inputs,
-        unread_pipes: Vec::new(),
+        unconfirmed_streams: if means_saved_streams { Vec::new() } else { cluster.stream.clone() },
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         spill_dir: PathBuf::new(),

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::time::SystemTime;
 
 use common::{Sandbox, until};
+use rustix::process::{Pid, Signal, kill_process};
 
 const OPTIONS: &str = "-k 21 --unitigs";
 const ASSEMBLE: &str = "assemble -k 21 --unitigs --state-dir kept --force -o out";
@@ -79,7 +80,7 @@ fn force_does_not_discard_another_jobs_reads() {
 #[test]
 fn force_does_not_discard_acknowledged_reads_because_a_file_was_touched() {
     let (sandbox, command) =
-        (sandbox(), format!("{ASSEMBLE} {USUAL} --pause-limit 20 --stream early --stream late 1.fq"));
+        (sandbox(), format!("{ASSEMBLE} {USUAL} --pause-limit 20 --job-name a --stream early --stream late 1.fq"));
     let first = sandbox.start(&command);
     sandbox.wait_for_members("--state-dir kept", 3);
     sandbox.run("submit --state-dir kept --stream early 0.fq");
@@ -104,6 +105,38 @@ fn the_closed_stream_of_a_finished_job_is_not_taken_for_the_next_sample() {
     assert!(first.0.wait().unwrap().success());
     assert!(sandbox.fail(&format!("{ASSEMBLE} {USUAL} --stream reads 1.fq")).contains("its streams are closed"));
     assert_resumes(&sandbox, "--use-saved-pipes --stream reads 1.fq");
+}
+
+#[test]
+fn the_closed_stream_of_an_interrupted_job_is_not_taken_for_the_next_sample() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} {USUAL} --pause-limit 20 --stream early --stream late"));
+    let first = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream early 0.fq");
+    drop(first);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    assert!(sandbox.fail(&command).contains("--use-saved-pipes"));
+
+    let mut resumed = sandbox.start(&format!("{command} --use-saved-pipes"));
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream late 1.fq");
+    assert!(resumed.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the refusal");
+}
+
+/// The launcher's own restart of its nodes is still the same command.
+#[test]
+fn a_stream_that_was_closed_under_this_command_outlasts_the_death_of_all_its_nodes() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} {USUAL} --stream early --stream late"));
+    let mut job = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream early 0.fq");
+    for node in sandbox.processes().into_iter().filter(|&pid| pid != job.0.id()) {
+        kill_process(Pid::from_raw(node as i32).unwrap(), Signal::KILL).unwrap();
+    }
+    sandbox.run("submit --state-dir kept --stream late 1.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the restart");
 }
 
 /// Leaves the state of a job whose pairs are in `0.fq` and `1.fq`.

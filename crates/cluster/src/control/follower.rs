@@ -158,7 +158,7 @@ impl Follower {
         // The direct route is always tried too, so that a forwarding node is used no longer than it is needed.
         let last = self.contact.borrow().answered.map(|(route, _)| route);
         let usual: BTreeSet<Route> = last.into_iter().flat_map(|route| [route, Route::direct(route.to)]).collect();
-        let voters = Some(self.manifest.last_voters().1)
+        let voters = Some(self.manifest.last_voters())
             .filter(|it| !it.is_empty())
             .unwrap_or_else(|| seeds(&self.config.spec.peers));
         let unanswered = last.map(|route| (route.to, began)).into_iter().collect();
@@ -261,7 +261,7 @@ impl Follower {
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
             force: self.config.force,
-            unread_pipes: self.config.unread_pipes.clone(),
+            unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),
@@ -305,14 +305,20 @@ impl Follower {
             (None, State::Broken { cause, .. }) => format!("it was in the phase {phase} (its last trouble: {cause})"),
             (None, _) => format!("it was in the phase {phase}"),
         };
+        let if_succeeded = if self.job_update.borrow().job == 0 {
+            "it has not heard this node's command, and its contigs are of the reads that it began with; if this node \
+             names others, start afresh with --force on every host"
+                .to_owned()
+        } else {
+            format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
+        };
         format!(
             "node {} has found no leader for {seconds} s, and gives up after {} s; {knowledge}. If another host's log ends \
-             by saying that the job has succeeded, it also says where the contigs are: stop this node and delete {}. If \
-             not, most of nodes {:?} must be up and within reach; start them, with empty state folders if theirs are \
-             lost, or run the same command again on all",
+             by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \
+             reach, and so must most of the team; start them, with empty state folders if theirs are lost, or run \
+             the same command again on all",
             self.config.node,
             self.leaderless_limit(),
-            self.config.spill_dir.display(),
             search.voters,
         )
     }

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::platform::{Disk, Platform};
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::heartbeat_interval;
+use crate::protocol::raft::LastTeam;
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
 
@@ -56,9 +57,17 @@ impl ManifestFile {
         self.latest.borrow().clone()
     }
 
-    /// The latest epoch, and the nodes that were voters then.
-    pub fn last_voters(&self) -> (u64, Vec<usize>) {
-        self.latest.borrow().as_ref().map(|it| (it.view.epoch, it.voters.clone())).unwrap_or_default()
+    /// The latest team of a job of so many nodes.
+    pub fn last_team(&self, nodes: usize) -> LastTeam {
+        let latest = self.latest.borrow();
+        let Some(JobManifest { view, voters, .. }) = &*latest else { return LastTeam::default() };
+        let members = if view.epoch == 0 { Vec::new() } else { view.members(nodes) };
+        LastTeam { epoch: view.epoch, voters: voters.clone(), members }
+    }
+
+    /// The nodes that were voters when a leader was last heard.
+    pub fn last_voters(&self) -> Vec<usize> {
+        self.latest.borrow().as_ref().map(|it| it.voters.clone()).unwrap_or_default()
     }
 
     /// Takes in what the leader says. Closings that the leader has yet to learn of are kept.

@@ -45,8 +45,8 @@ pub(crate) struct Hello {
     pub inputs: Vec<Declared>,
     /// A digest of the path of its OUT.
     pub out: u64,
-    /// See [`crate::Config::unread_pipes`].
-    pub unread_pipes: Vec<String>,
+    /// See [`crate::Config::unconfirmed_streams`].
+    pub unconfirmed_streams: Vec<String>,
     /// Whether it was started with `--force`.
     pub force: bool,
     /// What it knows of the job, from earlier leaders or from its disk.

@@ -70,6 +70,14 @@ pub(crate) struct Presence {
     pub has_leader: bool,
     /// Whether its job is over, and it only stays to tell others.
     pub has_ended: bool,
-    /// The latest epoch that it knows of, in this run or an earlier one, and the nodes that were voters then.
-    pub last_voters: (u64, Vec<usize>),
+    pub last_team: LastTeam,
+}
+
+/// Who ran the job in the latest epoch that a node knows of, in this run or an earlier one. A later one is greater.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LastTeam {
+    pub epoch: u64,
+    pub voters: Vec<usize>,
+    /// It is empty before the first team, and after a run that has succeeded.
+    pub members: Vec<usize>,
 }

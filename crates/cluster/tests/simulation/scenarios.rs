@@ -61,6 +61,7 @@ scenarios! {
     a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
     the_first_of_two_hosts_may_come_back_empty: 20,
     only_one_side_of_a_partition_has_a_leader: 12,
+    a_minority_of_the_last_team_founds_no_second_group: 12,
     two_groups_that_coexist_lose_no_batch_and_become_one: 12,
     a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     a_broken_link_costs_one_of_its_ends_within_seconds: 12,
@@ -385,19 +386,44 @@ fn only_one_side_of_a_partition_has_a_leader() -> Script {
     job
 }
 
-/// Only old disks can bring this about: the restarted nodes have forgotten that the voters are now others.
+/// The restarted nodes have their own disks, or old ones. Whichever team those name, they are not most of it.
+fn a_minority_of_the_last_team_founds_no_second_group() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..pick(&[7, 8, 12, 40])));
+    let (three, is_together) = ([0, 1, 2], one_in(2));
+    let old = three.map(|node| job.copy_of_disk(node));
+    for node in three {
+        job.kill([node]);
+        if !is_together || node == 2 {
+            job.await_whole_team();
+        }
+    }
+    job.save_half();
+    job.partition(&three);
+    old.into_iter().enumerate().filter(|_| one_in(2)).for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start(three);
+    for _ in 0..30 {
+        job.wait(seconds(1));
+        assert!(matches!(job.leaders()[..], [leader] if leader > 2), "{:?} lead", job.leaders());
+    }
+    job.save_rest();
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+/// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
 fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));
     job.wait(seconds(1));
-    let old = [0, 1, 2].map(|node| job.copy_of_disk(node));
-    for node in 0..3 {
+    let old = [0, 1, 2, 3, 4].map(|node| job.copy_of_disk(node));
+    for node in 0..5 {
         job.kill([node]);
         job.await_whole_team();
     }
     job.save_half();
-    job.partition(&[0, 1, 2]);
+    job.partition(&[0, 1, 2, 3, 4]);
     old.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
-    job.start(0..3);
+    job.start(0..5);
     job.wait(seconds(10));
     assert_eq!(job.leaders().len(), 2);
     // The client reaches both sides.

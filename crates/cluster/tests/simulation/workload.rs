@@ -142,7 +142,7 @@ impl Workload {
             send_budget: self.send_budget,
             force: false,
             request: Default::default(),
-            unread_pipes: Vec::new(),
+            unconfirmed_streams: Vec::new(),
             pause_limit: self.pause_limit,
         }
     }

@@ -1,8 +1,9 @@
 //! Promise 4 when the network is cut.
 
-use thresh_cluster::Role;
+use rustix::process::Signal;
+use thresh_cluster::{CONTIGS, Role};
 
-use crate::harness::{Job, Setup, eventually};
+use crate::harness::{Job, SAMPLE, Setup, eventually};
 use crate::rig::{Event, Spot};
 
 type Cuts = Vec<(usize, usize)>;
@@ -130,4 +131,63 @@ fn a_job_in_which_nobody_hears_anybody_waits_and_goes_on_when_that_heals() {
     assert!(!job.has_published());
     job.change(|script| script.cuts.clear());
     job.succeeds();
+}
+
+/// Neither a batch nor a closing is acknowledged to a client that reaches only these nodes.
+fn assert_acknowledge_nothing(job: &mut Job, nodes: &[usize]) {
+    let (stream, began) = (job.stream_reaching(nodes), job.node(nodes[0]).output().len());
+    eventually("they have twice said that they find no leader", || {
+        assert!(stream.try_to_save([0]).is_empty(), "a batch is acknowledged");
+        (job.node(nodes[0]).output()[began..].matches("no leader").count() >= 2).then_some(())
+    });
+    assert!(!stream.try_to_close_after(0));
+}
+
+/// On their disks the three are still most of the voters, and they cannot know that the others have gone on.
+#[test]
+fn three_voters_that_restart_cut_off_from_the_job_acknowledge_nothing() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.run();
+    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
+    job.kill(three);
+    job.await_status("the others carry on", |it| it.is_raft_group_whole && it.voters == others);
+    job.change(|script| script.cuts.extend(both_ways(&three, &others)));
+    three.into_iter().for_each(|node| job.start_node(node));
+    assert_acknowledge_nothing(&mut job, &three);
+
+    let stream = job.stream_reaching(&others);
+    stream.save(0..SAMPLE.batches.len());
+    stream.close();
+    others.into_iter().for_each(|node| job.node(node).succeeds());
+    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(3).join(name)).unwrap());
+    assert!(three.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
+}
+
+/// The three finish the job and exit. To the others, that looks as if they had died.
+fn finish_with_most_voters_alone(part: impl FnOnce(&mut Job, [usize; 5]), rejoin: impl FnOnce(&mut Job, [usize; 5])) {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.run();
+    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
+    part(&mut job, others);
+    let stream = job.stream_reaching(&three);
+    stream.save(0..SAMPLE.batches.len());
+    stream.close();
+    three.into_iter().for_each(|node| job.node(node).succeeds());
+    job.check_results();
+
+    rejoin(&mut job, others);
+    assert_acknowledge_nothing(&mut job, &others);
+    assert!(others.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
+}
+
+#[test]
+fn nodes_that_were_cut_off_while_most_voters_finished_do_not_run_the_job_again() {
+    finish_with_most_voters_alone(
+        |job, others| job.change(|script| script.cuts.extend(both_ways(&[0, 1, 2], &others))),
+        |job, _| job.change(|script| script.cuts.clear()),
+    );
+}
+
+#[test]
+fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() {
+    let send = |signal| move |job: &mut Job, nodes: [usize; 5]| _ = nodes.map(|node| job.node(node).signal(signal));
+    finish_with_most_voters_alone(send(Signal::STOP), send(Signal::CONT));
 }

@@ -47,7 +47,8 @@ fn a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(slurm: &Slurm) {
 }
 
 fn a_requeued_job_resumes_from_a_shared_state(slurm: &Slurm) {
-    let job = Job::start_example(slurm, "resumed", "", "--state-dir shared --stream early --stream late");
+    let job =
+        Job::start_example(slurm, "resumed", "", "--state-dir shared --use-saved-pipes --stream early --stream late");
     job.submit("early part00");
     job.requeue("true");
     job.submit("late part01");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Coordinator, Effect, Follower, Rejection};
 use crate::protocol::job_state::{JobManifest, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello};
-use crate::source::{Declared, SourceKind};
+use crate::source::{Declared, Source, SourceKind};
 
 impl Coordinator {
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
@@ -93,9 +93,13 @@ impl Coordinator {
             return None;
         }
         let change = manifest.changed_input(self.naming_node(node), inputs)?;
-        Some(format!(
-            "the inputs are not those that this job began with: {change}; restore them, or start afresh with --force"
-        ))
+        // Other hosts keep the old job unless they are forced too, and they never give up streamed reads.
+        let remedy = match (self.config.spec.own_inputs, manifest.sources.iter().any(Source::is_stream)) {
+            (false, _) => "start afresh with --force",
+            (true, false) => "once no node of it is running, start afresh with --force on every host",
+            (true, true) => "once no node of it is running, remove the state folder on every host to start afresh",
+        };
+        Some(format!("the inputs are not those that this job began with: {change}; restore them, or {remedy}"))
     }
 
     /// The node under which the manifest lists this node's inputs.

@@ -74,8 +74,8 @@ impl Coordinator {
             && !self.is_cold_start()
     }
 
-    /// The job to run. The error says why there is none yet, unless the nodes are merely gathering.
-    pub(super) fn adoption(&self, now: Duration) -> Result<JobManifest, Option<String>> {
+    /// Adopts the job to run, or refuses to. The error says why there is none yet, unless the nodes are merely gathering.
+    pub(super) fn adoption(&self, now: Duration) -> Result<Command, Option<String>> {
         if self.is_gathering(now) {
             return Err(None);
         }
@@ -88,32 +88,48 @@ impl Coordinator {
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|it| support(it));
         match candidates[..] {
-            [] => self.new_job().map_err(Some),
+            [] => self.new_job().map(Command::Adopt).map_err(Some),
             [.., second, first] if support(second) == support(first) && first.sources.iter().any(Source::is_stream) => {
                 let remedy = "start the other nodes, or remove the folders of the job that is not wanted";
                 Err(Some(format!("the nodes' state folders belong to two different jobs; {remedy}")))
             }
-            [.., first] if self.is_superseded(first) => self.new_job().map_err(Some),
-            [.., first] => Ok(first.clone()),
+            [.., first] if self.is_superseded(first) => self.new_job().map(Command::Adopt).map_err(Some),
+            [.., first] if self.is_cold_start() => self.resumption(first).map_err(Some),
+            [.., first] => Ok(Command::Adopt(first.clone())),
         }
     }
 
-    /// Why the job that has just been adopted must not be resumed. If a node names other reads than it began with, going
-    /// on without that node would give the contigs of the old reads, when the user has asked for others.
-    pub(super) fn objection_to_resuming(&self) -> Option<String> {
-        let unread_pipe = |it: &Follower| {
-            let is_saved =
-                |source: &&Source| source.closed.is_some() && it.hello.unread_pipes.contains(&source.declared.name);
-            let source = self.manifest().sources.iter().find(is_saved)?;
-            Some(format!(
-                "other nodes have saved {source} before, and this one has no record to compare its pipe with; add \
-                 --use-saved-pipes to assemble the saved reads, or remove the state folder on every host"
-            ))
+    /// Adopts a job of which no process is left, unless the new commands may mean other reads than it began with. Going
+    /// on without a node that names others would give the contigs of the old ones. The error says whom it waits for.
+    fn resumption(&self, manifest: &JobManifest) -> Result<Command, String> {
+        let own_inputs = self.config.spec.own_inputs;
+        if let Some(unheard) = self.unheard_commands().filter(|_| self.followers.values().any(|it| it.hello.force)) {
+            return Err(format!(
+                "nodes {unheard} have not been started again, and --force says that their reads may have changed; start \
+                 them, or leave out --force to go on with the reads that the job began with"
+            ));
+        }
+        let objection = |(&node, it): (&usize, &Follower)| {
+            let is_unconfirmed = |source: &&Source| {
+                source.closed.is_some() && it.hello.unconfirmed_streams.contains(&source.declared.name)
+            };
+            let misfit = self.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
+            let reason = misfit.or_else(|| {
+                Some(format!(
+                    "an earlier run has saved and closed {}, and nothing shows that this command means the same reads; \
+                     add --use-saved-pipes to assemble those, or remove the state folder on every host to give others",
+                    manifest.sources.iter().find(is_unconfirmed)?
+                ))
+            })?;
+            Some(Command::End(Outcome::Refused(format!("node {node}: {reason}"))))
         };
-        let objection = |(node, it): (_, &Follower)| {
-            Some(format!("node {node}: {}", it.misfit.clone().or_else(|| unread_pipe(it))?))
-        };
-        self.followers.iter().find_map(objection).filter(|_| self.config.spec.own_inputs && self.is_cold_start())
+        Ok(self.followers.iter().find_map(objection).unwrap_or_else(|| Command::Adopt(manifest.clone())))
+    }
+
+    /// Lists the nodes that name reads of their own, and that this leader has not heard from, if there are any.
+    pub(super) fn unheard_commands(&self) -> Option<String> {
+        let unheard = Some(self.unheard_nodes()).filter(|it| self.config.spec.own_inputs && !it.is_empty())?;
+        Some(list_numbers(unheard.into_iter().map(|node| node as u64)))
     }
 
     /// Whether the user wants a new job in place of this one: all nodes have just been started with `--force`, and some

@@ -210,7 +210,7 @@ impl Coordinator {
             return;
         }
         let change = if self.manifest().job == 0 {
-            self.adoption(now).ok().map(Command::Adopt)
+            self.adoption(now).ok()
         } else {
             self.forgotten_command().or_else(|| self.view_change(now).map(Command::ChangeView))
         };

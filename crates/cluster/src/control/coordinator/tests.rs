@@ -46,7 +46,7 @@ fn config() -> Config {
         send_budget: 0,
         force: false,
         request: Default::default(),
-        unread_pipes: Vec::new(),
+        unconfirmed_streams: Vec::new(),
         pause_limit: PAUSE_LIMIT,
     }
 }
@@ -74,7 +74,7 @@ impl Leader {
         let (spec, location) = (self.coordinator.spec.clone(), Location { host: format!("host{node}"), rack: None });
         let hello = Some(Hello {
             force: false,
-            unread_pipes: Vec::new(),
+            unconfirmed_streams: Vec::new(),
             spec,
             location,
             inputs: Vec::new(),

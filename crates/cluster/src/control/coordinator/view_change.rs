@@ -13,7 +13,7 @@ use thresh_report::Fault;
 
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::protocol::job_state::{JobState, Outcome, ViewChange};
+use crate::protocol::job_state::{JobState, ViewChange};
 use crate::protocol::messages::{State, View, next_epoch};
 
 /// A node's first quarantine. Each further one is twice as long, so that any job has the time to finish in the end.
@@ -75,7 +75,6 @@ impl Coordinator {
         let is_adopted = before.manifest.job != self.manifest().job;
         if is_adopted {
             Vec::from_iter(self.followers.keys().copied()).into_iter().for_each(|node| self.check_inputs(node));
-            self.failure = self.failure.take().or_else(|| self.objection_to_resuming().map(Outcome::Refused));
         }
         let view = &self.manifest().view;
         if view.epoch == before.manifest.view.epoch {
@@ -183,7 +182,14 @@ impl Coordinator {
     fn faults(&self, now: Duration, kept: usize) -> Vec<Fault> {
         let phase = self.reached.1.to_string();
         let fault = |node, what| Fault { at_seconds: now.as_secs_f64(), phase: phase.clone(), node, what };
-        if self.lost.is_empty() {
+        let is_resumed = kept == 0 && self.is_cold_start() && self.manifests.contains_key(&self.manifest().job);
+        if let Some(unheard) = self.unheard_commands().filter(|_| is_resumed) {
+            let what = format!(
+                "every node was restarted, but the commands of nodes {unheard} have not been heard, so the reads are \
+                 those that the job began with"
+            );
+            vec![fault(None, what)]
+        } else if self.lost.is_empty() {
             self.breakdown.iter().map(|what| fault(None, what.clone())).collect()
         } else if kept == 0 && self.is_cold_start() {
             vec![fault(None, "every node was restarted".to_owned())]

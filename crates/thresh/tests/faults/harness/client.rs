@@ -104,6 +104,11 @@ impl Stream {
         self.close_with(&Self::digests(batches))
     }
 
+    /// Tries that for a short time, and gives whether it was acknowledged.
+    pub fn try_to_close_after(&self, batches: usize) -> bool {
+        self.runtime.block_on(async { self.hasty.stream(STREAM).await?.close(&Self::digests(batches)).await }).is_ok()
+    }
+
     pub fn close_with(&self, digests: &BatchDigests) -> Result<(), ClientError> {
         self.runtime.block_on(async { self.patient.stream(STREAM).await?.close(digests).await })
     }

@@ -42,7 +42,7 @@ pub struct Setup {
 impl Setup {
     /// Puts each node on a host of its own. Half of the reads are in a file, and half are streamed.
     pub fn nodes(nodes: usize) -> Self {
-        let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM]);
+        let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM, "--use-saved-pipes"]);
         Self {
             hosts,
             racks: Vec::new(),

@@ -75,7 +75,7 @@ impl Process {
     }
 
     #[track_caller]
-    pub(super) fn exits_saying(&mut self, code: i32, words: &[&str]) {
+    pub fn exits_saying(&mut self, code: i32, words: &[&str]) {
         assert_eq!(self.await_exit(), Some(code), "see {}", self.log.display());
         let output = self.output();
         let error = output.lines().rfind(|line| line.starts_with("error: ")).unwrap();

@@ -78,6 +78,7 @@ impl RecordedJob {
 
         let mut command = [vec![thresh.clone()], words("node"), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
+        command.push("--use-saved-pipes".to_owned());
         command.extend(expected.serves.then(|| "--serve".to_owned()));
         let client = namespaces.iter().flat_map(|it| it.prefix(None)).chain([thresh]).collect();
         let clients = Clients::new(&job.path("history.jsonl"), expected, reads, [client, contact]);

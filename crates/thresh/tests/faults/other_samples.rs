@@ -1,0 +1,167 @@
+//! Promise 6 under faults: no command exits with 0 and leaves the contigs of another sample than it meant.
+
+use std::fs;
+
+use thresh_cluster::{CONTIGS, Role};
+
+use crate::harness::{FILE, Job, Process, SAMPLE, STREAM, Setup, eventually, thresh};
+use crate::rig::Spot;
+
+/// The lane that the last node named by mistake when the job began.
+const OTHER_LANE: &str = "other.fq";
+const LAST: usize = 3;
+
+fn write_other_lane(job: &Job) {
+    let lines: Vec<_> = SAMPLE.text(STREAM).split_inclusive(|&byte| byte == b'\n').collect();
+    fs::write(job.path(OTHER_LANE), lines[..lines.len() / 8 * 4].concat()).unwrap();
+}
+
+fn start(job: &mut Job, nodes: impl IntoIterator<Item = usize>, args: &[&'static str]) {
+    job.setup.args = args.to_vec();
+    nodes.into_iter().for_each(|node| job.start_node(node));
+}
+
+/// A job that was killed in the scatter. Its last node had named `lane`, and the others [`FILE`].
+fn interrupted(lane: &'static str) -> Job {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(LAST + 1) }.prepare();
+    write_other_lane(&job);
+    start(&mut job, 0..LAST, &[FILE]);
+    start(&mut job, [LAST], &[lane]);
+    job.await_first_team();
+    job.run_until(job.all(), Spot::SCATTER);
+    job.kill(job.all());
+    job
+}
+
+#[test]
+fn a_forced_resume_waits_for_a_late_node_and_takes_its_new_reads() {
+    let mut job = interrupted(OTHER_LANE);
+    start(&mut job, 0..LAST, &[FILE, "--force"]);
+    let status = job.await_status("it pauses or goes on", |it| it.pause.is_some() || it.epoch > 1);
+    assert!(status.pause.is_some_and(|pause| pause.reason.contains("nodes 3 have not")));
+    start(&mut job, [LAST], &[STREAM, "--force"]);
+    job.succeeds();
+}
+
+#[test]
+fn a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads() {
+    let mut job = interrupted(STREAM);
+    job.setup.pause_limit = 3;
+    start(&mut job, 0..LAST, &[FILE, "--force"]);
+    job.gives_up_saying(&["nodes 3 have not", "--force"]);
+
+    start(&mut job, 0..LAST, &[FILE]);
+    let run = job.succeeds();
+    let names_it = |text: &str| text.contains("commands of nodes 3");
+    assert!(run.faults.iter().any(|fault| names_it(&fault.what)), "{:?}", run.faults);
+    assert!((0..LAST).any(|node| names_it(&job.node(node).output())));
+}
+
+/// Resumes the job without its last node, which then comes with other reads: while the job runs, or after its end.
+fn refuse_late_node_and_follow_its_advice(is_after_end: bool, args: &[&'static str]) {
+    let mut job = interrupted(OTHER_LANE);
+    job.setup.pause_limit = 10;
+    job.hold(0, Spot::PUBLISH);
+    start(&mut job, 0..LAST, &[FILE]);
+    job.await_hold(0);
+    if is_after_end {
+        job.release_all();
+        job.ends_well();
+    }
+    // In a shared OUT it would find a finished assembly, and be refused for that.
+    job.setup.separate_outs = true;
+    start(&mut job, [LAST], args);
+    job.node(LAST).exits_saying(if is_after_end { 75 } else { 1 }, &["with --force on every host"]);
+    job.kill([LAST]);
+    job.release_all();
+    job.ends_well();
+    job.kill(0..LAST);
+
+    (job.setup.separate_outs, job.setup.pause_limit) = (false, 100);
+    start(&mut job, 0..LAST, &[FILE, "--force"]);
+    start(&mut job, [LAST], &[STREAM, "--force"]);
+    job.succeeds();
+}
+
+#[test]
+fn a_late_node_with_other_reads_is_refused_with_advice_that_works() {
+    refuse_late_node_and_follow_its_advice(false, &[STREAM]);
+}
+
+#[test]
+fn a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works() {
+    refuse_late_node_and_follow_its_advice(true, &[STREAM]);
+    refuse_late_node_and_follow_its_advice(true, &[STREAM, "--force"]);
+}
+
+/// A job that was killed after its stream had been closed.
+fn interrupted_after_closing(args: &[&'static str]) -> Job {
+    let mut job = Setup { args: args.to_vec(), ..Setup::nodes(3) }.start();
+    job.run_until(job.all(), Spot::SCATTER);
+    job.kill(job.all());
+    job
+}
+
+#[test]
+fn a_closed_stream_is_resumed_only_when_that_is_asked_for() {
+    let mut job = interrupted_after_closing(&[FILE, "--stream", STREAM]);
+    for force in [&[][..], &["--force"]] {
+        start(&mut job, 0..3, &[&[FILE, "--stream", STREAM], force].concat());
+        job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    }
+    start(&mut job, 0..3, &[FILE, "--stream", STREAM, "--use-saved-pipes"]);
+    job.succeeds();
+}
+
+#[test]
+fn a_closed_stream_is_resumed_under_the_same_job_name() {
+    let mut job = interrupted_after_closing(&[FILE, "--stream", STREAM, "--job-name", "sample"]);
+    job.start_all();
+    job.succeeds();
+}
+
+/// Puts an assembly of [`OTHER_LANE`] into the OUT of host 0, and gives its contigs.
+fn assemble_other_sample(job: &Job) -> Vec<u8> {
+    write_other_lane(job);
+    let mut command = thresh("reference");
+    command.args(["--unitigs", "-t", "1", "-o", "other", OTHER_LANE]).current_dir(job.path(""));
+    Process::start(&mut command, &job.path("reference.log")).succeeds();
+    fs::create_dir_all(job.out(0)).unwrap();
+    for file in fs::read_dir(job.path("other")).unwrap().map(Result::unwrap) {
+        fs::rename(file.path(), job.out(0).join(file.file_name())).unwrap();
+    }
+    fs::read(job.out(0).join(CONTIGS)).unwrap()
+}
+
+/// Node 0 would have published. It hangs, is left out, and only hears that another host has done so.
+fn finish_without_node_0(job: &mut Job, meanwhile: impl FnOnce(&Job)) {
+    job.start_all();
+    job.await_first_team();
+    job.run_until([0], Spot::COUNT);
+    meanwhile(job);
+    job.await_role(0, Role::Standby);
+    (1..4).for_each(|node| job.node(node).succeeds());
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(1).join(name)).unwrap());
+    eventually("node 0 ends", || job.node(0).exit());
+}
+
+fn forced_job_with_an_out_on_each_host() -> Job {
+    Setup { separate_outs: true, ..Setup::nodes(4) }.without_stream().with("--force").prepare()
+}
+
+#[test]
+fn a_node_that_was_left_out_removes_the_assembly_that_force_was_to_replace() {
+    let mut job = forced_job_with_an_out_on_each_host();
+    assemble_other_sample(&job);
+    finish_without_node_0(&mut job, |_| ());
+    job.node(0).succeeds();
+    assert_eq!(fs::read_dir(job.out(0)).unwrap().count(), 0);
+}
+
+#[test]
+fn a_node_that_was_left_out_keeps_an_assembly_that_has_appeared_since_and_fails() {
+    let (mut job, mut other) = (forced_job_with_an_out_on_each_host(), Vec::new());
+    finish_without_node_0(&mut job, |job| other = assemble_other_sample(job));
+    job.node(0).fails_saying(&["another assembly", "on host-1"]);
+    assert!(fs::read(job.out(0).join(CONTIGS)).unwrap() == other);
+}

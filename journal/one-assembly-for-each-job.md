@@ -1,0 +1,45 @@
+# One assembly for each job
+
+**Problem.** On 8 hosts, three of the five voters were killed together, and the others founded a new group and carried
+on. The three were then cut off and restarted on their own disks. By those disks they were still most of the voters, so
+they founded a group too. With a client on each side, two closings of one stream were acknowledged and two different
+`contigs.fa` appeared. [We had believed](coordination.md#what-remains) that this took old or empty disks.
+
+**Cause.** A group could be founded by most of the last voters *or* by most of all nodes, and those two majorities need
+not have a node in common.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Always need most of the last voters | Killing three voters of 64 nodes would stop the job. Not built |
+| Always need most of all nodes | A job could no longer shrink node by node and lose its leader. Not built |
+| Let no new team have less than most of the one before, checked as the team forms | It is the textbook's dynamic voting, and also closes the cases under "What remains". But it needs another synced record, and a job could not outlive a host that has most of its nodes. Not built |
+| **Founding takes most of the last team** | Chosen. The team is already in every manifest |
+
+Of a team of more than 32, a fixed sample of 32 stands for the whole, so a founder polls at most 32 nodes more than before.
+
+## What I got wrong
+
+- **Ties.** I first gave a tie to the half with most of the voters. The simulator failed that in 2 of 650 seeds. In the
+  one that I read, a job of three had shrunk to two, who were also its voters, and one of them was paused for good as
+  the third came back. A tie now goes to most of all nodes, and only then to the voters. Comparing in a fixed order keeps
+  any two winning sets from being disjoint, which "either will do" does not. It also made the rule for a job that has no
+  team yet a mere case of a tie, so three seeds with empty disks can no longer found a group by themselves.
+- **The rule alone leaves the mirror image open.** Raft needs only most of the voters. Cut three of them off from the other
+  five nodes, let them finish and exit, and heal the network: the five find the voters' addresses refusing connections,
+  take them for dead, and acknowledge batches anew. So a node that has found most voters silent, or has itself been
+  paused for 8 s, now counts only voters that answer. The price is that a job whose voters' hosts lose power, and
+  come back without their nodes, waits for those to be started.
+
+## Tests
+
+`two_groups_that_coexist_lose_no_batch_and_become_one` brought three of eight nodes back with old disks, and demanded two
+leaders. That no longer makes a second group, which `a_minority_of_the_last_team_founds_no_second_group` demands instead. The
+old scenario keeps all its checks, with five old disks of eight.
+
+## What remains
+
+Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. So they can
+if most voters go on with less than half of the team, and the other nodes take them for dead: because a firewall refuses
+connections instead of dropping them, or because those nodes were started again after the voters had exited.

@@ -1,0 +1,39 @@
+# Exit 0 with another sample's contigs
+
+**Problem.** An independent test found three ways in which a command exited with 0 although the contigs were not of the
+reads that it meant. In each, thresh took the absence of an objection for agreement.
+
+| Case | Cause | Now |
+|---|---|---|
+| A job of `--peers` was killed and run again with `--force`, with one node naming another lane and starting 6 s late. Seven nodes exited with 0 and the old contigs | The leader waited 5 s for latecomers, and then resumed | Under `--force` it waits for every node until `--pause-limit`, and then fails. Without, it goes on, and the log and `run.json` name the nodes that it has not heard |
+| A job was interrupted after its streams had closed, and the command was run for the next sample | Nothing distinguishes that from resuming | It is refused, and the reads are kept, unless there is `--use-saved-pipes` or a `--job-name` |
+| Rank 0 was left out, and exited with 0 with the previous sample's `contigs.fa` in its own OUT | Only members of the last team cleared their OUT. The others logged a warning | Every node looks at its OUT before it exits |
+
+## Choices
+
+**Who refuses a closed stream.** The command could do it by itself, from its own folder. But a node that rejoins a running
+job also finds the stream closed there, and a node with an empty folder finds nothing. Only the leader knows that *no*
+process of the job is left. It already refused a closed pipe of which a node had no record, so streams joined that rule.
+One closed stream of several is enough, or the next sample would be mixed with it. A local run that restarts its own
+dead nodes is still the same command, and tells them so.
+
+**The refusal comes before the job is adopted.** It used to follow, and lived only in the leader's memory. By reading, a
+leader that died between the two commits had a successor that resumed without it.
+
+**Remove the old assembly, or fail?** Failing alone is simpler, but would make a slow host cost the job its exit code.
+Removing alone is dangerous: a node that wakes late, in a shared OUT, would delete the *next* job's assembly. So a node
+notes which assembly OUT held at its start, removes only that one, and fails if it finds any other.
+
+**Advice.** "Start afresh with `--force`" did not work for one late node, since the others kept the old job. The message
+now says to do so on every host, or to remove the state folders if there are streams. A node that never met a leader was
+told that the job's success was its own; it is now told that its command was never heard.
+
+## Tests
+
+They are in `faults/other_samples.rs` and `saved_reads.rs`. The fault tests that restart a whole job with a closed stream now
+give `--use-saved-pipes` or a `--job-name`, and are otherwise unchanged.
+
+## What remains
+
+While any process of a job lives, a node that starts is rejoining it, and not resuming it. One with other reads is
+refused, but the rest finish with the reads that the job began with, even under `--force`.
