@@ -26,6 +26,7 @@
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one.
+//! `shares` says which node owns a hash.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -40,6 +41,7 @@ mod scan;
 mod scheduler;
 mod sequence;
 mod setup;
+mod shares;
 mod switch;
 mod team;
 mod termination;
@@ -49,6 +51,7 @@ pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
+pub use shares::Shares;
 pub use team::{Interrupter, Post, Team};
 
 use tokio::io::{AsyncRead, AsyncWrite};

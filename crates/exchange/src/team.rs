@@ -21,7 +21,7 @@ use crate::outgoing::Outgoing;
 use crate::switch::Switch;
 use crate::termination::Event;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Sink};
+use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Shares, Sink};
 
 /// A full exchange costs the team one frame, its end mark, on every link. In the time that each such frame takes, the
 /// root of a light exchange can pass on about this many bytes.
@@ -33,6 +33,7 @@ pub struct Team {
     /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
+    shares: Mutex<Arc<Shares>>,
     pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
@@ -108,6 +109,7 @@ impl Team {
             switch,
             values,
             threads: setup.threads,
+            shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
             pool: setup.pool,
             scheduler: setup.scheduler,
             runtime: Handle::current(),
@@ -130,6 +132,17 @@ impl Team {
     /// The threads that this node's program may keep busy.
     pub fn threads(&self) -> usize {
         self.threads
+    }
+
+    /// Which node owns each hash. The shares are equal until they are [set](Team::set_shares).
+    pub fn shares(&self) -> Arc<Shares> {
+        self.shares.lock().clone()
+    }
+
+    /// Changes the shares. All nodes must do so between the same two steps, while no data has to be found by its hash.
+    pub fn set_shares(&self, shares: &[u8]) {
+        assert_eq!(shares.len(), self.size(), "every node has a share");
+        *self.shares.lock() = Arc::new(Shares::new(shares));
     }
 
     /// This node's pool of memory.
