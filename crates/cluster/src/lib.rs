@@ -34,7 +34,7 @@ pub use client::{Client, ClientError, Submission};
 pub use config::{Config, JobSpec, Location};
 pub use duplicates::FileIdentity;
 pub use node::Node;
-pub use platform::{Disk, File, Folder, Network, Observer, Platform};
+pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use rpc::VERSION;

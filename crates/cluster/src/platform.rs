@@ -5,7 +5,6 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
@@ -97,29 +96,35 @@ impl Network for Endpoint {
     }
 }
 
-/// A [`Disk`] that is a real folder.
-pub struct Folder(pub PathBuf);
-
-impl Disk for Folder {
+impl Disk for NodeFiles {
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        NodeFiles::list(self)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(NodeFiles(&self.0).open(name)?))
+        Ok(Arc::new(NodeFiles::open(self, name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        NodeFiles(&self.0).rename(from, to)
+        NodeFiles::rename(self, from, to)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        NodeFiles(&self.0).remove(name)
+        NodeFiles::remove(self, name)
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.0)?.sync_all()
+        NodeFiles::sync(self)
     }
+}
+
+/// Makes a real folder into a node's disk.
+#[cfg(test)]
+pub(crate) fn disk_in(folder: &std::path::Path) -> Arc<dyn Disk> {
+    fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+    let folder = thresh_files::MarkedFolder::at(folder.to_owned());
+    folder.create(thresh_files::Mark { build: 0, job: 0 }).unwrap();
+    Arc::new(folder.open().unwrap())
 }
 
 impl File for fs::File {

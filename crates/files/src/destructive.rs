@@ -9,26 +9,21 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use crate::folder::Folder;
+
 /// Deletes a file. One that is already gone is no error, since several nodes may clean the same folder.
-pub(crate) fn remove_file(path: &Path) -> io::Result<()> {
-    unless_gone(fs::remove_file(path))
+pub(crate) fn remove_file(folder: &Folder, name: &str) -> io::Result<()> {
+    unless_gone(fs::remove_file(folder.locate(name)))
 }
 
-/// Deletes a folder with all that is in it, even if another process is still moving files into it.
-pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
-    const ATTEMPTS: usize = 20;
-    let mut attempts = (0..ATTEMPTS).map(|_| unless_gone(fs::remove_dir_all(path)));
-    attempts.find(Result::is_ok).unwrap_or_else(|| fs::remove_dir_all(path))
-}
-
-/// Deletes a folder if it is empty.
-pub(crate) fn remove_if_empty(path: &Path) {
-    let _ = fs::remove_dir(path);
+/// Deletes a folder, which must be empty. Nothing here deletes a folder together with what is in it.
+pub(crate) fn remove_folder(parent: &Folder, name: &str) -> io::Result<()> {
+    unless_gone(fs::remove_dir(parent.locate(name)))
 }
 
 /// Moves a file in one step, replacing whatever has the new name.
-pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    fs::rename(from, to)
+pub(crate) fn rename(from: (&Folder, &str), to: (&Folder, &str)) -> io::Result<()> {
+    fs::rename(from.0.locate(from.1), to.0.locate(to.1))
 }
 
 /// Cuts a file to a length.

@@ -5,19 +5,26 @@
 //! renames one of its drafts into place, or it moves an old file into its private folder. Deleting a writer's drafts
 //! and its folder therefore fences it off, without a lock that a paused process could hold for ever.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
-use crate::receipt::{Entry, Receipt};
-use crate::{destructive, is_taken, name, names_in, sync_folder};
+use crate::folder::{Folder, READABLE};
+use crate::receipt::{Entry, REMEDY, Receipt};
+use crate::{destructive, name};
 
 /// What the name of every draft begins with.
 pub const DRAFT_PREFIX: &str = ".draft-";
+/// What the name of a private folder ends with.
+const SWAP: &str = "swap";
 
 /// The drafts of one writer. Those that have not been renamed are deleted when this is dropped.
 pub struct Drafts {
-    pub(crate) folder: PathBuf,
+    path: PathBuf,
+    /// It is opened at the first use, since a node that writes nothing need not have it.
+    folder: OnceLock<Folder>,
     pub(crate) id: u64,
     pub(crate) epoch: u64,
     writer: u64,
@@ -27,7 +34,7 @@ impl Drafts {
     /// `id` names the result. Of two attempts at it, the one with the greater `epoch` prevails. `writer` must differ
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
-        Self { folder: folder.to_owned(), id, epoch, writer }
+        Self { path: folder.to_owned(), folder: OnceLock::new(), id, epoch, writer }
     }
 
     /// The drafts of a result that one process makes in one attempt.
@@ -35,43 +42,60 @@ impl Drafts {
         Self::new(folder, fastrand::u64(..), 0, 0)
     }
 
+    pub(crate) fn folder(&self) -> io::Result<&Folder> {
+        match self.folder.get() {
+            Some(folder) => Ok(folder),
+            None => Folder::named(&self.path).map(|folder| self.folder.get_or_init(|| folder)),
+        }
+    }
+
     /// Makes the private folder, without which this writer can neither remove an old result nor install a new one.
     /// It must be called before a later attempt can have begun, so that such an attempt finds the folder and deletes it.
     pub(crate) fn make_private_folder(&self) -> io::Result<()> {
-        fs::create_dir(self.private_folder())
-    }
-
-    /// Where another writer of the same attempt has its draft of a file.
-    pub fn path_by(&self, writer: u64, name: &str) -> PathBuf {
-        self.folder.join(name::checked(DRAFT_PREFIX, [self.epoch, self.id, writer], name))
+        self.folder()?.create_folder(&self.draft_of(SWAP))
     }
 
     /// Makes an empty draft, open for reading and writing.
     pub fn create(&self, name: &str) -> io::Result<File> {
-        File::create_new(self.path(name))
+        self.folder()?.create(&self.draft_of(name), READABLE, &[])
+    }
+
+    /// Opens, for reading and writing, the draft that another writer of the same attempt has made.
+    pub fn open_by(&self, writer: u64, name: &str) -> io::Result<File> {
+        let (folder, draft) = (self.folder()?, self.draft_by(writer, name));
+        let file = folder.open(&draft, File::options().read(true).write(true), REMEDY)?;
+        // Some systems let another user put a hard link to any of this user's files in the draft's place.
+        if file.metadata()?.nlink() == 1 { Ok(file) } else { Err(folder.refusal(&draft, REMEDY)) }
     }
 
     /// Describes a draft that is complete and has this checksum.
     pub fn entry(&self, name: &str, crc32: u32) -> io::Result<Entry> {
-        Ok(Entry::new(name, &self.path(name).metadata()?, crc32))
+        let draft = self.folder()?.open(&self.draft_of(name), File::options().read(true), REMEDY)?;
+        Ok(Entry::new(name, &draft.metadata()?, crc32))
     }
 
     /// Writes and syncs a whole draft.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<Entry> {
-        write_synced(&self.path(name), content)?;
+        self.folder()?.create(&self.draft_of(name), READABLE, content)?.sync_data()?;
         self.entry(name, crc32fast::hash(content))
     }
 
     /// Gives a draft its final name.
     pub(crate) fn rename_into_place(&self, name: &str) -> io::Result<()> {
-        destructive::rename(&self.path(name), &self.folder.join(name))
+        let (folder, draft) = (self.folder()?, self.draft_of(name));
+        // Another user may have exchanged the draft, or taken the name, since they were last looked at.
+        for name in [&draft, name] {
+            folder.ensure_free_or_own(name, REMEDY)?;
+        }
+        destructive::rename((folder, &draft), (folder, name))
     }
 
     /// Takes a file out of sight. It is deleted with the private folder.
     pub(crate) fn discard(&self, name: &str) -> io::Result<()> {
-        match destructive::rename(&self.folder.join(name), &self.private_folder().join(name)) {
+        let (folder, private) = (self.folder()?, self.private_folder()?);
+        match destructive::rename((folder, name), (&private, &self.draft_of(name))) {
             // Another node that shares the folder has been quicker.
-            Err(error) if error.kind() == ErrorKind::NotFound && is_taken(&self.private_folder()) => Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound && folder.has(&self.draft_of(SWAP)) => Ok(()),
             moved => moved,
         }
     }
@@ -79,47 +103,78 @@ impl Drafts {
     /// Writes the receipt, and then renames the drafts into place in the order given. The last one gets its name only
     /// when the names of all the others are on disk.
     pub(crate) fn install(&self, receipt_name: &str, request: serde_json::Value, new: &[Entry]) -> io::Result<()> {
-        let (path, draft) = (self.folder.join(receipt_name), self.private_folder().join("receipt"));
-        let mut files = Receipt::read(&path)?.map_or(Vec::new(), |old| old.intact(&self.folder));
+        let (folder, private, draft) = (self.folder()?, self.private_folder()?, self.draft_of("receipt"));
+        let mut files = Receipt::read(folder, receipt_name)?.map_or(Vec::new(), |old| old.intact(folder));
         files.extend_from_slice(new);
-        write_synced(&draft, &serde_json::to_vec_pretty(&Receipt::new(self.id, request, files))?)?;
-        destructive::rename(&draft, &path)?;
-        sync_folder(&self.folder)?;
+        let receipt = serde_json::to_vec_pretty(&Receipt::new(self.id, request, files))?;
+        private.create(&draft, READABLE, &receipt)?.sync_data()?;
+        destructive::rename((&private, &draft), (folder, receipt_name))?;
+        folder.sync()?;
 
         let (last, others) = new.split_last().expect("a result has at least one file");
         others.iter().try_for_each(|entry| self.rename_into_place(&entry.name))?;
-        sync_folder(&self.folder)?;
+        folder.sync()?;
         self.rename_into_place(&last.name)?;
-        sync_folder(&self.folder)
+        folder.sync()
     }
 
-    fn path(&self, name: &str) -> PathBuf {
-        self.path_by(self.writer, name)
+    fn draft_of(&self, name: &str) -> String {
+        self.draft_by(self.writer, name)
     }
 
-    fn private_folder(&self) -> PathBuf {
-        self.path("swap")
+    fn draft_by(&self, writer: u64, name: &str) -> String {
+        name::checked(DRAFT_PREFIX, [self.epoch, self.id, writer], name)
+    }
+
+    /// Nothing can be moved into a folder that has been deleted, even while it is open, so this does not undo the fence.
+    fn private_folder(&self) -> io::Result<Folder> {
+        self.folder()?.own_folder(&self.draft_of(SWAP), REMEDY)
     }
 }
 
 impl Drop for Drafts {
     fn drop(&mut self) {
         // What cannot be deleted now is deleted by the next job that publishes here.
-        let _ = remove_drafts(&self.folder, |owner| owner == [self.epoch, self.id, self.writer]);
+        let is_own = |owner| owner == [self.epoch, self.id, self.writer];
+        let _ = self.folder.get().map(|folder| remove_drafts(folder, is_own));
     }
 }
 
-/// Deletes the drafts whose epoch, id and writer are chosen.
-pub(crate) fn remove_drafts(folder: &Path, is_chosen: impl Fn([u64; 3]) -> bool) -> io::Result<()> {
-    for name in names_in(folder).into_iter().filter(|name| name::parse(DRAFT_PREFIX, name).is_some_and(&is_chosen)) {
-        let path = folder.join(name);
-        if path.is_dir() { destructive::remove_tree(&path)? } else { destructive::remove_file(&path)? }
+pub(crate) fn is_draft(name: &str) -> bool {
+    name::parse::<3>(DRAFT_PREFIX, name).is_some()
+}
+
+/// Deletes this user's drafts whose epoch, id and writer are chosen.
+pub(crate) fn remove_drafts(folder: &Folder, is_chosen: impl Fn([u64; 3]) -> bool) -> io::Result<()> {
+    for name in folder.own_names(|name| name::parse(DRAFT_PREFIX, name).is_some_and(&is_chosen)) {
+        match folder.own_file(&name) {
+            Some(_) => destructive::remove_file(folder, &name)?,
+            None => remove_private_folder(folder, &name)?,
+        }
     }
     Ok(())
 }
 
-fn write_synced(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = File::create_new(path)?;
-    file.write_all(content)?;
-    file.sync_data()
+/// Everything in a private folder has the name of a draft. A folder that holds anything else is one of the user's, to
+/// which another user has given this name, and it stays.
+fn remove_private_folder(folder: &Folder, name: &str) -> io::Result<()> {
+    const ATTEMPTS: usize = 1000;
+    for _ in 0..ATTEMPTS {
+        let (private, names) = match folder.own_folder(name, REMEDY).and_then(|it| it.list().map(|names| (it, names))) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => return Ok(()),
+            opened => opened?,
+        };
+        // NFS keeps a deleted file under such a name for as long as some process has it open.
+        if !names.iter().all(|name| is_draft(name) || name.starts_with(".nfs")) {
+            return Ok(());
+        }
+        let drafts: Vec<_> = names.iter().filter(|name| is_draft(name)).collect();
+        drafts.iter().try_for_each(|name| destructive::remove_file(&private, name))?;
+        match destructive::remove_folder(folder, name) {
+            // Its writer is still moving files into it, and has only a few to move.
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && drafts.len() == names.len() => {}
+            removed => return removed,
+        }
+    }
+    destructive::remove_folder(folder, name)
 }

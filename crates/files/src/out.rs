@@ -9,15 +9,16 @@
 //!
 //! If that is interrupted, OUT has no last file and a receipt for all that is left, so a rerun needs no `--force`.
 
-use std::fs::{self, File};
+use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use crate::drafts::{Drafts, remove_drafts};
-use crate::receipt::{Entry, Receipt};
-use crate::{destructive, is_taken, name, names_in, not_ours, sync_folder};
+use crate::drafts::{Drafts, is_draft, remove_drafts};
+use crate::folder::{Folder, split};
+use crate::receipt::{Entry, REMEDY, Receipt};
+use crate::{destructive, name};
 
 /// The contigs.
 pub const CONTIGS: &str = "contigs.fa";
@@ -38,81 +39,116 @@ const SERVING_PREFIX: &str = ".serving-";
 
 /// The id of the finished assembly in `out`, if there is one that thresh has written.
 pub fn finished(out: &Path) -> io::Result<Option<u64>> {
-    let is_finished = |receipt: &Receipt| {
-        LAST_FILES.iter().any(|name| is_taken(&out.join(name)) && receipt.files.iter().any(|it| it.name == *name))
-    };
-    Ok(Receipt::read(&out.join(RECEIPT))?.filter(is_finished).map(|receipt| receipt.id))
+    let Some(out) = open(out)? else { return Ok(None) };
+    Ok(finished_receipt(&out)?.map(|receipt| receipt.id))
 }
 
 /// Fails if `out` holds a finished assembly, unless `may_replace` accepts its id.
 pub fn ensure_unfinished(out: &Path, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
-    if finished(out)?.is_none_or(may_replace) {
-        return Ok(());
-    }
-    let message = format!("{} holds a finished assembly; choose another OUT, or add --force", out.display());
-    Err(io::Error::new(ErrorKind::AlreadyExists, message))
+    open(out)?.map_or(Ok(()), |out| ensure_unfinished_in(&out, may_replace))
 }
 
 /// Whether `out` has a file of this name that thresh did not make.
 pub fn is_foreign(out: &Path, name: &str) -> io::Result<bool> {
+    open(out)?.map_or(Ok(false), |out| is_foreign_in(&out, name))
+}
+
+/// Fails if writing files of these names would overwrite one that thresh did not make.
+pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
+    open(out)?.map_or(Ok(()), |out| ensure_no_clash_in(&out, names))
+}
+
+/// Makes `out` if need be, and tries whether a file can be made in it.
+pub fn ensure_writable(out: &Path) -> io::Result<()> {
+    destructive::scratch_file(&Folder::named_or_new(out)?.locate(".")).map(drop)
+}
+
+/// The files that publishing a new assembly in `out` would delete.
+pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
+    let Some(folder) = open(out)? else { return Ok(Vec::new()) };
+    let listed = Receipt::read(&folder, RECEIPT)?.into_iter().flat_map(|it| it.files).map(|entry| entry.name);
+    let unlisted = folder.own_names(|name| name::parse::<3>(PART_PREFIX, name).is_some() || is_draft(name));
+    Ok(listed.chain(unlisted).map(|name| out.join(name)).collect())
+}
+
+/// What was asked for by the command whose whole and unchanged assembly is in `out`. Fails if there is none.
+pub fn request(out: &Path) -> io::Result<Value> {
+    let unfinished = || io::Error::other(format!("{} holds no finished assembly", out.display()));
+    let folder = open(out)?.ok_or_else(unfinished)?;
+    let receipt = finished_receipt(&folder)?.ok_or_else(unfinished)?;
+    match receipt.files.iter().find(|entry| !receipt.covers(&folder, &entry.name)) {
+        Some(entry) => {
+            folder.ensure_free_or_own(&entry.name, "assemble again")?;
+            Err(io::Error::other(format!("{} is missing or changed", out.join(&entry.name).display())))
+        }
+        None => Ok(receipt.request),
+    }
+}
+
+/// Describes a file in OUT, if it is this user's and no other can change it.
+pub fn own_file(path: &Path) -> Option<Metadata> {
+    let (out, name) = split(path).ok()?;
+    Folder::named(out).ok()?.own_file(&name)
+}
+
+/// Deletes all drafts. The caller must know that nothing is writing in `out`.
+pub fn remove_all_drafts(out: &Path) {
+    let _ = Folder::named(out).and_then(|out| remove_drafts(&out, |_| true));
+}
+
+/// Whether the job that wrote assembly `id` has stayed up to answer queries, and has not been stopped. Its nodes may
+/// then be restarted although OUT is finished.
+pub fn is_serving(out: &Path, id: u64) -> bool {
+    own_file(&out.join(serving_mark(id))).is_some()
+}
+
+/// Records that the job that wrote assembly `id` has been stopped.
+pub fn end_serving(out: &Path, id: u64) {
+    let out = Folder::named(out).ok().filter(|out| out.own_file(&serving_mark(id)).is_some());
+    let _ = out.map(|out| destructive::remove_file(&out, &serving_mark(id)));
+}
+
+/// Gives `None` if there is no such folder.
+fn open(out: &Path) -> io::Result<Option<Folder>> {
+    match Folder::named(out) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+fn finished_receipt(out: &Folder) -> io::Result<Option<Receipt>> {
+    let is_finished = |receipt: &Receipt| {
+        LAST_FILES.iter().any(|name| out.has(name) && receipt.files.iter().any(|it| it.name == *name))
+    };
+    Ok(Receipt::read(out, RECEIPT)?.filter(is_finished))
+}
+
+fn ensure_unfinished_in(out: &Folder, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
+    if finished_receipt(out)?.is_none_or(|receipt| may_replace(receipt.id)) {
+        return Ok(());
+    }
+    let message = format!("{} holds a finished assembly; choose another OUT, or add --force", out.path().display());
+    Err(io::Error::new(ErrorKind::AlreadyExists, message))
+}
+
+fn is_foreign_in(out: &Folder, name: &str) -> io::Result<bool> {
     // Another node may be in the middle of a swap, so the file and the receipt that are seen may not belong together.
     // A file is foreign only if it looks so each time.
     for _ in 0..3 {
-        let is_ours = |receipt: Receipt| receipt.covers(out, name);
-        if !is_taken(&out.join(name)) || Receipt::read(&out.join(RECEIPT))?.is_some_and(is_ours) {
+        if !out.has(name) || Receipt::read(out, RECEIPT)?.is_some_and(|receipt| receipt.covers(out, name)) {
             return Ok(false);
         }
     }
     Ok(true)
 }
 
-/// Fails if writing files of these names would overwrite one that thresh did not make.
-pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
+fn ensure_no_clash_in<'a>(out: &Folder, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
     for name in names {
-        if is_foreign(out, name)? {
-            return Err(not_ours(&out.join(name), "choose another OUT"));
+        if is_foreign_in(out, name)? {
+            return Err(out.refusal(name, REMEDY));
         }
     }
     Ok(())
-}
-
-/// Makes `out` if need be, and tries whether a file can be made in it.
-pub fn ensure_writable(out: &Path) -> io::Result<()> {
-    fs::create_dir_all(out)?;
-    destructive::scratch_file(out).map(drop)
-}
-
-/// The files that publishing a new assembly in `out` would delete.
-pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
-    let listed = Receipt::read(&out.join(RECEIPT))?.into_iter().flat_map(|it| it.files).map(|entry| entry.name);
-    let is_ours = |it: &String| name::parse::<3>(PART_PREFIX, it).or(name::parse(crate::DRAFT_PREFIX, it)).is_some();
-    Ok(listed.chain(names_in(out).into_iter().filter(is_ours)).map(|name| out.join(name)).collect())
-}
-
-/// What was asked for by the command whose whole and unchanged assembly is in `out`. Fails if there is none.
-pub fn request(out: &Path) -> io::Result<Value> {
-    let receipt = finished(out)?.and(Receipt::read(&out.join(RECEIPT))?);
-    let receipt = receipt.ok_or_else(|| io::Error::other(format!("{} holds no finished assembly", out.display())))?;
-    match receipt.files.iter().find(|entry| !receipt.covers(out, &entry.name)) {
-        Some(entry) => Err(io::Error::other(format!("{} is missing or changed", out.join(&entry.name).display()))),
-        None => Ok(receipt.request),
-    }
-}
-
-/// Deletes all drafts. The caller must know that nothing is writing in `out`.
-pub fn remove_all_drafts(out: &Path) {
-    let _ = remove_drafts(out, |_| true);
-}
-
-/// Whether the job that wrote assembly `id` has stayed up to answer queries, and has not been stopped. Its nodes may
-/// then be restarted although OUT is finished.
-pub fn is_serving(out: &Path, id: u64) -> bool {
-    is_taken(&out.join(serving_mark(id)))
-}
-
-/// Records that the job that wrote assembly `id` has been stopped.
-pub fn end_serving(out: &Path, id: u64) {
-    let _ = destructive::remove_file(&out.join(serving_mark(id)));
 }
 
 fn serving_mark(id: u64) -> String {
@@ -124,25 +160,24 @@ impl Drafts {
     /// must be called before a later one can have begun.
     pub fn prepare_swap(&self, files: &[Entry]) -> io::Result<()> {
         // The user may have put a file here while the job was running.
-        ensure_no_clash(&self.folder, files.iter().map(|entry| entry.name.as_str()))?;
+        ensure_no_clash_in(self.folder()?, files.iter().map(|entry| entry.name.as_str()))?;
         self.make_private_folder()
     }
 
     /// Step 2 of the swap. It first fences off earlier attempts and other jobs. A finished assembly is removed only
     /// under `force`. Files of this very assembly, from an earlier attempt, stay until they are replaced.
     pub fn remove_old_assembly(&self, force: bool) -> io::Result<()> {
-        let out = &self.folder;
+        let out = self.folder()?;
         remove_drafts(out, |[epoch, id, _]| id != self.id || epoch < self.epoch)?;
-        ensure_unfinished(out, |id| force || id == self.id)?;
-        let Some(old) = Receipt::read(&out.join(RECEIPT))?.filter(|old| old.id != self.id) else { return Ok(()) };
+        ensure_unfinished_in(out, |id| force || id == self.id)?;
+        let Some(old) = Receipt::read(out, RECEIPT)?.filter(|old| old.id != self.id) else { return Ok(()) };
         let (last, others): (Vec<_>, Vec<_>) =
             old.intact(out).into_iter().map(|entry| entry.name).partition(|name| LAST_FILES.contains(&name.as_str()));
-        let is_old_part = |it: &String| name::parse(PART_PREFIX, it).is_some_and(|[_, id, _]| id != self.id);
-        let parts = names_in(out).into_iter().filter(is_old_part);
-        let others = others.into_iter().chain(parts).chain([serving_mark(old.id)]).collect();
+        let is_old_part = |it: &str| name::parse(PART_PREFIX, it).is_some_and(|[_, id, _]| id != self.id);
+        let others = [others, out.own_names(|it| is_old_part(it) || it == serving_mark(old.id))].concat();
         for names in [last, others, vec![RECEIPT.to_owned()]] {
             names.iter().try_for_each(|name| self.discard(name))?;
-            sync_folder(out)?;
+            out.sync()?;
         }
         Ok(())
     }
@@ -155,7 +190,7 @@ impl Drafts {
 
     /// Makes [`is_serving`] true of this assembly.
     pub fn begin_serving(&self) -> io::Result<()> {
-        File::options().append(true).create(true).open(self.folder.join(serving_mark(self.id)))?.sync_all()
+        self.folder()?.touch(&serving_mark(self.id), REMEDY)?.sync_all()
     }
 
     /// The name of a part of the file `whole`. It differs from the name of every other attempt's parts.
@@ -166,14 +201,13 @@ impl Drafts {
     /// Renames drafts of parts into place. Until a manifest lists them, they are not yet a result.
     pub fn install_parts(&self, names: &[&str]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.rename_into_place(name))?;
-        sync_folder(&self.folder)
+        self.folder()?.sync()
     }
 
     /// Deletes the parts that earlier attempts and unfinished jobs have left.
     pub fn remove_earlier_parts(&self) -> io::Result<()> {
         let is_earlier = |[epoch, id, _]: [u64; 3]| id != self.id || epoch < self.epoch;
-        let parts =
-            names_in(&self.folder).into_iter().filter(|it| name::parse(PART_PREFIX, it).is_some_and(is_earlier));
+        let parts = self.folder()?.own_names(|it| name::parse(PART_PREFIX, it).is_some_and(is_earlier));
         parts.into_iter().try_for_each(|name| self.discard(&name))
     }
 }

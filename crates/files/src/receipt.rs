@@ -6,13 +6,14 @@
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::not_ours;
+use crate::folder::Folder;
 
 const FORMAT: &str = "thresh receipt 1";
+/// What the user can do about a file that is in the way of a result.
+pub(crate) const REMEDY: &str = "choose another OUT";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Receipt {
@@ -40,26 +41,23 @@ impl Receipt {
         Self { format: FORMAT.to_owned(), id, request, files }
     }
 
-    /// Gives `None` if there is no such file, and fails if the file is not a receipt.
-    pub fn read(path: &Path) -> io::Result<Option<Self>> {
-        let foreign = || not_ours(path, "choose another OUT");
-        let text =
-            path.symlink_metadata().and_then(|it| if it.is_file() { std::fs::read(path) } else { Err(foreign()) });
-        let text = match text {
+    /// Gives `None` if there is no such file, and fails if the file is not a receipt of this user's.
+    pub fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
+        let text = match folder.read(name, REMEDY) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
         let is_sound = |it: &Self| it.format == FORMAT && it.files.iter().all(|file| !file.name.contains('/'));
-        serde_json::from_slice(&text).ok().filter(is_sound).map(Some).ok_or_else(foreign)
+        serde_json::from_slice(&text).ok().filter(is_sound).map(Some).ok_or_else(|| folder.refusal(name, REMEDY))
     }
 
     /// Whether the file of this name is there, and is as thresh wrote it.
-    pub fn covers(&self, folder: &Path, name: &str) -> bool {
+    pub fn covers(&self, folder: &Folder, name: &str) -> bool {
         self.files.iter().any(|entry| entry.name == name && entry.matches(folder))
     }
 
     /// The entries whose files are still as thresh wrote them.
-    pub fn intact(&self, folder: &Path) -> Vec<Entry> {
+    pub fn intact(&self, folder: &Folder) -> Vec<Entry> {
         self.files.iter().filter(|entry| entry.matches(folder)).cloned().collect()
     }
 }
@@ -74,11 +72,10 @@ impl Entry {
         Self { name: name.to_owned(), bytes: metadata.len(), crc32, modified: modified(metadata) }
     }
 
-    fn matches(&self, folder: &Path) -> bool {
-        let path = folder.join(&self.name);
-        let Ok(found) = path.symlink_metadata() else { return false };
-        let has_same_content = || modified(&found) == self.modified || crc32_of(&path).ok() == Some(self.crc32);
-        found.is_file() && found.len() == self.bytes && has_same_content()
+    fn matches(&self, folder: &Folder) -> bool {
+        let Some(found) = folder.own_file(&self.name) else { return false };
+        let crc32 = || folder.open(&self.name, File::options().read(true), REMEDY).and_then(crc32_of).ok();
+        found.len() == self.bytes && (modified(&found) == self.modified || crc32() == Some(self.crc32))
     }
 }
 
@@ -86,8 +83,8 @@ fn modified(metadata: &Metadata) -> (i64, i64) {
     (metadata.mtime(), metadata.mtime_nsec())
 }
 
-fn crc32_of(path: &Path) -> io::Result<u32> {
-    let (mut reader, mut crc32) = (BufReader::with_capacity(256 << 10, File::open(path)?), crc32fast::Hasher::new());
+fn crc32_of(file: File) -> io::Result<u32> {
+    let (mut reader, mut crc32) = (BufReader::with_capacity(256 << 10, file), crc32fast::Hasher::new());
     while let block @ [_, ..] = reader.fill_buf()? {
         crc32.update(block);
         let bytes = block.len();

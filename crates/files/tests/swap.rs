@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use thresh_files::out::{self, CONTIGS, GRAPH, RECEIPT, SPECTRUM};
-use thresh_files::{Drafts, Entry, Mark, MarkedFolder};
+use thresh_files::{DRAFT_PREFIX, Drafts, Entry, Mark, MarkedFolder};
 
 /// Takes a writer as far as the end of step 1. Each file holds `text`.
 fn draft(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str) -> (Drafts, Vec<Entry>) {
@@ -50,7 +50,9 @@ fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_com
         assert_eq!(out::request(out).unwrap(), "old");
 
         let (drafts, files) = draft(out, 2, 1, &names, "interrupted");
-        fs::remove_file(drafts.path_by(0, stop)).unwrap();
+        let is_its_draft = |name: &str| name.starts_with(DRAFT_PREFIX) && name.ends_with(stop);
+        let draft = fs::read_dir(out).unwrap().flatten().find(|it| is_its_draft(&it.file_name().to_string_lossy()));
+        fs::remove_file(draft.unwrap().path()).unwrap();
         assert!(drafts.publish(&files, "interrupted".into(), true).is_err());
         // A process that is killed cleans nothing up.
         std::mem::forget(drafts);

@@ -80,7 +80,7 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
 fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
-    let mark = resume::identity(job, &[b"local", &setup::read_secret(&secret_file)?]);
+    let mark = resume::identity(job, &[b"local", &thresh_files::read_secret(&secret_file)?]);
     let resources = Resources::of_local_job(job, resume::earlier_nodes(state, mark))?;
     let nodes = resources.nodes();
     let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use thresh_cluster::{Client, Config, Folder, Node, Outcome, Platform};
+use thresh_cluster::{Client, Config, Node, Outcome, Platform};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -71,11 +71,10 @@ pub async fn run(
 ) -> Result<Outcome> {
     let own = state.node(node);
     let _lock = FolderLock::exclusive(&[own.path()])?;
-    // The saved batches survive a power cut only if the name of their folder does.
-    std::fs::File::open(state.path())?.sync_all()?;
+    let files = own.open()?;
     own.write_json("pid", &std::process::id())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
-    let platform = Platform::new(endpoint.clone(), Arc::new(Folder(own.path().to_owned())), Arc::new(Threads));
+    let platform = Platform::new(endpoint.clone(), Arc::new(files), Arc::new(Threads));
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
     tokio::select! {

@@ -23,7 +23,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
     // The addresses are left out, so that a job can be resumed after a host has been replaced.
-    let mark = resume::identity(job, &[b"peers", &setup::read_secret(&secret_file)?, &peers.len().to_le_bytes()]);
+    let mark =
+        resume::identity(job, &[b"peers", &thresh_files::read_secret(&secret_file)?, &peers.len().to_le_bytes()]);
 
     let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
     let listener = listen_as_peer(&peers[node_id])?;

@@ -267,7 +267,7 @@ fn ensure_none_in_state(inputs: &[Declared]) -> Result<()> {
         inputs.iter().filter(|input| matches!(input.kind, SourceKind::File(_))).flat_map(|it| it.files().into_files());
     let folders = files.filter_map(|path| Some(std::fs::canonicalize(path).ok()?.parent()?.to_owned()));
     for folder in folders.collect::<std::collections::BTreeSet<_>>() {
-        let is_marked = matches!(MarkedFolder::at(folder.clone()).mark(), Ok(Some(_)));
+        let is_marked = MarkedFolder::at(folder.clone()).seems_marked();
         ensure!(!is_marked, "{} is a node's state folder; move the reads out of it", folder.display());
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Turns the command line into a node's configuration.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,11 +19,6 @@ const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 /// The name of this machine. Copies of a batch go to nodes that differ in it.
 pub fn host(job: &Job) -> String {
     job.cluster.host.clone().unwrap_or_else(machine::host_name)
-}
-
-/// The content of a secret file, without the white space that copying it to another host may have changed.
-pub fn read_secret(path: &Path) -> Result<Vec<u8>> {
-    Ok(std::fs::read(path)?.trim_ascii().to_vec())
 }
 
 /// The configuration that all nodes on this machine have in common. Each fills in its own number, incarnation and

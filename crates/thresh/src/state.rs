@@ -13,6 +13,7 @@
 //! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
 
 use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -87,7 +88,7 @@ impl StateDir {
     pub fn secret_file(&self, job: &Job) -> Result<PathBuf> {
         let path = job.cluster.secret_file.clone().unwrap_or_else(|| self.path().join(SECRET));
         if job.cluster.secret_file.is_none() {
-            self.0.write_once(SECRET, Secret::random_text()?.as_bytes()).with_context(|| cannot_write(&path))?;
+            self.0.write_once(SECRET, Secret::random_text()?.as_bytes()).map_err(|it| cannot_write(&path, it))?;
         }
         Secret::load_or_create(&path)?;
         Ok(std::path::absolute(path)?)
@@ -100,7 +101,7 @@ impl StateDir {
 
     /// Replaces a file in one step, even if other nodes do so at the same time.
     pub fn write(&self, name: &str, content: &str) -> Result<()> {
-        self.0.write(name, content.as_bytes()).with_context(|| cannot_write(&self.path().join(name)))
+        self.0.write(name, content.as_bytes()).map_err(|error| cannot_write(&self.path().join(name), error))
     }
 
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes` that share the inputs, cannot fit.
@@ -165,11 +166,15 @@ impl NodeDir {
     }
 
     pub fn create(&self, mark: Mark) -> Result<()> {
-        self.0.create(mark).with_context(|| cannot_write(self.path()))
+        self.0.create(mark).map_err(|error| cannot_write(self.path(), error))
+    }
+
+    pub fn open(&self) -> Result<NodeFiles> {
+        self.0.open().with_context(|| format!("cannot use {}", self.path().display()))
     }
 
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        self.0.write(name, &serde_json::to_vec(value)?).with_context(|| cannot_write(&self.path().join(name)))
+        self.0.write(name, &serde_json::to_vec(value)?).map_err(|error| cannot_write(&self.path().join(name), error))
     }
 
     pub fn move_to(&self, other: &Self) -> Result<()> {
@@ -177,8 +182,7 @@ impl NodeDir {
     }
 
     pub fn has_saved_reads(&self) -> bool {
-        let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
-        entries.any(|entry| entry.file_name().to_string_lossy().starts_with(BATCHES))
+        self.0.list().is_ok_and(|names| names.iter().any(|name| name.starts_with(BATCHES)))
     }
 
     pub fn remove(&self) -> Result<()> {
@@ -187,11 +191,16 @@ impl NodeDir {
     }
 }
 
-/// Gives `None` if the file is missing or damaged.
+/// Gives `None` if the file is missing or damaged, or if another user could have written it.
 pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
-    serde_json::from_slice(&fs::read(folder.join(name)).ok()?).ok()
+    serde_json::from_slice(&thresh_files::read_own(folder, name).ok()?).ok()
 }
 
-fn cannot_write(path: &Path) -> String {
-    format!("cannot write {}; make room, or choose another --state-dir", path.display())
+fn cannot_write(path: &Path, cause: io::Error) -> anyhow::Error {
+    // A refusal names the file and the remedy by itself.
+    if cause.kind() == io::ErrorKind::AlreadyExists {
+        return cause.into();
+    }
+    anyhow::Error::new(cause)
+        .context(format!("cannot write {}; make room, or choose another --state-dir", path.display()))
 }

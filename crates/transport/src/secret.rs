@@ -1,8 +1,7 @@
 //! The job's secret and the file that holds it.
 
 use std::fmt;
-use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -10,7 +9,6 @@ use ring::hkdf;
 use ring::rand::{self, SystemRandom};
 
 const LENGTH_MIN: usize = 32;
-const LENGTH_MAX: u64 = 4096;
 /// Changing this label changes every key, so that nodes of different versions refuse each other.
 const DERIVATION: &[u8] = b"thresh transport key 1";
 
@@ -32,7 +30,7 @@ impl Secret {
         Self { seed }
     }
 
-    /// Reads a secret file, ignoring white space at its ends. Refuses one that is short or open to other users.
+    /// Reads a secret file, ignoring white space at its ends. Refuses one that is short, or that another user could know.
     pub fn load(path: &Path) -> io::Result<Self> {
         read_material(path).map(|material| Self::from_bytes(&material)).map_err(|error| name_file(path, error))
     }
@@ -68,14 +66,7 @@ impl fmt::Debug for Secret {
 }
 
 fn read_material(path: &Path) -> io::Result<Vec<u8>> {
-    let file = File::open(path)?;
-    if file.metadata()?.permissions().mode() & 0o077 != 0 {
-        let remedy = format!("other users have access to it; run `chmod 600 {}`", path.display());
-        return Err(io::Error::new(ErrorKind::PermissionDenied, remedy));
-    }
-    let mut content = Vec::new();
-    file.take(LENGTH_MAX).read_to_end(&mut content)?;
-    let material = content.trim_ascii();
+    let material = thresh_files::read_secret(path)?;
     if material.len() < LENGTH_MIN {
         let remedy = format!(
             "it is shorter than {LENGTH_MIN} bytes; make one with `(umask 077; openssl rand -hex 32 > {})`",
@@ -83,7 +74,7 @@ fn read_material(path: &Path) -> io::Result<Vec<u8>> {
         );
         return Err(io::Error::new(ErrorKind::InvalidData, remedy));
     }
-    Ok(material.to_vec())
+    Ok(material)
 }
 
 /// Creates a secret file with random content. The file is written under a temporary name and gets its real name only if

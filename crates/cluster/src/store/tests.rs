@@ -7,7 +7,7 @@ use thresh_exchange::Threads;
 use thresh_transport::Stream;
 
 use super::*;
-use crate::platform::{Disk, Folder, Network};
+use crate::platform::{Network, disk_in};
 use crate::source::{Declared, Pairing, SourceKind};
 
 const ID: BatchId = BatchId { source: 7, ordinal: 0 };
@@ -46,7 +46,7 @@ impl File for Flaky {
 }
 
 fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
-    let disk: Arc<dyn Disk> = Arc::new(Folder(folder.path().into()));
+    let disk = disk_in(folder.path());
     Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation).unwrap()
 }
 

@@ -55,12 +55,14 @@ impl Contact {
         let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some();
         ensure!(is_named, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
         let in_state = |name| state.clone().unwrap_or_default().join(name);
-        let peers = self.peers.clone().unwrap_or_else(|| {
+        let listed = || -> Result<String> {
             await_file(&in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
-            format!("@{}", in_state(PEERS).display())
-        });
-        let peers =
-            peer_list(&peers).context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
+            let text = thresh_files::read_own(&state.clone().unwrap_or_default(), PEERS);
+            let text = text.with_context(|| format!("cannot read the list of peers, {}", in_state(PEERS).display()))?;
+            Ok(String::from_utf8(text)?)
+        };
+        let peers = self.peers.clone().map_or_else(listed, Ok).and_then(|peers| peer_list(&peers));
+        let peers = peers.context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
         let endpoint = Endpoint::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
         let client = Client::new(Arc::new(endpoint), &peers, Duration::from_secs(self.timeout));
         machine::runtime(machine::cores().min(8))?.block_on(explaining_pauses(Arc::new(client), command))

@@ -48,7 +48,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
     let registration = Registration { address: format!("{host}:{}", listener.local_addr()?.port()), lineage };
     let secret_file = shared.secret_file(job)?;
-    let secret = setup::read_secret(&secret_file)?;
+    let secret = thresh_files::read_secret(&secret_file)?;
     let rendezvous = Rendezvous::new(&shared, mark, step, job.cluster.pause_limit)?;
     let Some(list) = rendezvous.join(&registration, inputs.iter().any(|input| input.kind == SourceKind::Stream))?
     else {

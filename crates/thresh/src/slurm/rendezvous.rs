@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -68,7 +67,7 @@ impl Rendezvous {
         left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
-            let names = self.list().with_context(|| format!("cannot list {place}"))?;
+            let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == PEER_LIST) {
                 let list: PeerList =
                     read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"))?;
@@ -96,16 +95,12 @@ impl Rendezvous {
         }
     }
 
-    fn list(&self) -> std::io::Result<Vec<String>> {
-        fs::read_dir(self.folder.path())?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-    }
-
     fn propose(&self, list: &PeerList) -> Result<()> {
         let (draft, folder) = (format!("proposal-{}", self.task), self.folder.path());
         self.folder.write(&draft, &serde_json::to_vec(list)?)?;
-        match fs::hard_link(folder.join(draft), folder.join(PEER_LIST)) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(()),
-            linked => linked.with_context(|| format!("cannot make a hard link in {}", folder.display()))?,
+        let is_first = self.folder.link(&draft, PEER_LIST);
+        if !is_first.with_context(|| format!("cannot make a hard link in {}", folder.display()))? {
+            return Ok(());
         }
         let absent: Vec<_> = (0..self.tasks).filter(|&task| list.peers[task] == NOWHERE).collect();
         if !absent.is_empty() {

@@ -2,8 +2,11 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part of this")]
 
+pub mod users;
+
 use std::fs;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -21,6 +24,8 @@ const LOG_LINES_SHOWN: usize = 200;
 /// If the test fails, the logs in it are shown. If it hangs, its processes are killed, so that it fails.
 pub struct Sandbox {
     folder: tempfile::TempDir,
+    /// If this is set, commands run as [`users::USER`], from this copy of the executable.
+    users_thresh: Option<PathBuf>,
     _watchdog: mpsc::Sender<()>,
 }
 
@@ -60,7 +65,7 @@ impl Sandbox {
                 pids.for_each(|pid| _ = kill_process(pid, Signal::KILL));
             }
         });
-        Self { folder, _watchdog }
+        Self { folder, users_thresh: None, _watchdog }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -69,9 +74,17 @@ impl Sandbox {
 
     /// `thresh`, with arguments that are split at white space.
     pub fn command(&self, args: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_thresh"));
+        let mut command = Command::new(self.users_thresh.as_deref().unwrap_or(env!("CARGO_BIN_EXE_thresh").as_ref()));
+        if self.users_thresh.is_some() {
+            command.uid(users::USER).gid(users::GROUP);
+        }
         command.args(args.split_whitespace()).current_dir(self.folder.path());
         command
+    }
+
+    /// A command can open `/dev/stdin` only if that belongs to its user.
+    pub fn give_to_user(&self, pipe: impl std::os::fd::AsFd) {
+        std::os::unix::fs::fchown(pipe, self.users_thresh.as_ref().map(|_| users::USER), None).unwrap();
     }
 
     pub fn start(&self, args: &str) -> Running {

@@ -65,6 +65,8 @@ pub struct Ending {
     pub any_succeeded: bool,
     pub all_succeeded: bool,
     pub was_killed: bool,
+    /// Whether nodes have certainly run, which they do only with a secret.
+    pub has_used_a_secret: bool,
 }
 
 impl Command {
@@ -167,7 +169,8 @@ impl Command {
         until("every node to end", || sandbox.processes().is_empty());
         assert!(exits.iter().all(|exit| matches!(exit.code(), None | Some(0 | 1))), "{self:?}: {exits:?}");
         let succeeded = exits.iter().filter(|exit| ExitStatus::success(exit)).count();
-        Ending { any_succeeded: succeeded > 0, all_succeeded: succeeded == exits.len(), was_killed }
+        let has_used_a_secret = succeeded > 0 && self.start != Start::Reference;
+        Ending { any_succeeded: succeeded > 0, all_succeeded: succeeded == exits.len(), was_killed, has_used_a_secret }
     }
 
     fn start_processes(&self, sandbox: &Sandbox, state_dir: &str) -> Vec<Running> {
@@ -185,8 +188,9 @@ impl Command {
             // A shell that runs the tests in the background has them ignore Ctrl-C, and the job would inherit that.
             // SAFETY: `signal` may be called between fork and exec.
             unsafe { command.pre_exec(|| Ok(_ = libc::signal(libc::SIGINT, libc::SIG_DFL))) };
-            let mut process = sandbox.spawn(command.process_group(0).stdin(Stdio::piped()));
-            let mut pipe = process.0.stdin.take().unwrap();
+            let (input, mut pipe) = std::io::pipe().unwrap();
+            sandbox.give_to_user(&input);
+            let process = sandbox.spawn(command.process_group(0).stdin(input));
             if rank == 0 && self.input == Input::Pipe {
                 let reads = [0, 1, 2].map(|file| sandbox.read(&format!("{}{file}.fq", self.sample))).concat();
                 // This fails if the command is refused or killed first.

@@ -8,16 +8,21 @@
 //! - exit 0 means the reference's bytes for this very command, and `thresh check` agrees;
 //! - a command with no clash, no bad input and no kill has succeeded.
 //!
+//! Where the test runs as root, each seed is run a second time as an ordinary user, in folders that a hostile
+//! [`neighbour`] can write to. A command may be refused if the neighbour is in its way, but the rest must hold as before.
+//!
 //! `THRESH_SEQUENCES=0..500 cargo test -p thresh --test sequences -- --nocapture` runs those seeds. A seed fixes the
 //! commands, but not the machine's timing.
 
 mod command;
 #[path = "../common/mod.rs"]
 mod common;
+mod neighbour;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::panic::catch_unwind;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -25,7 +30,9 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 
 use crate::command::{Command, Input, OPTIONS, SAMPLES, Start};
+use crate::common::users::TwoUsers;
 use crate::common::{Sandbox, random_letters};
+use crate::neighbour::Neighbour;
 
 const IN_OUT: [&str; 14] = [
     "contigs.fa",
@@ -60,7 +67,7 @@ const RESULTS: [&str; 4] = ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternat
 
 /// The reference's answer for each sample and each choice of options.
 static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
-    let sandbox = bench_with_reads();
+    let sandbox = with_reads(Sandbox::new());
     let answer = |(sample, options)| {
         sandbox.run(&format!("reference {options} --force -o out {sample}0.fq {sample}1.fq {sample}2.fq"));
         ((sample, options), RESULTS.map(|name| fs::read(sandbox.path("out").join(name)).ok()))
@@ -69,10 +76,10 @@ static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
 });
 
 /// How often each kind of ending was seen, to show that the sequences reach them all.
-static TALLY: Mutex<BTreeMap<&str, usize>> = Mutex::new(BTreeMap::new());
+static TALLY: Mutex<BTreeMap<(&str, &str), usize>> = Mutex::new(BTreeMap::new());
 
-fn bench_with_reads() -> Sandbox {
-    let (sandbox, mut rng) = (Sandbox::new(), Rng::with_seed(1));
+fn with_reads(sandbox: Sandbox) -> Sandbox {
+    let mut rng = Rng::with_seed(1);
     for sample in SAMPLES {
         let genome = random_letters(&mut rng, 3000);
         let mut read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..2900)..][..100], "I".repeat(100));
@@ -92,15 +99,19 @@ struct Sequence {
     /// The jobs whose state may still be in the state folder.
     leftovers: BTreeSet<(Start, &'static str, Input)>,
     commands: Vec<Command>,
+    neighbour: Option<Neighbour>,
 }
 
 impl Sequence {
-    fn run(seed: u64) {
-        let (sandbox, mut rng) = (bench_with_reads(), Rng::with_seed(seed));
+    /// There is a neighbour if `users` are given.
+    fn run(seed: u64, users: Option<&TwoUsers>) {
+        let (sandbox, mut rng) = (with_reads(users.map_or_else(Sandbox::new, TwoUsers::sandbox)), Rng::with_seed(seed));
         let users_files = sandbox.list("").into_iter().map(|name| (name.clone(), sandbox.read(&name))).collect();
         let state_dir = rng.choice(["out/state", "out/state", "scratch", "out", "."]).unwrap();
-        let mut sequence = Self { sandbox, state_dir, users_files, leftovers: BTreeSet::new(), commands: Vec::new() };
-        let plants = rng.bool();
+        let neighbour = users.map(|_| Neighbour::move_in(&sandbox, state_dir, seed));
+        let (leftovers, commands) = Default::default();
+        let mut sequence = Self { sandbox, state_dir, users_files, leftovers, commands, neighbour };
+        let plants = rng.bool() && users.is_none();
         for step in 0..rng.usize(4..8) {
             if plants && (step == 0 || rng.u8(..4) == 0) {
                 sequence.plant(&mut rng);
@@ -113,6 +124,7 @@ impl Sequence {
             }
             if rng.bool() {
                 sequence.move_away_files_in_the_way_of(&command);
+                sequence.neighbour.iter_mut().for_each(Neighbour::clear_the_way);
             }
         }
     }
@@ -149,9 +161,17 @@ impl Sequence {
     fn step(&mut self, command: Command, context: &str) {
         self.commands.push(command);
         let context = format!("{context}, with --state-dir {}, after {:#?}", self.state_dir, self.commands);
+        let context = match &mut self.neighbour {
+            Some(neighbour) => format!("{context}, beside a neighbour who did {:#?}", neighbour.meddle(&self.sandbox)),
+            None => context,
+        };
         let before = self.assembly();
         let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some());
-        let ending = command.run(&self.sandbox, self.state_dir);
+        let run = || command.run(&self.sandbox, self.state_dir);
+        let ending = match &self.neighbour {
+            Some(neighbour) => neighbour.lurk_during(&self.sandbox, run, &context),
+            None => run(),
+        };
 
         for (name, content) in &self.users_files {
             assert!(fs::read(self.sandbox.path(name)).is_ok_and(|it| it == content.as_bytes()), "{name}: {context}");
@@ -184,7 +204,10 @@ impl Sequence {
             _ if command.input.is_sound() => "refused",
             _ => "bad input",
         };
-        *TALLY.lock().entry(kind).or_default() += 1;
+        *TALLY
+            .lock()
+            .entry((if self.neighbour.is_some() { "with a neighbour" } else { "alone" }, kind))
+            .or_default() += 1;
     }
 
     /// Whether thresh has a documented reason to refuse the command.
@@ -197,13 +220,18 @@ impl Sequence {
         let is_in_the_way =
             |job: &(Start, &str, Input)| *job != (command.start, command.sample, command.input) && !is_discarded(job);
         let has_other_state = command.start != Start::Reference && self.leftovers.iter().any(is_in_the_way);
-        !self.users_files_in_the_way_of(command).is_empty() || has_other_state || is_finished && !command.force
+        let is_blocked = self.neighbour.as_ref().is_some_and(Neighbour::is_in_the_way);
+        is_blocked
+            || !self.users_files_in_the_way_of(command).is_empty()
+            || has_other_state
+            || is_finished && !command.force
     }
 
-    /// A file in OUT, unless it is the user's.
+    /// A file in OUT, unless it is the user's or the neighbour's.
     fn result(&self, name: &str) -> Option<Vec<u8>> {
         let name = format!("out/{name}");
-        fs::read(self.sandbox.path(&name)).ok().filter(|_| !self.users_files.contains_key(&name))
+        let is_thresh = !self.users_files.contains_key(&name) && !neighbour::owns(&self.sandbox.path(&name));
+        is_thresh.then(|| fs::read(self.sandbox.path(&name)).ok())?
     }
 
     /// What OUT holds, if it looks finished.
@@ -239,10 +267,11 @@ fn no_sequence_of_commands_harms_a_file_or_reports_a_false_success() {
     let seeds = std::env::var("THRESH_SEQUENCES").unwrap_or_else(|_| "0..40".to_owned());
     let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
-    let failed = Mutex::new(Vec::new());
+    let (failed, users) = (Mutex::new(Vec::new()), TwoUsers::if_root());
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
-            if std::panic::catch_unwind(|| Sequence::run(seed)).is_err() {
+            let beside_a_neighbour = || users.iter().for_each(|users| Sequence::run(seed, Some(users)));
+            if catch_unwind(|| Sequence::run(seed, None)).and_then(|()| catch_unwind(beside_a_neighbour)).is_err() {
                 failed.lock().push(seed);
             }
         }

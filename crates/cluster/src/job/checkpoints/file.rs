@@ -114,16 +114,16 @@ impl Writer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::platform::Folder;
+    use crate::platform::disk_in;
 
     #[test]
     fn damage_anywhere_in_a_file_never_gives_a_wrong_part() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, name) = (Folder(folder.path().to_owned()), Name { key: 1, version: 2, writer: 3 });
+        let (disk, name) = (disk_in(folder.path()), Name { key: 1, version: 2, writer: 3 });
         let whole = [(DESCRIPTION, b"summary".to_vec()), (4, b"first".to_vec()), (9, b"second".to_vec())];
-        let writer = Writer::create(&disk, name, &whole[0].1).unwrap();
+        let writer = Writer::create(&*disk, name, &whole[0].1).unwrap();
         whole[1..].iter().for_each(|(number, body)| drop(writer.append(*number, body).unwrap()));
-        assert_eq!(Name::list(&disk).unwrap(), [name]);
+        assert_eq!(Name::list(&*disk).unwrap(), [name]);
 
         let path = folder.path().join(name.text());
         let bytes = std::fs::read(&path).unwrap();

@@ -35,7 +35,7 @@ struct FileVersion {
 
 impl FileVersion {
     fn of(path: &Path) -> Option<Self> {
-        let metadata = path.metadata().ok()?;
+        let metadata = thresh_files::out::own_file(path)?;
         Some(Self { bytes: metadata.len(), modified: metadata.modified().ok()? })
     }
 }

@@ -93,8 +93,7 @@ fn write_whole(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<W
     let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
 
     let shares_host = context.locations[0].host == config.location.host;
-    let path = drafts.path_by(incarnations[0], text.name);
-    let draft = shares_host.then(|| File::options().read(true).write(true).open(path).ok()).flatten().map(Arc::new);
+    let draft = shares_host.then(|| drafts.open_by(incarnations[0], text.name).ok()).flatten().map(Arc::new);
     let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
     let start = sizes[..team.rank()].iter().sum();
     let crc32 = deliver(context, text, start, Files::new(context, files), draft.as_deref(), &[0])?;

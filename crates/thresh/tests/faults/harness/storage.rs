@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -35,7 +36,7 @@ impl Job {
 
     pub fn replace_disk(&self, node: usize, snapshot: &Snapshot) {
         self.wipe(node);
-        fs::create_dir(self.disk(node)).unwrap();
+        fs::DirBuilder::new().mode(0o700).create(self.disk(node)).unwrap();
         snapshot.0.iter().for_each(|(name, bytes)| fs::write(self.disk(node).join(name), bytes).unwrap());
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -174,7 +175,7 @@ impl RecordedJob {
                 _ => drop(fs::remove_dir_all(nodes.job.disk(node))),
             }
             if let (Disk::Old, Some(backup)) = (disk, self.backups.lock().get(&node)) {
-                fs::create_dir_all(nodes.job.disk(node)).unwrap();
+                fs::DirBuilder::new().recursive(true).mode(0o700).create(nodes.job.disk(node)).unwrap();
                 nodes.job.replace_disk(node, backup);
             }
         }

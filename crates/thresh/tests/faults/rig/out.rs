@@ -55,7 +55,9 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
     // SAFETY: the caller guarantees that both pointers are to strings that end in a zero.
     let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(to) }.to_bytes()));
-    if let Some((out, name)) = path.parent().and_then(watched).zip(path.file_name()) {
+    // Nodes name a folder by its descriptor.
+    let folder = path.parent().and_then(|folder| folder.canonicalize().ok());
+    if let Some((out, name)) = folder.as_deref().and_then(watched).zip(path.file_name()) {
         RIG.record(Event::Out(out, OutEvent::Naming(name.display().to_string())));
     }
     // SAFETY: the caller guarantees that both pointers are to strings that end in a zero.

@@ -1,0 +1,250 @@
+//! An open folder, which other users may be able to write to.
+//!
+//! Another user can put anything under any name, and change it between two system calls. Three rules make that harmless:
+//!
+//! - A folder is opened once for each piece of work, and its files are reached through that descriptor. So what has been
+//!   checked in one folder is never done in another.
+//! - No link inside the folder is followed, and only plain files are opened.
+//! - A file counts only if it is *own*: this user owns it, and no other can write to it. That is asked of the open file,
+//!   not of its name.
+
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
+
+/// The mode of a result. The umask decides who may read it, but it cannot let others write.
+pub(crate) const READABLE: u32 = 0o644;
+/// The mode of a file of the state.
+pub(crate) const PRIVATE: u32 = 0o600;
+
+const OTHERS_WRITE: u32 = 0o022;
+const OTHERS_ENTER: u32 = 0o011;
+const ROOT: u32 = 0;
+/// Linux gives up after as many.
+const MOST_LINKS: usize = 40;
+
+pub(crate) struct Folder {
+    file: File,
+    /// Only messages use this.
+    path: PathBuf,
+    /// What a private file looks like when this user makes one here.
+    new_file: OnceLock<Option<Metadata>>,
+}
+
+impl Folder {
+    /// Opens a folder that the user has named. It may be anybody's, and it may be a link of the user's own or of root's.
+    pub fn named(path: &Path) -> io::Result<Self> {
+        Self::open_at(&follow_own_links(path)?, path.to_owned(), OFlags::NOFOLLOW)
+    }
+
+    /// The same, but the folder is made if it is not there.
+    pub fn named_or_new(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(follow_own_links(path)?)?;
+        Self::named(path)
+    }
+
+    /// Opens the folder that holds `path`, by whatever links, and gives the name that `path` has in it.
+    pub fn above(path: &Path) -> io::Result<(Self, String)> {
+        let (parent, name) = split(path)?;
+        Ok((Self::open_at(parent, parent.to_owned(), OFlags::empty())?, name))
+    }
+
+    /// Opens an own folder inside this one. Anything else under that name is refused with `remedy`.
+    pub fn own_folder(&self, name: &str, remedy: &str) -> io::Result<Self> {
+        match Self::open_at(&self.locate(name), self.path.join(name), OFlags::NOFOLLOW) {
+            Ok(inner) if self.is_own(&inner.file.metadata()?) => Ok(inner),
+            Err(error) if !self.is_refusal(name, &error, Metadata::is_dir) => Err(error),
+            _ => Err(self.refusal(name, remedy)),
+        }
+    }
+
+    fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
+        let file = rustix::fs::open(place, OFlags::DIRECTORY | OFlags::CLOEXEC | flags, Mode::empty())?.into();
+        Ok(Self { file, path, new_file: OnceLock::new() })
+    }
+
+    /// The path by which the user knows the folder.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A path that leads to this name in the open folder, whatever has become of the folder's own path.
+    pub fn locate(&self, name: &str) -> PathBuf {
+        debug_assert!(!name.contains('/'), "`{name}` is not a name in a folder");
+        PathBuf::from(format!("/proc/self/fd/{}/{name}", self.file.as_raw_fd()))
+    }
+
+    /// Whether users other than this one can make or replace files here.
+    pub fn is_shared(&self) -> io::Result<bool> {
+        let folder = self.file.metadata()?;
+        Ok(folder.mode() & OTHERS_WRITE != 0 || folder.uid() != ROOT && !self.has_own_uid(&folder))
+    }
+
+    pub fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(self.locate("."))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// The names that `is_chosen` accepts and that are own files or folders. A folder that cannot be listed has none,
+    /// so nothing in it is deleted.
+    pub fn own_names(&self, is_chosen: impl Fn(&str) -> bool) -> Vec<String> {
+        let is_own = |name: &str| self.look_at(name).is_ok_and(|it| !it.is_symlink() && self.is_own(&it));
+        self.list().into_iter().flatten().filter(|name| is_chosen(name) && is_own(name)).collect()
+    }
+
+    /// Whether anything has this name, even a link that leads nowhere.
+    pub fn has(&self, name: &str) -> bool {
+        self.look_at(name).is_ok()
+    }
+
+    /// Describes the file of this name, if it is an own, plain file.
+    pub fn own_file(&self, name: &str) -> Option<Metadata> {
+        self.look_at(name).ok().filter(|it| it.is_file() && self.is_own(it))
+    }
+
+    /// Fails if anything but an own, plain file has this name.
+    pub fn ensure_free_or_own(&self, name: &str, remedy: &str) -> io::Result<()> {
+        match self.look_at(name) {
+            Ok(found) if !found.is_file() || !self.is_own(&found) => Err(self.refusal(name, remedy)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Opens an own, plain file. Anything else under that name is refused with `remedy`.
+    pub fn open(&self, name: &str, options: &mut OpenOptions, remedy: &str) -> io::Result<File> {
+        // Without O_NONBLOCK, a named pipe in the file's place would hold the call for ever. Plain files ignore it.
+        let opened = options.custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32).open(self.locate(name));
+        match opened.and_then(|file| Ok((file.metadata()?, file))) {
+            Ok((found, file)) if found.is_file() && self.is_own(&found) => Ok(file),
+            Err(error) if !self.is_refusal(name, &error, Metadata::is_file) => Err(error),
+            _ => Err(self.refusal(name, remedy)),
+        }
+    }
+
+    /// Reads the whole of an own file.
+    pub fn read(&self, name: &str, remedy: &str) -> io::Result<Vec<u8>> {
+        let mut content = Vec::new();
+        self.open(name, File::options().read(true), remedy)?.read_to_end(&mut content)?;
+        Ok(content)
+    }
+
+    /// Makes an empty own file, unless it is there.
+    pub fn touch(&self, name: &str, remedy: &str) -> io::Result<File> {
+        self.open(name, File::options().append(true).create(true).mode(READABLE), remedy)
+    }
+
+    /// Makes a file under a name that must be free, and leaves it open for reading and writing.
+    pub fn create(&self, name: &str, mode: u32, content: &[u8]) -> io::Result<File> {
+        let mut file = File::options().read(true).write(true).create_new(true).mode(mode).open(self.locate(name))?;
+        file.write_all(content).map(|()| file)
+    }
+
+    /// Makes a folder that only this user can enter, under a name that must be free.
+    pub fn create_folder(&self, name: &str) -> io::Result<()> {
+        DirBuilder::new().mode(0o700).create(self.locate(name))
+    }
+
+    /// Gives a file a second name, unless that is taken. Gives whether it was free.
+    pub fn link(&self, from: &str, to: &str) -> io::Result<bool> {
+        match fs::hard_link(self.locate(from), self.locate(to)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            linked => linked.map(|()| true),
+        }
+    }
+
+    /// Makes the names in the folder survive a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_all()
+    }
+
+    /// The error for something that is in the way and that thresh may not touch.
+    pub fn refusal(&self, name: &str, remedy: &str) -> io::Error {
+        let path = self.path.join(name);
+        let path = path.display();
+        let message = match self.look_at(name) {
+            Ok(found) if !self.has_own_uid(&found) => {
+                format!("{path} belongs to another user (uid {}); have it moved away, or {remedy}", found.uid())
+            }
+            Ok(found) if found.is_symlink() => {
+                format!("{path} is a link, which thresh does not follow there; move it away, or {remedy}")
+            }
+            Ok(found) if !self.is_own(&found) => format!(
+                "{path} can be changed by other users; if you trust that none has done so, run `chmod -R go-w {path}`, \
+                 or else {remedy}"
+            ),
+            _ => format!("{path} was not made by thresh, or has been changed since; move it away, or {remedy}"),
+        };
+        io::Error::new(ErrorKind::AlreadyExists, message)
+    }
+
+    /// Whether an open has failed because of what has the name, and not for a reason such as a broken disk.
+    fn is_refusal(&self, name: &str, error: &io::Error, has_right_type: fn(&Metadata) -> bool) -> bool {
+        error.kind() != ErrorKind::NotFound
+            && self.look_at(name).is_ok_and(|it| !has_right_type(&it) || !self.is_own(&it))
+    }
+
+    fn look_at(&self, name: &str) -> io::Result<Metadata> {
+        self.locate(name).symlink_metadata()
+    }
+
+    fn is_own(&self, found: &Metadata) -> bool {
+        let is_out_of_reach = || self.file.metadata().is_ok_and(|folder| folder.mode() & OTHERS_ENTER == 0);
+        let has_no_modes = || self.new_file().is_some_and(|new| new.mode() & OTHERS_WRITE != 0);
+        self.has_own_uid(found) && (found.mode() & OTHERS_WRITE == 0 || is_out_of_reach() || has_no_modes())
+    }
+
+    fn has_own_uid(&self, found: &Metadata) -> bool {
+        found.uid() == geteuid().as_raw() || self.new_file().is_some_and(|it| it.uid() == found.uid())
+    }
+
+    /// Some filesystems, such as a Windows share or NFS that squashes root, give this user's files another owner or a
+    /// fixed mode. Nothing better can be asked of a file there than that it looks like one that is made now.
+    fn new_file(&self) -> Option<&Metadata> {
+        let nameless = || {
+            let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+            rustix::fs::openat(&self.file, ".", flags, Mode::from_raw_mode(PRIVATE)).map(File::from)
+        };
+        let named = |_| tempfile::NamedTempFile::new_in(self.locate(".")).map(|it| it.into_file());
+        let make = || nameless().or_else(named).and_then(|file| file.metadata()).ok();
+        self.new_file.get_or_init(make).as_ref()
+    }
+}
+
+/// The folder and the name of a path.
+pub(crate) fn split(path: &Path) -> io::Result<(&Path, String)> {
+    let name = path.file_name().and_then(|name| name.to_str());
+    let name = name.ok_or_else(|| io::Error::other(format!("{} does not end in a name in UTF-8", path.display())))?;
+    Ok((path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new(".")), name.to_owned()))
+}
+
+/// Follows the link that a path ends in, and any that this leads to. Fails at one that another user has made, since they
+/// could have chosen any of this user's files or folders.
+pub(crate) fn follow_own_links(path: &Path) -> io::Result<PathBuf> {
+    // A slash or a dot at the end would make the system follow the link.
+    let mut path: PathBuf = path.components().collect();
+    for _ in 0..MOST_LINKS {
+        if !path.is_symlink() {
+            break;
+        }
+        // The owner and the target are both read from one open link, which cannot be exchanged in between.
+        let link = rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+        let target = PathBuf::from(OsString::from_vec(rustix::fs::readlinkat(&link, "", Vec::new())?.into_bytes()));
+        let link = File::from(link).metadata()?;
+        let is_own = || Folder::above(&path).is_ok_and(|(folder, _)| folder.has_own_uid(&link));
+        if ![ROOT, geteuid().as_raw()].contains(&link.uid()) && !is_own() {
+            let (path, uid, target) = (path.display(), link.uid(), target.display());
+            let message =
+                format!("{path} is a link that another user (uid {uid}) has made; if you mean {target}, name that");
+            return Err(io::Error::new(ErrorKind::PermissionDenied, message));
+        }
+        path = path.with_file_name(target).components().collect();
+    }
+    Ok(path)
+}

@@ -1,0 +1,108 @@
+//! The folder that `--state-dir` names. It may be anything, even the user's home or a folder that everybody writes to,
+//! so thresh claims only single files in it.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder::{Folder, PRIVATE};
+use crate::state::{REMEDY, note_draft};
+use crate::{DRAFT_PREFIX, destructive, name};
+
+const FILE_MARK: &str = ".thresh-made-";
+/// A file that is larger than this is not read to see whether it is one of ours.
+const LARGEST_FILE: u64 = 64 << 20;
+
+/// A folder that may hold the user's files too. Each file that thresh writes in it gets a mark with a digest of its name
+/// and content, so one that the user has made or edited is never taken for ours.
+#[derive(Clone)]
+pub struct SharedFolder(PathBuf);
+
+impl SharedFolder {
+    /// Makes the folder if it is not there. Only then will [`SharedFolder::remove`] delete it.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        match DirBuilder::new().mode(0o700).create(&path) {
+            Ok(()) => drop(Folder::named(&path)?.touch(&mark_of(".", &[]), REMEDY)?),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists || path.is_dir() => drop(Folder::named(&path)?),
+            Err(error) => return Err(error),
+        }
+        Ok(Self(path))
+    }
+
+    /// Its absolute path.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Fails if a file that thresh did not make has this name.
+    pub fn ensure_replaceable(&self, name: &str) -> io::Result<()> {
+        ensure_replaceable(&Folder::named(&self.0)?, name)
+    }
+
+    /// Writes or replaces a small file in one step, even if other nodes do so at the same time.
+    pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let folder = &Folder::named(&self.0)?;
+        ensure_replaceable(folder, name)?;
+        destructive::rename((folder, &mark_and_draft(folder, name, content)?), (folder, name))
+    }
+
+    /// Writes a small file unless the user has one of that name. Of several nodes that try at once, the first succeeds.
+    pub fn write_once(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let folder = &Folder::named(&self.0)?;
+        if !folder.has(name) {
+            let draft = mark_and_draft(folder, name, content)?;
+            let linked = folder.link(&draft, name);
+            destructive::remove_file(folder, &draft).and(linked)?;
+        }
+        folder.ensure_free_or_own(name, REMEDY)
+    }
+
+    /// Deletes those of the named files that are ours, and the folder too if thresh made it and nothing else is in it.
+    pub fn remove(&self, names: &[&str]) -> io::Result<()> {
+        let folder = &Folder::named(&self.0)?;
+        let is_folder_ours = folder.own_file(&mark_of(".", &[])).is_some();
+        let ours = names.iter().filter(|name| is_ours(folder, name)).map(|&name| name.to_owned());
+        let is_helper = |it: &str| {
+            name::parse::<1>(FILE_MARK, it).is_some() || matches!(name::parse(DRAFT_PREFIX, it), Some([0, 0, _]))
+        };
+        let doomed: Vec<_> = ours.chain(folder.own_names(is_helper)).collect();
+        doomed.iter().try_for_each(|name| destructive::remove_file(folder, name))?;
+        if is_folder_ours {
+            let _ = Folder::above(&self.0).and_then(|(parent, name)| destructive::remove_folder(&parent, &name));
+        }
+        Ok(())
+    }
+}
+
+/// Reads a file in a state folder or in a node's folder, if it is this user's and no other can change it.
+pub fn read_own(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
+    Folder::named(folder)?.read(name, REMEDY)
+}
+
+fn ensure_replaceable(folder: &Folder, name: &str) -> io::Result<()> {
+    // Another node may write or delete the file between two looks.
+    let is_free = is_ours(folder, name) || !folder.has(name) || is_ours(folder, name);
+    if is_free { Ok(()) } else { Err(folder.refusal(name, REMEDY)) }
+}
+
+/// Gives the name of the draft. It is synced, because a file that a power cut had emptied would no longer match its mark.
+fn mark_and_draft(folder: &Folder, name: &str, content: &[u8]) -> io::Result<String> {
+    let draft = note_draft();
+    folder.touch(&mark_of(name, content), REMEDY)?;
+    folder.create(&draft, PRIVATE, content)?.sync_data()?;
+    Ok(draft)
+}
+
+fn is_ours(folder: &Folder, name: &str) -> bool {
+    folder.own_file(name).is_some_and(|it| it.len() <= LARGEST_FILE)
+        && folder.read(name, REMEDY).is_ok_and(|content| folder.own_file(&mark_of(name, &content)).is_some())
+}
+
+fn mark_of(name: &str, content: &[u8]) -> String {
+    name::checked(FILE_MARK, [xxh3_64(&[name.as_bytes(), b"/", content].concat())], "file")
+}
