@@ -1,6 +1,7 @@
 //! Nodes and clients say what has become of the job, with advice that works.
 
 use std::io::Write;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use thresh_cluster::Phase;
@@ -69,7 +70,12 @@ fn streaming_logs_its_batches_and_their_rate() {
     let mut job = Setup::nodes(3).run();
     let (mut client, text) = (job.submitter("-"), SAMPLE.text(STREAM));
     let mut pipe = client.input();
+    // A rate takes two looks at the job, so the reads must not all come before the first.
+    await_line(job.node(0), &["ingest", "batches", "open"]);
     pipe.write_all(&text[..text.len() / 2]).unwrap();
+    await_line(&client, &["saved "]);
+    // The client gives its own rate with the first batch that is saved after five seconds.
+    std::thread::sleep(Duration::from_secs(5));
     await_line(job.node(0), &["ingest", "batches", "/s of input", "open"]);
     pipe.write_all(&text[text.len() / 2..]).unwrap();
     drop(pipe);
