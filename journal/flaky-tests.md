@@ -45,3 +45,16 @@ and 77 batches, saved one by one around a disk that hangs, can take more than th
 
 A test of processes now shows their logs when it fails, and is ended if it hangs; a fault test also shows the job's status
 and where each node is; and the checker prints the end of a failed schedule's history and logs.
+
+## A later one: the rate of a stream
+
+`streaming_logs_its_batches_and_their_rate` failed in three of four full runs, and passed alone. With its folders in memory
+and another test run before it, it failed in 1 of 6 runs, and the log said why: its first line, 0.24 s into ingest, already had
+all 115 batches. The log looks at the job four times a second, and takes a rate from two looks. The test wrote half of the
+stream at once and then held the pipe open, so if all of that was saved before the first look, no later look saw any work. The
+log was right not to give a rate. The test was wrong, and failed on a *fast* machine, which is why delays had never shown it.
+It now waits for the first line before it writes. It also passed its second check only because the first had taken longer than
+the client's 5 s between lines, and it now waits for those itself.
+
+The other tests that wait for a line or sleep were read for the same kind of luck. Each waits for a state that lasts until the
+test ends it, such as a pause or an open stream. Three sleep, and would only test less if the machine were slow.

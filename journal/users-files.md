@@ -22,7 +22,7 @@ was filled in from the state.
 
 Drafts, parts and marks come into being before any receipt can list them, so their names hold a checksum of themselves.
 
-A node's folder is marked with its job and build. Inside it, only names that nodes use are deleted. That list missed a
+A node's folder is marked with its job and build. Inside it, only the very names that nodes use are deleted. That list missed a
 name on its first run, and the leftover made the next job refuse the folder, so debug builds now assert that every file
 which a node opens is on it.
 

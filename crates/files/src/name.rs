@@ -21,6 +21,21 @@ pub(crate) fn parse<const N: usize>(prefix: &str, name: &str) -> Option<[u64; N]
     (checked(prefix, numbers, fields.nth(1)?) == name).then_some(numbers)
 }
 
+/// Whether a name is like a pattern in which `#` stands for 16 hexadecimal digits and `N` for a number.
+pub(crate) fn fits(name: &str, pattern: &str) -> bool {
+    let mut rest = name;
+    for symbol in pattern.chars() {
+        let after = match symbol {
+            '#' => rest.split_at_checked(16).filter(|it| it.0.bytes().all(|it| it.is_ascii_hexdigit())).map(|it| it.1),
+            'N' => Some(rest.trim_start_matches(|it: char| it.is_ascii_digit())).filter(|it| it.len() < rest.len()),
+            letter => rest.strip_prefix(letter),
+        };
+        let Some(after) = after else { return false };
+        rest = after;
+    }
+    rest.is_empty()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

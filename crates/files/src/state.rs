@@ -15,9 +15,18 @@ use crate::{DRAFT_PREFIX, destructive, name};
 const JOB_MARK: &str = ".thresh-job-";
 /// What the user can do about a file that is in the way of the state.
 pub(crate) const REMEDY: &str = "choose another --state-dir";
-/// What the names of the files in a node's folder begin with. Any other file there is the user's, and is never deleted.
-const NODE_FILES: &[&str] =
-    &["batches-", "checkpoint-", "disk-probe", "inputs.json", "lineage.json", "manifest", "pid", "pipe-"];
+/// The names of the files in a node's folder, where `#` stands for 16 hexadecimal digits and `N` for a number. Any other
+/// file there is the user's, and is never deleted.
+const NODE_FILES: &[&str] = &[
+    "batches-#-N",
+    "checkpoint-#-#-#",
+    "disk-probe",
+    "inputs.json",
+    "lineage.json",
+    "manifest-N",
+    "pid",
+    "pipe-#.json",
+];
 
 /// Says whose a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -162,7 +171,7 @@ pub struct NodeFiles(Folder);
 impl NodeFiles {
     /// Whether a node gives its files such names.
     pub fn is_ours(name: &str) -> bool {
-        NODE_FILES.iter().any(|prefix| name.starts_with(prefix))
+        NODE_FILES.iter().any(|pattern| name::fits(name, pattern))
     }
 
     /// The names of the node's files.

@@ -78,3 +78,22 @@ fn receipts_and_marks_of_earlier_builds_are_understood() {
     fs::write(out.join(".thresh-job-00ab-00cd-d4d32032-state"), "").unwrap();
     assert_eq!(MarkedFolder::at(out.to_owned()).mark().unwrap(), Some(Mark { build: 0xab, job: 0xcd }));
 }
+
+/// NFS does so for root, and a Windows share for everybody. Only root can play that here.
+#[test]
+fn a_filesystem_that_gives_files_another_owner_is_usable() {
+    let folder = tempfile::tempdir().unwrap();
+    let (out, nobody) = (folder.path(), 65_534);
+    if !rustix::process::geteuid().is_root() || std::os::unix::fs::chown(out, Some(nobody), None).is_err() {
+        return;
+    }
+    let publish_twice = || {
+        // SAFETY: the call takes no pointer, and changes only who owns the files that this thread makes.
+        unsafe { libc::setfsuid(nobody) };
+        publish(out, 1, 1, &[GRAPH, SPECTRUM, CONTIGS], "old", false).unwrap();
+        publish(out, 2, 1, &[SPECTRUM, CONTIGS], "new", true).unwrap();
+        assert_holds_only(out, "new");
+    };
+    std::thread::scope(|scope| scope.spawn(publish_twice).join().unwrap());
+    assert!(out::request(out).unwrap_err().to_string().contains("belongs to another user"));
+}

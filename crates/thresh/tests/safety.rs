@@ -3,6 +3,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -60,8 +61,11 @@ fn a_file_that_the_user_has_put_in_a_nodes_folder_outlasts_the_state() {
     fs::rename(sandbox.path("out/state/node-1/pipe-1.fq"), sandbox.path("out/state/node-1/notes")).unwrap();
     let other_job = format!("assemble {OPTIONS} --nodes 3 --job-name other --state-dir out/state -o other 0.fq");
     assert!(sandbox.fail(&other_job).contains("notes was not made by thresh"), "it would be moved with its folder");
+    let lookalikes = ["batches-1-1", "manifest-0.bak", "pidgin", "pipe-1.json"];
+    lookalikes.iter().for_each(|name| plant(&sandbox, &format!("out/state/node-1/{name}"), "mine"));
     sandbox.run(&format!("{args} 0.fq"));
-    assert_eq!(sandbox.list("out/state/node-1"), ["notes"]);
+    let left = BTreeSet::from_iter(sandbox.list("out/state/node-1"));
+    assert_eq!(left, lookalikes.into_iter().chain(["notes"]).map(str::to_owned).collect());
 }
 
 #[test]
