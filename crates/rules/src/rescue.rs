@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 
-/// The most k-mers in a bridge.
-pub const RESCUE_STEPS: usize = 64;
+/// The most k-mers in a bridge. Where fragments are lost to a hairpin or to extreme GC, the coverage falls steadily
+/// towards that place from both sides, so it can be below the threshold for about the length of a read.
+pub const RESCUE_STEPS: usize = 128;
 
 /// What is known about the eight k-mers that can contain a junction, read on the strand of the walk. The first four
 /// enter the junction, and are indexed by their first base. The last four leave it, and are indexed by their last base.

@@ -54,7 +54,7 @@ fn wheat() {
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 83.6, exact_aung: 5_200.0, cuts_per_mb: 8.1, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 85.1, exact_aung: 7_450.0, cuts_per_mb: 7.3, duplication: 1.03 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 

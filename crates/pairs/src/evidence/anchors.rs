@@ -37,7 +37,7 @@ pub(crate) struct End {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Extension {
     pub bases: SequenceBuf,
-    /// The number of bases before the first on which several reads disagreed with the rest.
+    /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
     pub uncontested: usize,
     pub stop: Stop,
 }

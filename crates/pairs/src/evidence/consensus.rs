@@ -96,6 +96,7 @@ impl Extender {
         let reads = &reads[..reads.len().min(MOST_READS)];
         let end = self.begin(anchor, reads, library);
         let (mut is_placed, mut first_contested, mut stop) = ([false; 256], None, Stop::OutOfReads);
+        let mut confirmed = end;
         let mut seed = self.consensus[..SEED - 1].iter().fold(0, |seed, &base| with_base(seed, base));
 
         for position in SEED..end + library.longest as usize {
@@ -118,11 +119,12 @@ impl Extender {
             let first_base = votes.trailing_zeros() / 8 % 4;
             if (2..=255).contains(&(votes >> (8 * first_base))) {
                 self.consensus.push(first_base as u8);
+                confirmed = position + 1;
                 continue;
             }
-            let call = caller.call(votes.to_le_bytes(), &self.consensus);
+            let call = caller.call(votes.to_le_bytes(), &self.consensus, position - confirmed);
             let (base, penalty) = match call {
-                Call::Clear(base) | Call::Contested(base) => (base, 1),
+                Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
                 Call::Allele(base) => (base, MOST_MISMATCHES),
                 Call::Stop(reason) => {
                     stop = reason;
@@ -132,11 +134,14 @@ impl Extender {
             if call != Call::Clear(base) {
                 first_contested.get_or_insert(position);
             }
+            if call != Call::Unconfirmed(base) {
+                confirmed = position + 1;
+            }
             self.penalise_dissent(reads, base, penalty);
             self.consensus.push(base);
         }
-        let uncontested = first_contested.unwrap_or(self.consensus.len()) - end;
-        Extension { bases: self.consensus[end..].iter().copied().collect(), uncontested, stop }
+        let uncontested = first_contested.unwrap_or(confirmed) - end;
+        Extension { bases: self.consensus[end..confirmed].iter().copied().collect(), uncontested, stop }
     }
 
     /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates. Gives

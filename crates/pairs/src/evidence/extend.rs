@@ -182,8 +182,8 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// Extends the ends of one bucket that have reads, except those whose extension is `known`. If the reads of an
-/// end were recruited by several anchors, `coverages` has the coverage of those together.
+/// Extends the ends of one bucket that have reads, except those whose extension is `known`. For a second extension,
+/// `coverages` has the coverage of all the anchors together that recruited the reads of each end.
 fn extend_ends(
     setting: Setting,
     unitigs: &UnitigBucket,
@@ -206,7 +206,10 @@ fn extend_ends(
     let (mut extender, mut extended) = (Extender::new(), Vec::new());
     for reads in reads.chunk_by(|a, b| end_of(a) == end_of(b)) {
         let end = end_of(&reads[0]);
-        let caller = setting.rules.caller(coverages.map_or(anchors.coverage(end.unitig()), |together| together[&end]));
+        let caller = match coverages {
+            None => setting.rules.caller(anchors.coverage(end.unitig())),
+            Some(together) => setting.rules.caller(together[&end]).for_second_extension(),
+        };
         let anchor = unitigs.get(end.unitig()).towards(end);
         extended.push((end, extender.extend(anchor, reads, setting.library, caller)));
     }
@@ -214,14 +217,16 @@ fn extend_ends(
 }
 
 /// Gives each end its new extension, unless the one that it has is better. Returns the records of the ends
-/// that have changed.
+/// whose bases have changed, and whose paths must therefore be found again.
 fn adopt(anchors: &mut AnchorBucket, extensions: impl Iterator<Item = (UnitigEnd, Extension)>) -> Vec<Word> {
     let mut extended = Vec::new();
     for (end, new) in extensions {
         let earlier = &mut anchors.end_mut(end).extension;
         if new.stop.replaces(new.len(), earlier.len()) {
+            if !new.bases.sequence().bases().eq(earlier.bases.sequence().bases()) {
+                end.write(&mut extended);
+            }
             *earlier = new;
-            end.write(&mut extended);
         }
     }
     extended

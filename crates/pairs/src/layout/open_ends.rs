@@ -3,6 +3,7 @@
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, all_to_all};
 use thresh_rules::pairs::MOST_ANCHORS_BEHIND;
+use thresh_rules::pairs::consensus::Stop;
 
 use super::bucket::LayoutBucket;
 use super::join::Layout;
@@ -19,9 +20,9 @@ impl Layout<'_> {
             let (mut kept, mut passed) = (Vec::new(), Vec::new());
             for open in layout.ends().filter(|&end| layout.join(end).is_none()) {
                 let own = Request { behind: open, open, distance: 0 };
-                if let Some(next) = self.passed_back(&anchors, &layout, own) {
+                let next = self.passed_back(&anchors, &layout, own).inspect(|next| next.write(&mut passed));
+                if next.is_some() || anchors.end(open).extension.stop == Stop::OutOfReads {
                     own.write(&mut kept);
-                    next.write(&mut passed);
                 }
             }
             Ok((list(kept)?, list(passed)?))

@@ -79,6 +79,28 @@ fn a_gap_in_the_coverage_of_kmers_is_bridged() {
     }
 }
 
+/// Assembles a genome in which only a single read covers the `dip` bases from 3,000 on, and holds no k-mer before them.
+/// Its mate lies before the dip, and other pairs span it. Gives the length of the longest contig.
+fn across_a_dip(rng: &mut Rng, dip: usize) -> usize {
+    let genome = random(rng, 6000);
+    let mut pairs = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL }.pairs(rng, &genome);
+    let pair_at = |start: usize| [genome[start - 300..][..100].to_vec(), reverse_complement(&genome[start..][..100])];
+    let is_in_dip = |read: &Letters| (3000 - 19..3000 + dip).any(|at| occurs_in(&genome[at..][..20], read));
+    pairs.retain(|pair| !pair.iter().any(is_in_dip));
+    pairs.extend([2899, 2900, 2975, 3000 + dip, 3001 + dip].map(pair_at));
+    let contigs = contigs(&pairs, &options(K));
+    assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
+    contigs[0].len()
+}
+
+#[test]
+fn one_read_carries_a_contig_across_a_short_dip_but_not_across_a_long_one() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        assert!(across_a_dip(&mut rng, 2) > 5900);
+        assert!(across_a_dip(&mut rng, 12) < 3100);
+    }
+}
+
 #[test]
 fn chimeric_pairs_and_their_duplicates_make_no_join() {
     for mut rng in SEEDS.map(Rng::with_seed) {

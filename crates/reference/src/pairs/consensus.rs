@@ -18,7 +18,7 @@ pub(super) struct Read {
 #[derive(Clone, Default)]
 pub(super) struct Extension {
     pub bases: Vec<u8>,
-    /// The number of bases before the first on which several reads disagreed with the rest.
+    /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
     pub uncontested: usize,
     pub stop: Stop,
 }
@@ -60,7 +60,7 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
     }
 
     let (mut consensus, mut is_placed) = (context.to_vec(), vec![false; reads.len()]);
-    let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
+    let (mut first_contested, mut confirmed, mut stop) = (None, end, Stop::OutOfReads);
     for position in SEED..end + library.longest as usize {
         for (number, seed_end) in seeds.remove(&consensus[position - SEED..position]).into_iter().flatten() {
             let (read, start) = (&reads[number], position as i32 - seed_end as i32);
@@ -85,9 +85,10 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
         voters.retain(|voter| voter.mismatches < MOST_MISMATCHES && voter.base_at(position).is_some());
         let mut votes = [0; 4];
         voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
-        let (base, penalty) = match caller.call(votes, &consensus) {
+        let call = caller.call(votes, &consensus, position - confirmed);
+        let (base, penalty) = match call {
             Call::Clear(base) => (base, 1),
-            Call::Contested(base) => {
+            Call::Contested(base) | Call::Unconfirmed(base) => {
                 first_contested.get_or_insert(position);
                 (base, 1)
             }
@@ -105,6 +106,10 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
             .filter(|voter| voter.base_at(position) != Some(base))
             .for_each(|voter| voter.mismatches += penalty);
         consensus.push(base);
+        if call != Call::Unconfirmed(base) {
+            confirmed = consensus.len();
+        }
     }
-    Extension { uncontested: first_contested.unwrap_or(consensus.len()) - end, bases: consensus.split_off(end), stop }
+    consensus.truncate(confirmed);
+    Extension { uncontested: first_contested.unwrap_or(confirmed) - end, bases: consensus.split_off(end), stop }
 }

@@ -6,7 +6,7 @@ mod recruit;
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
-use thresh_rules::pairs::consensus::CONTEXT;
+use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::{DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, PairRules, Role, Unusable, is_indexed};
 use thresh_rules::{Coverage, Options};
 
@@ -31,7 +31,7 @@ pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<
         let recruited = index.recruit(reads, &library);
         let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
 
-        let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)])).collect();
+        let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
         let layout = Layout::of(&anchors, &ends);
         ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
         let layout = Layout::of(&anchors, &ends);
@@ -92,7 +92,7 @@ struct Extender<'a, const W: usize> {
 
 impl<const W: usize> Extender<'_, W> {
     /// Extends the first of some ends with the reads of all. Each end comes with its distance from the first.
-    fn extend(&self, ends: &[(usize, i32)]) -> Extended {
+    fn extend(&self, ends: &[(usize, i32)], is_second: bool) -> Extended {
         let (anchors, rules, end) = (self.anchors, &self.anchors.rules, ends[0].0);
         if !anchors.is_anchor(end / 2) {
             return Extended::default();
@@ -101,6 +101,7 @@ impl<const W: usize> Extender<'_, W> {
             self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.library))
         });
         let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
+        let caller = if is_second { caller.for_second_extension() } else { caller };
         let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
@@ -111,7 +112,7 @@ impl<const W: usize> Extender<'_, W> {
         Extended { path: rules.path(&found), extension }
     }
 
-    /// Extends an open end with the help of the anchors behind it, if there are any.
+    /// Extends an open end a second time, with the help of the anchors behind it, if there are any.
     fn extend_again(&self, layout: &Layout, end: usize, earlier: &mut Extended) {
         if layout.roles[end / 2] != Role::Anchor || layout.joins[end].is_some() {
             return;
@@ -125,8 +126,8 @@ impl<const W: usize> Extender<'_, W> {
         {
             ends.push((join.neighbour, distance));
         }
-        if ends.len() > 1 {
-            let new = self.extend(&ends);
+        if ends.len() > 1 || earlier.extension.stop == Stop::OutOfReads {
+            let new = self.extend(&ends, true);
 
             if new.extension.stop.replaces(new.extension.bases.len(), earlier.extension.bases.len()) {
                 *earlier = new;

@@ -17,6 +17,11 @@
 //! **Voting.** Each read that covers the next position votes for its base, and [`Caller::call`] decides. A read that
 //! votes against the base that is taken has one more mismatch, and at [`MOST_MISMATCHES`] it stops voting: it comes from
 //! another copy, or has an indel.
+//!
+//! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it is
+//! called despite several votes for another. The first extension of an end takes no other base. The second, which only
+//! open ends get, may cross a dip in the coverage on up to [`MOST_UNCONFIRMED`] bases in a row, and is afterwards cut back
+//! to its last confirmed base. So a join always rests on two pairs, and no chimeric fragment can make one by itself.
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +37,9 @@ pub const CONTEXT: usize = 128;
 pub const SEED: usize = 16;
 /// A read with this many mismatches no longer votes.
 pub const MOST_MISMATCHES: usize = 4;
+/// The most unconfirmed bases in a row. A mate votes only after its first seed, so it bears out that many of them in
+/// hindsight. Each of the others is wrong as often as a base of a read is.
+pub const MOST_UNCONFIRMED: usize = SEED + 4;
 
 /// A consensus in which a word of this length occurs twice has run into a tandem repeat.
 const TANDEM_WORD: usize = 24;
@@ -60,6 +68,8 @@ pub enum Call {
     Contested(u8),
     /// Take this base as one of two alleles. The reads that have another base stop voting.
     Allele(u8),
+    /// Take this base for now. It leads by a single vote, and stays only if a confirmed base follows.
+    Unconfirmed(u8),
     /// The extension ends.
     Stop(Stop),
 }
@@ -82,6 +92,7 @@ pub enum Stop {
 pub struct Caller {
     is_deep: bool,
     expects_alleles: bool,
+    most_unconfirmed: usize,
 }
 
 impl PairRules {
@@ -91,19 +102,33 @@ impl PairRules {
         let read_starts = i128::from(anchors.kmers + self.kmers_per_read - 1);
         let excess = 1000 * i128::from(self.copy_tenths) - 693 * i128::from(mean_tenths(anchors));
         let is_one_copy = read_starts * excess >= LEAST_A_STATISTIC * 10_000 * i128::from(self.kmers_per_read);
-        Caller { is_deep: self.depth(anchors).is_deep(), expects_alleles: self.collapses && is_one_copy }
+        Caller {
+            is_deep: self.depth(anchors).is_deep(),
+            expects_alleles: self.collapses && is_one_copy,
+            most_unconfirmed: 0,
+        }
     }
 }
 
 impl Caller {
-    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
+    /// The same caller for the second extension of an end.
+    pub fn for_second_extension(self) -> Self {
+        Self { most_unconfirmed: MOST_UNCONFIRMED, ..self }
+    }
+
+    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far, of which the
+    /// last `unconfirmed` bases are unconfirmed.
     #[inline]
-    pub fn call(self, votes: [u8; 4], consensus: &[u8]) -> Call {
+    pub fn call(self, votes: [u8; 4], consensus: &[u8], unconfirmed: usize) -> Call {
         let base = (0..4).max_by_key(|&base| votes[base]).expect("there are four bases");
         let rival = (0..4).filter(|&other| other != base).map(|other| votes[other]).max().expect("three are left");
         let (top, rival, base) = (u32::from(votes[base]), u32::from(rival), base as u8);
         if rival < 2 {
-            return if top >= 2 + rival { Call::Clear(base) } else { Call::Stop(Stop::OutOfReads) };
+            return match top - rival {
+                2.. => Call::Clear(base),
+                1 if unconfirmed < self.most_unconfirmed => Call::Unconfirmed(base),
+                _ => Call::Stop(Stop::OutOfReads),
+            };
         }
         if top >= 8 * rival {
             Call::Contested(base)

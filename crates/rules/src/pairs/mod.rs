@@ -22,6 +22,7 @@
 //! 6. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
 //!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
 //!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
+//!    This extension may cross a dip in the coverage, so an end that ran out of reads gets it even with no anchor behind.
 //! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
