@@ -12,8 +12,8 @@ reads that it meant. In each, thresh took the absence of an objection for agreem
 ## Choices
 
 **Who refuses a closed stream.** The command could do it by itself, from its own folder. But a node that rejoins a running
-job also finds the stream closed there, and a node with an empty folder finds nothing. Only the leader knows that *no*
-process of the job is left. It already refused a closed pipe of which a node had no record, so streams joined that rule.
+job also finds the stream closed there, and a node with an empty folder finds nothing. Only the leader knows that the
+job as a whole has been started again. It already refused a closed pipe of which a node had no record, so streams joined that rule.
 One closed stream of several is enough, or the next sample would be mixed with it. A local run that restarts its own
 dead nodes is still the same command, and tells them so.
 
@@ -28,6 +28,14 @@ notes which assembly OUT held at its start, removes only that one, and fails if 
 now says to do so on every host, or to remove the state folders if there are streams. A node that never met a leader was
 told that the job's success was its own; it is now told that its command was never heard.
 
+## What the first fix missed
+
+| Seen | Now |
+|---|---|
+| In a rehearsal of the first case, one process escaped being killed. The six forced commands counted as restarted nodes of a running job, and exited with 0 and the old contigs | A job is being resumed if *most* of its processes are new, and not only if all are. So if most nodes crash at once after a stream was closed, they too need `--use-saved-pipes` or a `--job-name` |
+| If only one node names the stream and that node is late, nobody objected to resuming it | The job waits for a node that names it, unless another has `--use-saved-pipes` |
+| `--job-name "$sample"` with the variable unset counted as a name, though the job's identity was that of no name | An empty name is refused |
+
 ## Tests
 
 They are in `faults/other_samples.rs` and `saved_reads.rs`. The fault tests that restart a whole job with a closed stream now
@@ -35,5 +43,5 @@ give `--use-saved-pipes` or a `--job-name`, and are otherwise unchanged.
 
 ## What remains
 
-While any process of a job lives, a node that starts is rejoining it, and not resuming it. One with other reads is
+While the old run still has a leader or half of the processes, a node that starts is rejoining it. One with other reads is
 refused, but the rest finish with the reads that the job began with, even under `--force`.

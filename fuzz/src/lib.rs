@@ -142,6 +142,7 @@ pub fn configure(folder: &Path) -> Config {
         force: false,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
+        means_saved_streams: true,
         spill_dir: folder.into(),
         threads: 1,
         memory: 256 << 20,

@@ -99,6 +99,8 @@ pub struct Config {
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,
+    /// Whether the command says that it means the job's saved streams, even those that only other nodes name.
+    pub means_saved_streams: bool,
     /// Where results go.
     pub out: PathBuf,
     /// Whether another job's results may be overwritten there.

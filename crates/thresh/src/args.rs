@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::{Haplotypes, Options};
@@ -115,7 +116,7 @@ pub struct Cluster {
     pub use_saved_pipes: bool,
 
     /// A name for the job. Nodes and saved state of jobs with different names are never mixed
-    #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME")]
+    #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,
 
     /// Every node's host:port, separated by commas, or @FILE with one on each line

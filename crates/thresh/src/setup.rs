@@ -46,6 +46,7 @@ pub fn configure(
         request: output::request(job, &inputs)?,
         inputs,
         unconfirmed_streams: if means_saved_streams { Vec::new() } else { cluster.stream.clone() },
+        means_saved_streams,
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         spill_dir: PathBuf::new(),

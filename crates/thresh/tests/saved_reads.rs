@@ -116,6 +116,8 @@ fn the_closed_stream_of_an_interrupted_job_is_not_taken_for_the_next_sample() {
     drop(first);
     until("the nodes to die", || sandbox.processes().is_empty());
     assert!(sandbox.fail(&command).contains("--use-saved-pipes"));
+    // This is what a script passes if its variable for the sample is not set.
+    assert!(sandbox.fail(&format!("{command} --job-name=")).contains("--job-name"));
 
     let mut resumed = sandbox.start(&format!("{command} --use-saved-pipes"));
     sandbox.wait_for_members("--state-dir kept", 3);

@@ -262,6 +262,7 @@ impl Follower {
         let hello = with_hello.then(|| Hello {
             force: self.config.force,
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
+            means_saved_streams: self.config.means_saved_streams,
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),

@@ -47,6 +47,8 @@ pub(crate) struct Hello {
     pub out: u64,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
+    /// See [`crate::Config::means_saved_streams`].
+    pub means_saved_streams: bool,
     /// Whether it was started with `--force`.
     pub force: bool,
     /// What it knows of the job, from earlier leaders or from its disk.

@@ -143,6 +143,7 @@ impl Workload {
             force: false,
             request: Default::default(),
             unconfirmed_streams: Vec::new(),
+            means_saved_streams: true,
             pause_limit: self.pause_limit,
         }
     }

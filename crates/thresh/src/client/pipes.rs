@@ -157,7 +157,7 @@ impl Feeder {
             if self.has_reads() {
                 ensure!(
                     checksum(self.open()?)? == saved,
-                    "{name} brings other reads than when this job began; remove its state folder to start afresh"
+                    "{name} brings other reads than when this job began; remove the state folder on every host to start afresh"
                 );
             } else {
                 ensure!(

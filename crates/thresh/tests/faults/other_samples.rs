@@ -21,24 +21,49 @@ fn start(job: &mut Job, nodes: impl IntoIterator<Item = usize>, args: &[&'static
     nodes.into_iter().for_each(|node| job.start_node(node));
 }
 
-/// A job that was killed in the scatter. Its last node had named `lane`, and the others [`FILE`].
-fn interrupted(lane: &'static str) -> Job {
+/// A job that is held in the scatter. Its last node has these arguments, and the others name [`FILE`].
+fn in_scatter(args_of_last: &[&'static str]) -> Job {
     let mut job = Setup { shares_state_dir: false, ..Setup::nodes(LAST + 1) }.prepare();
     write_other_lane(&job);
     start(&mut job, 0..LAST, &[FILE]);
-    start(&mut job, [LAST], &[lane]);
+    start(&mut job, [LAST], args_of_last);
     job.await_first_team();
     job.run_until(job.all(), Spot::SCATTER);
+    job
+}
+
+fn interrupted(lane: &'static str) -> Job {
+    let mut job = in_scatter(&[lane]);
     job.kill(job.all());
     job
+}
+
+#[track_caller]
+fn assert_waits(job: &Job, saying: &str) {
+    let status = job.await_status("it pauses or goes on", |it| it.pause.is_some() || it.epoch > 1);
+    assert!(status.pause.is_some_and(|pause| pause.reason.contains(saying)), "it goes on");
 }
 
 #[test]
 fn a_forced_resume_waits_for_a_late_node_and_takes_its_new_reads() {
     let mut job = interrupted(OTHER_LANE);
     start(&mut job, 0..LAST, &[FILE, "--force"]);
-    let status = job.await_status("it pauses or goes on", |it| it.pause.is_some() || it.epoch > 1);
-    assert!(status.pause.is_some_and(|pause| pause.reason.contains("nodes 3 have not")));
+    assert_waits(&job, "nodes 3 have not");
+    start(&mut job, [LAST], &[STREAM, "--force"]);
+    job.succeeds();
+}
+
+#[test]
+fn a_forced_resume_waits_though_one_process_of_the_old_run_has_survived() {
+    let mut job = in_scatter(&[OTHER_LANE]);
+    job.kill(1..=LAST);
+    job.release_all();
+    start(&mut job, 1..LAST, &[FILE, "--force"]);
+    assert_waits(&job, "nodes 3 have not");
+    start(&mut job, [LAST], &[STREAM, "--force"]);
+    job.fails_saying(&[OTHER_LANE, "with --force on every host"]);
+
+    start(&mut job, 0..LAST, &[FILE, "--force"]);
     start(&mut job, [LAST], &[STREAM, "--force"]);
     job.succeeds();
 }
@@ -110,6 +135,19 @@ fn a_closed_stream_is_resumed_only_when_that_is_asked_for() {
         job.fails_saying(&[STREAM, "--use-saved-pipes"]);
     }
     start(&mut job, 0..3, &[FILE, "--stream", STREAM, "--use-saved-pipes"]);
+    job.succeeds();
+}
+
+#[test]
+fn a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late() {
+    let mut job = in_scatter(&["--stream", STREAM]);
+    job.kill(job.all());
+    start(&mut job, 0..LAST, &[FILE]);
+    assert_waits(&job, STREAM);
+    start(&mut job, [LAST], &["--stream", STREAM]);
+    job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+
+    start(&mut job, 0..LAST, &[FILE, "--use-saved-pipes"]);
     job.succeeds();
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::{Coordinator, Follower};
 use crate::config::host_part;
 use crate::protocol::job_state::{Command, JobManifest, Outcome};
-use crate::protocol::messages::GATHERING;
+use crate::protocol::messages::{GATHERING, Hello};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
 
 impl Coordinator {
@@ -94,12 +94,19 @@ impl Coordinator {
                 Err(Some(format!("the nodes' state folders belong to two different jobs; {remedy}")))
             }
             [.., first] if self.is_superseded(first) => self.new_job().map(Command::Adopt).map_err(Some),
-            [.., first] if self.is_cold_start() => self.resumption(first).map_err(Some),
+            [.., first] if self.is_being_resumed() => self.resumption(first).map_err(Some),
             [.., first] => Ok(Command::Adopt(first.clone())),
         }
     }
 
-    /// Adopts a job of which no process is left, unless the new commands may mean other reads than it began with. Going
+    /// Whether most processes are new to the job. One that has outlived the user's attempt to end it does not make the
+    /// next command a mere restart of nodes.
+    fn is_being_resumed(&self) -> bool {
+        let new = self.followers.values().filter(|it| it.report.epoch == 0).count();
+        2 * new > self.followers.len()
+    }
+
+    /// Adopts a job that is being resumed, unless the new commands may mean other reads than it began with. Going
     /// on without a node that names others would give the contigs of the old ones. The error says whom it waits for.
     fn resumption(&self, manifest: &JobManifest) -> Result<Command, String> {
         let own_inputs = self.config.spec.own_inputs;
@@ -109,21 +116,32 @@ impl Coordinator {
                  them, or leave out --force to go on with the reads that the job began with"
             ));
         }
+        let closed = || manifest.sources.iter().filter(|source| source.closed.is_some());
         let objection = |(&node, it): (&usize, &Follower)| {
-            let is_unconfirmed = |source: &&Source| {
-                source.closed.is_some() && it.hello.unconfirmed_streams.contains(&source.declared.name)
-            };
+            let is_unconfirmed = |source: &&Source| it.hello.unconfirmed_streams.contains(&source.declared.name);
             let misfit = self.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
             let reason = misfit.or_else(|| {
                 Some(format!(
                     "an earlier run has saved and closed {}, and nothing shows that this command means the same reads; \
                      add --use-saved-pipes to assemble those, or remove the state folder on every host to give others",
-                    manifest.sources.iter().find(is_unconfirmed)?
+                    closed().find(is_unconfirmed)?
                 ))
             })?;
             Some(Command::End(Outcome::Refused(format!("node {node}: {reason}"))))
         };
-        Ok(self.followers.iter().find_map(objection).unwrap_or_else(|| Command::Adopt(manifest.clone())))
+        if let Some(refusal) = self.followers.iter().filter(|(_, it)| it.report.epoch == 0).find_map(objection) {
+            return Ok(refusal);
+        }
+        let is_meant = |source: &Source, hello: &Hello| {
+            hello.means_saved_streams || hello.inputs.iter().any(|input| input.name == source.declared.name)
+        };
+        match closed().find(|source| !self.followers.values().any(|it| is_meant(source, &it.hello))) {
+            None => Ok(Command::Adopt(manifest.clone())),
+            Some(source) => Err(format!(
+                "an earlier run has saved and closed {source}, and no node that is here names it; start the one that \
+                 does, or add --use-saved-pipes to assemble the saved reads"
+            )),
+        }
     }
 
     /// Lists the nodes that name reads of their own, and that this leader has not heard from, if there are any.

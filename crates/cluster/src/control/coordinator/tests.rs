@@ -47,6 +47,7 @@ fn config() -> Config {
         force: false,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
+        means_saved_streams: true,
         pause_limit: PAUSE_LIMIT,
     }
 }
@@ -75,6 +76,7 @@ impl Leader {
         let hello = Some(Hello {
             force: false,
             unconfirmed_streams: Vec::new(),
+            means_saved_streams: true,
             spec,
             location,
             inputs: Vec::new(),
