@@ -66,13 +66,13 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
 /// library, the unitigs themselves are the contigs.
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<(Sequences, Assembly)> {
-    let (series, mut warnings) = (series::choose(context)?, Vec::new());
+    let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
             Ok((sequences, mut assembly)) => {
-                assembly.statistics.sample = series.sample.clone();
+                assembly.statistics.sample = sample;
                 return Ok((sequences, assembly));
             }
             Err(unusable) => warnings.push(unusable.to_string()),
@@ -80,7 +80,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     }
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
-    assembly.statistics.sample = series.sample;
+    assembly.statistics.sample = sample;
     Ok((Sequences { contigs: Contigs::of_unitigs(&assembly.graph), alternates: None }, assembly))
 }
 
@@ -115,5 +115,5 @@ fn build_graph<'a>(
 /// Counts the reads at the first k, and gives the shards from which this node answers lookups. The whole team must
 /// call this, each time that the team has changed. Only the shards that no member holds are counted again.
 pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
-    tables.serve(context, series::choose(context)?.first_round())
+    tables.serve(context, series::choose(context)?.0.first_round())
 }

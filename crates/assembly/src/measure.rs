@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Chunk, Contigs};
-use thresh_report::{ContigDepths, Measurements};
+use thresh_report::{ContigDepths, Measurements, SampledKmer};
 use thresh_rules::Sampling;
 use thresh_table::Window;
 
@@ -38,11 +38,14 @@ pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Resul
         tally
     });
     let Tally { lengths, depths, copies } = team.all_reduce(own.fold(empty(), Tally::merge), Tally::merge)?;
+    let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
     let measurements = Measurements {
         spectrum: statistics.tally.spectrum.clone(),
-        sampled_spectra: sample.map(|it| it.spectra.clone()).unwrap_or_default(),
-        sampled_kmers: sample.into_iter().flat_map(|it| it.sketch.counts()).zip(copies).collect(),
-        variant_pairs: sample.map(|it| it.sketch.variant_pairs.clone()),
+        profile: sample.and_then(|it| it.profile),
+        sampled_kmers: counts
+            .zip(copies)
+            .map(|((count, variant_count), copies)| SampledKmer { count, variant_count, copies })
+            .collect(),
         depths,
     };
     Ok((lengths, measurements))

@@ -59,7 +59,7 @@ pub(crate) fn run(
     let (graph, k, summary) = (&assembly.graph, assembly.graph.k(), context.reads.summary);
     context.enter(k, ANCHOR);
     let survey = thresh_pairs::survey(context.team, graph)?;
-    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
     let joined = join(context, graph, &rules, &memo.for_reads(context.reads.digest));
     // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {

@@ -1,6 +1,6 @@
 //! The stage that chooses the k and the solid threshold of each round, from a sample of the k-mers.
 //!
-//! The sample is defined by [`Sampling`], and the choice by [`Options::rounds`](thresh_rules::Options::rounds). One
+//! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One
 //! pass over the reads finds the occurrences of the sampled centres, and sends each to the node that owns its centre.
 //! Each node counts what it has received, and the team adds up the spectra.
 
@@ -10,8 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_pool::Buckets;
-use thresh_report::{ESTIMATE_KS, SpectrumAtK};
-use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, ReadFacts, RoundSpec, Sampling};
+use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, ReadFacts, Sampling, Series};
 use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::{load_value, save_value};
@@ -24,34 +23,17 @@ const SAMPLE: Phase = Phase::named("sample");
 /// A bucket of this many windows takes about a megabyte.
 const WINDOWS_PER_BUCKET: u64 = 20_000;
 
-/// The rounds of the assembly, in order.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Series {
-    /// Those that build the graph for the pairs, if there are pairs.
-    pub with_pairs: Option<Vec<RoundSpec>>,
-    /// Those that assemble the reads as single reads.
-    pub without_pairs: Vec<RoundSpec>,
-    /// The sample from which they were chosen, if they needed one.
-    pub sample: Option<Sample>,
-}
-
 /// What is kept of the sample for the report.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sample {
     /// The argument of [`Sampling::new`].
     pub centre_occurrences: u64,
-    pub spectra: Vec<SpectrumAtK>,
+    pub profile: Option<GenomeProfile>,
     pub sketch: Sketch,
 }
 
-impl Series {
-    pub fn first_round(&self) -> RoundSpec {
-        self.with_pairs.as_ref().unwrap_or(&self.without_pairs)[0]
-    }
-}
-
-/// Chooses the rounds. The whole team must call this.
-pub(crate) fn choose(context: &Context) -> Result<Series> {
+/// Chooses the rounds, and gives the sample if they needed one. The whole team must call this.
+pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
     let (options, summary) = (context.options, context.reads.summary);
     let choose = |(spectra, sketch): (Spectra, Sketch)| {
         let facts = ReadFacts {
@@ -59,18 +41,23 @@ pub(crate) fn choose(context: &Context) -> Result<Series> {
             pairs: summary.pairs,
             occurrences: &|k| summary.kmers(k),
             sampled_spectrum: &|k| spectra.at(k).clone(),
+            variant_pairs: Some(&sketch.variant_pairs),
         };
-        let sample = options.needs_sample().then(|| {
-            let at = |k| SpectrumAtK { k, spectrum: spectra.at(k).clone(), occurrences: summary.kmers(k) };
-            Sample { centre_occurrences: summary.kmers(CENTRE_LENGTH), spectra: ESTIMATE_KS.map(at).into(), sketch }
+        let series = Series::choose(options, &facts);
+        let sample = options.needs_sample().then(|| Sample {
+            centre_occurrences: summary.kmers(CENTRE_LENGTH),
+            profile: series.profile,
+            sketch,
         });
-        Series { with_pairs: options.rounds_with_pairs(&facts), without_pairs: options.rounds(&facts), sample }
+        (series, sample)
     };
     if !options.needs_sample() {
         return Ok(choose(Default::default()));
     }
     Stage::first(context, ())
-        .then("choose the rounds", (&options.ks, options.min_count), |()| sample(context).map(choose))
+        .then("choose the rounds", (&options.ks, options.min_count, options.genome_size), |()| {
+            sample(context).map(choose)
+        })
         .checkpoint(save_value, load_value)
         .run()
 }

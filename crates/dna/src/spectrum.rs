@@ -1,6 +1,7 @@
 //! The k-mer spectrum, which says how many distinct k-mers have each count.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,11 @@ impl Spectrum {
     /// Each count that occurs, in ascending order, with the number of distinct k-mers that have it.
     pub fn rows(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
         self.0.iter().map(|(&count, &kmers)| (count, kmers))
+    }
+
+    /// The same for a range of counts.
+    pub fn rows_in(&self, counts: impl RangeBounds<u64>) -> impl Iterator<Item = (u64, u64)> {
+        self.0.range(counts).map(|(&count, &kmers)| (count, kmers))
     }
 
     /// The number of distinct k-mers seen exactly `count` times.

@@ -24,9 +24,12 @@ mod trim;
 mod unitig;
 mod walk;
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+
 use thresh_dna::{Spectrum, with_width};
 use thresh_rules::pairs::Unusable;
-use thresh_rules::{Options, ReadFacts, RoundSpec, Rules};
+use thresh_rules::{Options, ReadFacts, RoundSpec, Rules, Series};
 
 pub use crate::contigs::{Contig, Sequences, alternates_fasta, fasta, sort_contigs};
 pub use crate::gfa::gfa;
@@ -42,21 +45,26 @@ pub use crate::unitig::Unitig;
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
+    let variant_pairs = options.needs_sample().then(|| sample::variant_pairs(reads));
+    let spectra = RefCell::new(HashMap::new());
     let facts = ReadFacts {
         reads: reads.summary.reads,
         pairs: reads.summary.pairs,
         occurrences: &|k| reads.summary.kmers(k),
-        sampled_spectrum: &|k| sample::spectrum(reads, k),
+        sampled_spectrum: &|k| spectra.borrow_mut().entry(k).or_insert_with(|| sample::spectrum(reads, k)).clone(),
+        variant_pairs: variant_pairs.as_ref(),
     };
+    let series = Series::choose(options, &facts);
     let mut unusable_pairs = None;
-    let with_pairs = options.rounds_with_pairs(&facts).and_then(|specs| {
+    let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
-        let contigs = pairs::contigs(&built.graph, reads, options).map_err(|reason| unusable_pairs = Some(reason));
+        let contigs = pairs::contigs(&built.graph, reads, options, built.copy_tenths)
+            .map_err(|reason| unusable_pairs = Some(reason));
         Some((contigs.ok()?, built))
     });
-    let (sequences, Built { graph, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
-        let built = build_graph(reads, options, &options.rounds(&facts));
+    let (sequences, Built { graph, spectrum, rounds, .. }) = with_pairs.unwrap_or_else(|| {
+        let built = build_graph(reads, options, &series.without_pairs);
         let contigs = built.graph.unitigs.iter().enumerate().map(Contig::of_unitig).collect();
         (Sequences { contigs, alternates: Vec::new() }, built)
     });
@@ -78,10 +86,12 @@ struct Built {
     graph: UnitigGraph,
     spectrum: Spectrum,
     rounds: Vec<Round>,
+    copy_tenths: Option<u64>,
 }
 
 fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
-    let run = |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, &options.for_round(spec), spec.k, previous));
+    let run =
+        |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, options, spec, previous));
     let mut outcome = run(specs[0], &[]);
     let spectrum = outcome.spectrum.clone();
     let mut rounds = Vec::new();
@@ -93,18 +103,19 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
         outcome.graph = outcome.graph.without_flagged(&outcome.rules);
     }
     rounds.push(figures(&outcome));
-    Built { graph: outcome.graph, spectrum, rounds }
+    Built { graph: outcome.graph, spectrum, rounds, copy_tenths: outcome.rules.copy_tenths }
 }
 
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used.
 pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
-    Ok(pairs::contigs(graph, reads, options)?.sorted(graph.k))
+    Ok(pairs::contigs(graph, reads, options, None)?.sorted(graph.k))
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.
 pub fn cleaned_graph(reads: &Reads, options: &Options, k: usize) -> (UnitigGraph, Rules) {
-    let Outcome { graph, rules, .. } = with_width!(k, W => round::run::<W>(reads, options, k, &[]));
+    let Outcome { graph, rules, .. } =
+        with_width!(k, W => round::run::<W>(reads, options, RoundSpec::given(options, k), &[]));
     (graph, rules)
 }
 

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, Spectrum};
-use thresh_rules::{CLEANING_PASSES, JunctionCounts, Options, RescueStep, Rules};
+use thresh_rules::{CLEANING_PASSES, JunctionCounts, Options, RescueStep, RoundSpec, Rules};
 
 use crate::counts::Counts;
 use crate::graph::UnitigGraph;
@@ -18,10 +18,11 @@ pub struct Outcome {
 }
 
 /// Builds the graph and, unless plain unitigs are wanted, cleans it. `previous` are the unitigs of the round before.
-pub fn run<const W: usize>(reads: &Reads, options: &Options, k: usize, previous: &[Unitig]) -> Outcome {
+pub fn run<const W: usize>(reads: &Reads, options: &Options, spec: RoundSpec, previous: &[Unitig]) -> Outcome {
+    let k = spec.k;
     let counts = Counts::<W>::of(reads, k);
     let spectrum = counts.spectrum();
-    let rules = Rules::new(options, k, &spectrum);
+    let rules = Rules::of_round(options, spec, &spectrum);
     let table = Table { rules, counts, carried: carried_kmers(previous, k) };
     let kmers = table.graph_kmers();
     // If nothing is to be rescued, the counts are dropped here, so that compaction can use their memory.

@@ -36,11 +36,7 @@ fn cumulative_length(run: &Run) -> String {
 fn completeness(run: &Run, measurements: &Measurements) -> String {
     let title = "The reads' k-mers in the contigs";
     if measurements.sampled_kmers.is_empty() {
-        return card(
-            title,
-            "This needs a sample of the k-mers, which is taken unless -k and --min-count are both given.",
-            "",
-        );
+        return card(title, "This needs a sample of the k-mers, which --unitigs does not take.", "");
     }
     let found =
         run.kmer_completeness.map(|share| format!("The contigs hold {} of those beyond the errors. ", percent(share)));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::chart::{Axis, Chart};
 use crate::measurements::DEPTH_BINS_PER_DOUBLING;
 use crate::plots::{TALL, curve, largest};
-use crate::{ContigDepths, Pairing, Run, text};
+use crate::{ContigDepths, Pairing, Run, SampledKmer, text};
 
 /// The k-mers are a sample, so narrower bars would show mostly chance.
 const MOST_KMER_BARS: u32 = 100;
@@ -43,11 +43,11 @@ pub fn cumulative_length(run: &Run) -> String {
 }
 
 /// Plots the spectrum of some k-mers, stacked by their copies in the contigs, as KAT and Merqury do.
-pub fn kmers_in_contigs(kmers: &[(u32, u8)], depth: Option<f64>) -> String {
+pub fn kmers_in_contigs(kmers: &[SampledKmer], depth: Option<f64>) -> String {
     let end = depth.map_or(40, |depth| (3.5 * depth + 2.0) as u32);
     let width = end.div_ceil(MOST_KMER_BARS);
     let mut bars = BTreeMap::<u32, [f64; 3]>::new();
-    for &(count, copies) in kmers.iter().filter(|kmer| kmer.0 <= end) {
+    for &SampledKmer { count, copies, .. } in kmers.iter().filter(|kmer| kmer.count <= end) {
         bars.entry(count - count % width).or_default()[usize::from(copies.min(2))] += 1.0;
     }
     let beyond_errors = bars.range(depth.map_or(0, |depth| (depth / 3.0) as u32)..);

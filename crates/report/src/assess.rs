@@ -1,16 +1,20 @@
 //! Judges a finished assembly: makes the estimates, and warns of what is poor about it, with what to try.
 
+use thresh_rules::GenomeProfile;
+
 use crate::text::{self, exact, percent, rounded};
-use crate::{Estimate, Measurements, Run, SpectrumAtK};
+use crate::{Estimate, Measurements, Run};
 
 /// With less coverage than this, gaps between reads break contigs more often than repeats do.
 const LEAST_GOOD_COVERAGE: f64 = 15.0;
 /// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
-const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.7..=1.25;
+const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
 /// Illumina's reads have a few errors in a thousand bases.
 const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
 /// No short-read sequencer gives longer reads, even with overlapping mates merged.
 const LONGEST_SHORT_READ: f64 = 600.0;
+/// Shorter reads allow no k at which the copies of most transposons differ.
+const LEAST_GOOD_READ: f64 = 90.0;
 /// Below this N50, a choice that is known to shorten contigs is worth a warning.
 const MODEST_N50: u64 = 5000;
 /// Below this N50, most genes are in pieces.
@@ -24,32 +28,39 @@ const AMPLE_DEPTH: f64 = 10.0;
 impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
-        self.estimate = self.estimate_from(measurements);
+        let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum);
+        let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
+        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements));
         self.kmer_completeness = measurements.completeness();
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
             return;
         }
-        let causes =
-            [self.long_reads(), self.noisy_reads(), self.low_coverage(), self.unsuitable_k(), self.high_min_count()];
+        if let Some(profile) = profile {
+            self.warnings.extend(self.sample_warnings(&profile, measurements));
+        }
+        if let (Some(estimate), Some(size)) = (&mut self.estimate, self.options.genome_size) {
+            estimate.genome_size = size;
+        }
+        let causes = [
+            self.long_reads(),
+            self.short_reads(),
+            self.noisy_reads(),
+            self.low_coverage(),
+            self.unsuitable_k(),
+            self.high_min_count(),
+        ];
         self.warnings.extend(causes.into_iter().flatten());
         let effect = self.wrong_size().or_else(|| self.short_contigs());
         self.warnings.extend(self.no_pairs().into_iter().chain(effect));
     }
 
-    fn estimate_from(&self, measurements: &Measurements) -> Option<Estimate> {
-        let (first, last) = (self.rounds.first()?, self.rounds.last()?);
-        let whole =
-            || [SpectrumAtK { k: first.k, spectrum: measurements.spectrum.clone(), occurrences: self.kmers_total }];
-        let estimate = match &measurements.sampled_spectra[..] {
-            [] => Estimate::of(&whole(), None, self.trimmed_bases()),
-            sampled => Estimate::of(sampled, measurements.variant_pairs.as_ref(), self.trimmed_bases()),
-        }?;
-        let size = estimate.genome_size as f64;
-        let organelles = measurements.depths.bases_of_organelle_copies(estimate.depth(last.k, self.read_length()));
-        // If they seem to make most of the genome, the reads are not of one nucleus with its organelles.
+    fn estimate_from(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<Estimate> {
+        let estimate = Estimate::of(profile, self.trimmed_bases());
+        let deep = measurements.depths.bases_of_deep_copies(estimate.depth(self.rounds.last()?.k, self.read_length()));
+        // If little else is left, the deep contigs are the genome's own.
         Some(Estimate {
-            genome_size: if organelles < size / 2.0 { size - organelles } else { size } as u64,
+            genome_size: (profile.size - if deep < 0.9 * profile.size { deep } else { 0.0 }) as u64,
             ..estimate
         })
     }
@@ -79,6 +90,17 @@ impl Run {
             format!(
                 "the reads are {} long on average, but thresh is made for short reads and uses little of their length; \
                  try an assembler for long reads, such as hifiasm or Flye",
+                text::bases(self.read_length())
+            )
+        })
+    }
+
+    fn short_reads(&self) -> Option<String> {
+        let is_poor = self.n50 < MODEST_N50 || self.share_of_genome().is_some_and(|share| share < *GOOD_SIZES.start());
+        (self.read_length() < LEAST_GOOD_READ && is_poor).then(|| {
+            format!(
+                "the reads are short, at {} on average, so they tell few repeats apart; reads of 150 bases or more would \
+                 give longer contigs and more of the genome",
                 text::bases(self.read_length())
             )
         })

@@ -13,19 +13,19 @@ mod estimate;
 mod html;
 mod job_cards;
 mod measurements;
-mod mixture;
 mod multiqc;
 mod page;
 mod plots;
 mod run;
+mod sample_warnings;
 mod summary;
 mod text;
 mod trimming;
 
 use std::path::Path;
 
-pub use estimate::{ESTIMATE_KS, Estimate, SpectrumAtK};
-pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements};
+pub use estimate::Estimate;
+pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
 pub use run::*;
 pub use trimming::Trimming;
 

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
-use thresh_rules::SpectrumPeak;
-
-use crate::SpectrumAtK;
+use thresh_rules::{GenomeProfile, VARIANT_K};
 
 /// The length of the k-mers that are looked for in the contigs.
-pub const COMPLETENESS_K: usize = 31;
+pub const COMPLETENESS_K: usize = VARIANT_K;
 /// Depths are binned on a logarithmic scale, with so many bins for each doubling.
 pub(crate) const DEPTH_BINS_PER_DOUBLING: f64 = 6.0;
 /// Repeats of many copies make only short contigs, so a deep contig of this length is taken for an organelle's.
@@ -17,32 +15,43 @@ const LEAST_ORGANELLE_CONTIG: u64 = 3000;
 /// An organelle's contigs have at least so many times the depth of the nuclear genome.
 const LEAST_ORGANELLE_COPIES: f64 = 10.0;
 
+/// A genome that is deeper than the main one has at least so many times its depth, and so many bases in long contigs. Most
+/// organelles have fewer, and collapsed repeats do not share one depth.
+const LEAST_DEEP_GENOME: (f64, u64) = (2.5, 1_000_000);
+
 /// The data from which the estimates and the charts are made.
 #[derive(Clone, Debug, Default)]
 pub struct Measurements {
     /// The spectrum of all k-mers of the first round.
     pub spectrum: Spectrum,
-    /// The spectra of the sampled k-mers at each of [`ESTIMATE_KS`](crate::ESTIMATE_KS). A job that is given its k and
-    /// its threshold takes no sample, and has none.
-    pub sampled_spectra: Vec<SpectrumAtK>,
-    /// For some k-mers of length [`COMPLETENESS_K`] that the reads have more than once: their count in the reads, and their
-    /// copies in the contigs.
-    pub sampled_kmers: Vec<(u32, u8)>,
-    /// The pairs of sampled 31-mers that differ in one base outside their centre and are about equally frequent, by the
-    /// sum of their counts.
-    pub variant_pairs: Option<Spectrum>,
+    /// The profile of the genome, if the sample of the k-mers has a peak. A job for unitigs takes no sample.
+    pub profile: Option<GenomeProfile>,
+    /// Some of the k-mers of length [`COMPLETENESS_K`] that the reads have more than once.
+    pub sampled_kmers: Vec<SampledKmer>,
     /// The depth and the GC content of the contigs.
     pub depths: ContigDepths,
 }
 
+/// A k-mer of the reads that was looked for in the contigs.
+#[derive(Clone, Copy, Debug)]
+pub struct SampledKmer {
+    /// Its count in the reads.
+    pub count: u32,
+    /// The count of the most frequent k-mer that differs from it in one base.
+    pub variant_count: u32,
+    /// Its copies in the contigs.
+    pub copies: u8,
+}
+
 impl Measurements {
-    /// The share of the genome's distinct k-mers that are in the contigs, as Merqury defines it. The genome's k-mers are
-    /// those beyond the valley of the spectrum.
+    /// The share of the genome's distinct k-mers that are in the contigs, as Merqury defines it.
+    ///
+    /// The genome's k-mers are not simply those beyond the first valley of the spectrum, since errors that recur in the reads
+    /// of repeats reach far beyond it.
     pub(crate) fn completeness(&self) -> Option<f64> {
-        let spectrum = &self.sampled_spectra.iter().find(|it| it.k == COMPLETENESS_K)?.spectrum;
-        let valley = SpectrumPeak::of(spectrum)?.valley;
-        let reliable = || self.sampled_kmers.iter().filter(|&&(count, _)| u64::from(count) > valley);
-        let (found, all) = (reliable().filter(|&&(_, copies)| copies > 0).count(), reliable().count());
+        let profile = self.profile?;
+        let reliable = || self.sampled_kmers.iter().filter(|it| profile.is_true_kmer(it.count, it.variant_count));
+        let (found, all) = (reliable().filter(|it| it.copies > 0).count(), reliable().count());
         (all > 0).then(|| found as f64 / all as f64)
     }
 }
@@ -70,9 +79,22 @@ impl ContigDepths {
         self.long.merge(&other.long);
     }
 
-    /// The bases by which organelles inflate an estimate of the genome's size, given the depth of one copy.
-    pub(crate) fn bases_of_organelle_copies(&self, copy_depth: f64) -> f64 {
+    /// The bases and the depth, in copies, of a genome that is deeper than the main one, given the depth of one copy of that.
+    pub(crate) fn deeper_genome(&self, copy_depth: f64) -> Option<(u64, f64)> {
+        let window = |(first, _)| {
+            let rows = self.long.rows_in(first..=first * 3 / 2);
+            let (bases, depths) = rows.fold((0, 0), |sums, (depth, bases)| (sums.0 + bases, sums.1 + depth * bases));
+            (bases, depths as f64 / bases as f64 / copy_depth)
+        };
+        let windows = self.long.rows_in((LEAST_DEEP_GENOME.0 * copy_depth) as u64..).map(window);
+        windows.max_by_key(|window| window.0).filter(|window| window.0 >= LEAST_DEEP_GENOME.1)
+    }
+
+    /// The bases by which organelles and a deeper genome inflate an estimate of the genome's size, given the depth of one copy.
+    pub(crate) fn bases_of_deep_copies(&self, copy_depth: f64) -> f64 {
+        let least =
+            self.deeper_genome(copy_depth).map_or(f64::MAX, |(_, copies)| 0.7 * copies).min(LEAST_ORGANELLE_COPIES);
         let copies = self.long.rows().map(|(depth, bases)| (depth as f64 / copy_depth, bases as f64));
-        copies.filter(|&(copies, _)| copies >= LEAST_ORGANELLE_COPIES).map(|(copies, bases)| copies * bases).sum()
+        copies.filter(|&(copies, _)| copies >= least).map(|(copies, bases)| copies * bases).sum()
     }
 }

@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use thresh_dna::Spectrum;
 use thresh_reference::{Reads, assemble};
-use thresh_report::{Estimate, Fault, Measurements, NodeLoad, PhaseTime, Round, Run, SpectrumAtK};
+use thresh_report::{Estimate, Fault, Measurements, NodeLoad, PhaseTime, Round, Run};
 use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
@@ -27,7 +27,9 @@ fn spectrum_of(recipe: Recipe) -> Spectrum {
 }
 
 fn estimate(spectrum: Spectrum) -> Option<Estimate> {
-    Estimate::of(&[SpectrumAtK { k: 31, occurrences: spectrum.occurrences(), spectrum }], None, 1)
+    let mut run = empty_run();
+    run.assess(&Measurements { spectrum, ..Measurements::default() });
+    run.estimate
 }
 
 fn empty_run() -> Run {
@@ -197,18 +199,4 @@ fn organelles_do_not_count_towards_the_genome() {
     assert!(size(&measurements) > 140_000);
     measurements.depths.add(length, length / 3, depth as f64);
     assert!((97_000..103_000).contains(&size(&measurements)));
-}
-
-#[test]
-fn a_peak_at_half_of_the_depth_is_of_alleles_only_if_its_kmers_pair_up() {
-    let spectrum = spectrum_of(Recipe::new(Profile::Diploid, 200_000, 1));
-    let spectra = [SpectrumAtK { k: 31, occurrences: spectrum.occurrences(), spectrum }];
-    let heterozygosity = |pairs: u64| {
-        let mut variant_pairs = Spectrum::default();
-        variant_pairs.add(60, pairs);
-        Estimate::of(&spectra, Some(&variant_pairs), 1).unwrap().heterozygosity
-    };
-    // The haplotypes differ at 500 sites, each of which is seen at 16 positions of a k-mer.
-    assert!((0.0035..0.0065).contains(&heterozygosity(8_000)));
-    assert_eq!(heterozygosity(0), 0.0);
 }

@@ -24,7 +24,7 @@
 //!
 //! # Contigs
 //!
-//! An assembly has one *round* for each k. [`Options::rounds`] chooses each k and its solid threshold, from a
+//! An assembly has one *round* for each k. [`Series::choose`] chooses each k and its solid threshold, from a
 //! [sample](Sampling) of the k-mers. A round goes as follows. With [`Options::unitigs`], steps 4 to 6 are left out.
 //!
 //! 1. **Count** the k-mers of the reads. The round's other [`Rules`] follow from their spectrum.
@@ -55,6 +55,7 @@ mod ends;
 pub mod format;
 mod no_contigs;
 pub mod pairs;
+mod profile;
 mod rescue;
 mod sample;
 mod series;
@@ -68,9 +69,10 @@ pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
 pub use crate::pairs::Haplotypes;
+pub use crate::profile::{Contaminant, GenomeProfile, TwoCopies, VARIANT_K, VariantPairs};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
-pub use crate::series::{ReadFacts, RoundSpec};
+pub use crate::series::{ReadFacts, RoundSpec, Series};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules, SpectrumPeak};
 
 /// Everything that the result depends on, besides the reads.
@@ -90,6 +92,8 @@ pub struct Options {
     pub trim: bool,
     /// What is done with the alleles of a heterozygous sample. It needs pairs.
     pub haplotypes: Haplotypes,
+    /// The bases in one haplotype of the genome, if the user knows them. They decide which peak is that of one copy.
+    pub genome_size: Option<u64>,
 }
 
 impl Options {
@@ -102,6 +106,7 @@ impl Options {
         gfa: false,
         trim: true,
         haplotypes: Haplotypes::Auto,
+        genome_size: None,
     };
 }
 

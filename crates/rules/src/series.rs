@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::thresholds::SpectrumPeak;
-use crate::{Options, Rules};
+use crate::{GenomeProfile, Options, VariantPairs};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -43,6 +43,8 @@ pub struct ReadFacts<'a> {
     /// The spectrum of the [sampled](crate::Sampling) k-mers, at a given k. Its counts are exact, so it has the shape of
     /// the whole spectrum, with fewer k-mers. It may be called only if [`Options::needs_sample`].
     pub sampled_spectrum: &'a dyn Fn(usize) -> Spectrum,
+    /// The sampled k-mers that differ in one base.
+    pub variant_pairs: Option<&'a VariantPairs>,
 }
 
 /// What is decided about a round before it begins.
@@ -53,75 +55,122 @@ pub struct RoundSpec {
     /// The least count of a solid k-mer. It is `None` only for unitigs without a given threshold, which then follows
     /// from the spectrum of all k-mers.
     pub min_count: Option<u64>,
+    /// The genome's peak, if the spectrum of all k-mers would mislead by itself.
+    pub peak: Option<SpectrumPeak>,
+    /// The mean count, in tenths, that the [`GenomeProfile`] gives a k-mer of one copy.
+    pub copy_tenths: Option<u64>,
 }
 
-impl Options {
-    /// Whether [`Options::rounds`] looks at the sampled spectra.
-    pub fn needs_sample(&self) -> bool {
-        !self.unitigs && (self.ks.is_empty() || self.min_count.is_none())
+impl RoundSpec {
+    /// A round of which nothing is decided but what the options say.
+    pub fn given(options: &Options, k: usize) -> Self {
+        Self { k, min_count: options.min_count, peak: None, copy_tenths: None }
+    }
+}
+
+/// The rounds of an assembly, in order, and the profile from which they follow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    /// The rounds that build the graph in which pairs are used, or `None` if there are no pairs to use.
+    pub with_pairs: Option<Vec<RoundSpec>>,
+    /// The rounds for single reads, and for pairs that turn out to be [unusable](crate::pairs::Unusable). There is at least one.
+    pub without_pairs: Vec<RoundSpec>,
+    /// The profile of the genome, if a sample was taken and has a peak.
+    pub profile: Option<GenomeProfile>,
+}
+
+impl Series {
+    /// Chooses the rounds.
+    pub fn choose(options: &Options, facts: &ReadFacts) -> Self {
+        let profile = options.needs_sample().then(|| GenomeProfile::of(facts, options.genome_size)).flatten();
+        let choice = Choice { options, facts, profile };
+        let rounds = |ks: Vec<usize>| ks.into_iter().map(|k| choice.round(k)).collect();
+        Self {
+            with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| rounds(choice.ks_with_pairs())),
+            without_pairs: rounds(choice.ks_without_pairs()),
+            profile,
+        }
     }
 
-    /// The rounds of the assembly, in order. There is at least one.
-    pub fn rounds(&self, facts: &ReadFacts) -> Vec<RoundSpec> {
-        self.with_thresholds(self.ks_of_rounds(facts), facts)
+    /// The round that runs first.
+    pub fn first_round(&self) -> RoundSpec {
+        self.with_pairs.as_ref().unwrap_or(&self.without_pairs)[0]
     }
+}
 
-    /// The rounds that build the graph in which pairs are used, or `None` if there are no pairs to use. Should the pairs
-    /// then turn out to be [unusable](crate::pairs::Unusable), the assembly starts again with [`Options::rounds`].
-    pub fn rounds_with_pairs(&self, facts: &ReadFacts) -> Option<Vec<RoundSpec>> {
-        let is_mostly_paired = 4 * facts.pairs >= facts.reads;
-        let ks = || {
-            if self.ks.is_empty() && is_mostly_paired {
-                let k = self.k_for_pairs(facts);
-                let has_many_gaps = (GAP_FILLING_K + LEAST_RISE..LEAST_K_WITH_FEW_GAPS).contains(&k);
-                // In a genome that is mostly repeats, unitigs at a small k are too short to span any gap.
-                let fills_gaps = || {
-                    SpectrumPeak::of(&(facts.sampled_spectrum)(GAP_FILLING_K)).is_none_or(|peak| peak.is_mostly_unique)
-                };
-                (has_many_gaps && fills_gaps()).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
-            } else {
-                self.ks_of_rounds(facts)
-            }
+/// All that the choice depends on.
+struct Choice<'a> {
+    options: &'a Options,
+    facts: &'a ReadFacts<'a>,
+    profile: Option<GenomeProfile>,
+}
+
+impl Choice<'_> {
+    /// The genome's peak and the spectrum that it is in, as they would be if no read had been given twice.
+    fn peak(&self, k: usize) -> Option<(SpectrumPeak, Spectrum)> {
+        let Some(profile) = self.profile else {
+            let spectrum = (self.facts.sampled_spectrum)(k);
+            return Some((SpectrumPeak::of(&spectrum)?, spectrum));
         };
-        (facts.pairs > 0 && !self.unitigs).then(|| self.with_thresholds(ks(), facts))
+        profile.peak(self.facts, k)
+    }
+
+    fn round(&self, k: usize) -> RoundSpec {
+        let given = RoundSpec::given(self.options, k);
+        if !self.options.needs_sample() {
+            return given;
+        }
+        let peak = self.peak(k).map(|(peak, _)| peak);
+        let times = self.profile.map_or(1, |profile| profile.times_given());
+        let is_misleading = times > 1 || self.profile.is_some_and(|profile| profile.contaminant.is_some());
+        RoundSpec {
+            k,
+            // Where only one of the two copies of a read was trimmed, a count is odd.
+            min_count: given.min_count.or(Some(times * (SpectrumPeak::min_count(peak) - 1) + 1)),
+            peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
+            copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
+        }
+    }
+
+    fn ks_with_pairs(&self) -> Vec<usize> {
+        let is_mostly_paired = 4 * self.facts.pairs >= self.facts.reads;
+        if !self.options.ks.is_empty() || !is_mostly_paired {
+            return self.ks_without_pairs();
+        }
+        let k = self.k_for_pairs();
+        let has_many_gaps = (GAP_FILLING_K + LEAST_RISE..LEAST_K_WITH_FEW_GAPS).contains(&k);
+        // In a genome that is mostly repeats, unitigs at a small k are too short to span any gap.
+        let fills_gaps = || self.peak(GAP_FILLING_K).is_none_or(|(peak, _)| peak.is_mostly_unique);
+        (has_many_gaps && fills_gaps()).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
     }
 
     /// The greatest k at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so makes
     /// more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
-    fn k_for_pairs(&self, facts: &ReadFacts) -> usize {
-        let (first, occurrences) = (self.first_k(facts.occurrences), facts.occurrences);
+    fn k_for_pairs(&self) -> usize {
+        let occurrences = self.facts.occurrences;
+        let first = self.options.first_k(occurrences);
         let least = first.min(GAP_FILLING_K);
-        let measure = |k| {
-            let spectrum = (facts.sampled_spectrum)(k);
-            Some((k, SpectrumPeak::of(&spectrum)?.of_thinner_part(&spectrum)))
-        };
+        let measure = |k| self.peak(k).map(|(peak, spectrum)| (k, peak.of_thinner_part(&spectrum)));
         let Some((measured_k, peak)) = measure(first).or_else(|| measure(least)) else { return least };
         let coverage_at = |k| expected_coverage(peak, (measured_k, occurrences(measured_k)), (k, occurrences(k)));
         greatest_k(GREATEST_K, |k| k >= least && coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5)
             .unwrap_or(least)
     }
 
-    fn with_thresholds(&self, ks: Vec<usize>, facts: &ReadFacts) -> Vec<RoundSpec> {
-        let sampled_min_count =
-            |k| (!self.unitigs).then(|| Rules::new(self, k, &(facts.sampled_spectrum)(k)).min_count);
-        let round = |k| RoundSpec { k, min_count: self.min_count.or_else(|| sampled_min_count(k)) };
-        ks.into_iter().map(round).collect()
-    }
-
-    /// These options with the threshold of one round, from which [`Rules::new`] makes the rules of that round.
-    pub fn for_round(&self, round: RoundSpec) -> Self {
-        Self { min_count: round.min_count, ..self.clone() }
-    }
-
-    fn ks_of_rounds(&self, facts: &ReadFacts) -> Vec<usize> {
-        if !self.ks.is_empty() {
-            return self.ks.clone();
+    fn ks_without_pairs(&self) -> Vec<usize> {
+        if !self.options.ks.is_empty() {
+            return self.options.ks.clone();
         }
-        let first = self.first_k(facts.occurrences);
-        if self.unitigs {
-            return vec![first];
-        }
-        [vec![first], later_ks(first, facts.occurrences, &(facts.sampled_spectrum)(first))].concat()
+        let first = self.options.first_k(self.facts.occurrences);
+        let peak = if self.options.unitigs { None } else { self.peak(first) };
+        [vec![first], peak.map_or(Vec::new(), |(peak, _)| later_ks(first, self.facts.occurrences, peak))].concat()
+    }
+}
+
+impl Options {
+    /// Whether [`Series::choose`] looks at the sampled k-mers.
+    pub fn needs_sample(&self) -> bool {
+        !self.unitigs
     }
 
     /// Chooses the k of the first round. By default it is the greatest k up to 63 at which the reads have more than
@@ -138,9 +187,8 @@ impl Options {
     }
 }
 
-/// Chooses the k of each further round, given the k and the spectrum of the first.
-fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, first_spectrum: &Spectrum) -> Vec<usize> {
-    let Some(peak) = SpectrumPeak::of(first_spectrum) else { return Vec::new() };
+/// Chooses the k of each further round, given the k and the peak of the first.
+fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, peak: SpectrumPeak) -> Vec<usize> {
     let coverage_at = |k| expected_coverage(peak, (first, occurrences(first)), (k, occurrences(k)));
     let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
     let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return Vec::new() };

@@ -10,11 +10,14 @@ use std::ops::RangeBounds;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::Options;
+use crate::{Options, RoundSpec};
 
 /// The least threshold that is chosen automatically. At any coverage that can be assembled, nearly all k-mers that are
 /// seen once are errors, and rescue finds the ones that are not.
 pub const LEAST_MIN_COUNT: u64 = 2;
+
+/// If the median k-mer is deeper than so many copies of the genome, it belongs to something else.
+const MOST_MEDIAN_COPIES: u64 = 3;
 
 /// The thresholds of one round. Its methods make all of the decisions about the graph in that round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,12 +32,19 @@ pub struct Rules {
     pub recurrent_error_millionths: u64,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
+    /// The mean count, in tenths, of a k-mer of one copy, if the genome's profile is known.
+    pub copy_tenths: Option<u64>,
 }
 
 impl Rules {
     /// Derives the rules of the round whose reads have this spectrum.
     pub fn new(options: &Options, k: usize, spectrum: &Spectrum) -> Self {
-        let peak = SpectrumPeak::of(spectrum);
+        Self::of_round(options, RoundSpec::given(options, k), spectrum)
+    }
+
+    /// The same for a round of which some things are already decided.
+    pub fn of_round(options: &Options, round: RoundSpec, spectrum: &Spectrum) -> Self {
+        let (k, peak) = (round.k, round.peak.or_else(|| SpectrumPeak::of(spectrum)));
         let (valley, coverage) = peak.map_or((0, 0), |peak| (peak.valley, peak.coverage_tenths));
         // The share of occurrences that are singletons is about the share of k-mers that are misread. One wrong base
         // can change a k-mer in 3k ways, so each way accounts for 1/(3k) of that share. Using 1/(2k) leaves room for
@@ -42,20 +52,23 @@ impl Rules {
         let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Totals::of(spectrum, ..).occurrences.max(1);
         Self {
             k,
-            min_count: options.min_count.unwrap_or(valley.min(coverage / 30).max(LEAST_MIN_COUNT)),
+            min_count: round.min_count.unwrap_or(SpectrumPeak::min_count(peak)),
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
             min_contig_len: options.min_contig_len,
+            copy_tenths: round.copy_tenths,
         }
     }
 }
 
 /// Describes the genome's peak in a spectrum, and the valley that separates it from the errors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpectrumPeak {
     /// The count at the lowest point before the spectrum first rises. If no k-mer has any of several counts there, it
     /// is the first of them.
     pub valley: u64,
+    /// The least count of the genome's k-mers. It is the valley, unless a contaminant's k-mers lie beyond that.
+    pub least_count: u64,
     /// The mean count, in tenths, of the k-mers beyond the valley, leaving out those of high-copy repeats.
     pub coverage_tenths: u64,
     /// The share of all occurrences that lie beyond the valley, in thousandths.
@@ -67,28 +80,46 @@ pub struct SpectrumPeak {
 impl SpectrumPeak {
     /// Finds the peak, or returns `None` if the coverage is too low for the genome to be told apart from the errors.
     pub fn of(spectrum: &Spectrum) -> Option<Self> {
-        let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
-        let (before, _) = spectrum.rows().take_while(|&(count, _)| count < rise).last().unwrap_or_default();
-        let valley = (before + 1).min(rise - 1);
-        let beyond = Totals::of(spectrum, valley..);
+        Self::at(spectrum, 0, u64::MAX / MOST_MEDIAN_COPIES)
+    }
+
+    /// The same for a genome whose k-mers have at least `least_count`, and of which one copy has about `depth`.
+    pub(crate) fn at(spectrum: &Spectrum, least_count: u64, depth: u64) -> Option<Self> {
+        let valley = first_valley(spectrum)?;
+        let least_count = least_count.max(valley);
+        let beyond = Totals::of(spectrum, least_count..);
         let mut passed = 0;
-        let (median, _) = spectrum.rows().filter(|&(count, _)| count >= valley).find(|&(_, kmers)| {
+        let (median, _) = spectrum.rows_in(least_count..).find(|&(_, kmers)| {
             passed += u128::from(kmers);
             2 * passed >= beyond.kmers
         })?;
-        let peak = Totals::of(spectrum, valley..=2 * median);
+        let median = if median > MOST_MEDIAN_COPIES * depth { depth } else { median };
+        let peak = Totals::of(spectrum, least_count..=2 * median);
 
         // If the coverage is too low to make a peak, the first rise is only noise far out in the tail. A real peak may
         // have fewer distinct k-mers than the errors of very deep reads, or fewer occurrences than satellite repeats,
         // but hardly both.
-        let repeated = Totals::of(spectrum, LEAST_MIN_COUNT..);
+        let repeated = Totals::of(spectrum, if least_count > valley { least_count } else { LEAST_MIN_COUNT }..);
         let is_real = 4 * peak.kmers >= repeated.kmers || 2 * peak.occurrences >= repeated.occurrences;
-        is_real.then(|| Self {
+        (is_real && peak.kmers > 0).then(|| Self {
             valley,
+            least_count,
             coverage_tenths: (10 * peak.occurrences / peak.kmers) as u64,
             is_mostly_unique: 2 * peak.occurrences > beyond.occurrences,
             true_permille: (1000 * beyond.occurrences / Totals::of(spectrum, ..).occurrences) as u64,
         })
+    }
+
+    /// The least count of a solid k-mer in a spectrum with this peak, or with none.
+    pub(crate) fn min_count(peak: Option<Self>) -> u64 {
+        peak.map_or(0, |peak| peak.valley.min(peak.coverage_tenths / 30)).max(LEAST_MIN_COUNT)
+    }
+
+    /// The peak that there is if each read is given so many times.
+    pub(crate) fn times(self, times: u64) -> Self {
+        let [valley, least_count, coverage_tenths] =
+            [self.valley, self.least_count, self.coverage_tenths].map(|it| times * it);
+        Self { valley, least_count, coverage_tenths, ..self }
     }
 
     /// The same peak with the coverage of its thinner part, if it is wider than chance alone would make it. That is so
@@ -96,14 +127,21 @@ impl SpectrumPeak {
     pub fn of_thinner_part(self, spectrum: &Spectrum) -> Self {
         // A sixth of the k-mers of one peak lie more than a standard deviation below its mean, and the variance of a
         // count is its mean. Each count stands for the tenths that round to it.
-        let (sixth, mut passed) = (spectrum.at_least(self.valley) / 6, 0);
-        let low = spectrum.rows().filter(|&(count, _)| count >= self.valley).find_map(|(count, kmers)| {
+        let (sixth, mut passed) = (spectrum.at_least(self.least_count) / 6, 0);
+        let low = spectrum.rows_in(self.least_count..).find_map(|(count, kmers)| {
             passed += kmers;
             (passed > sixth).then(|| 10 * count + 5 - 10 * (passed - sixth) / kmers)
         });
         let implied = low.map_or(u64::MAX, |tenths| tenths + (10 * tenths).isqrt() + 5);
         Self { coverage_tenths: self.coverage_tenths.min(implied), ..self }
     }
+}
+
+/// See [`SpectrumPeak::valley`].
+pub(crate) fn first_valley(spectrum: &Spectrum) -> Option<u64> {
+    let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
+    let (before, _) = spectrum.rows_in(..rise).last().unwrap_or_default();
+    Some((before + 1).min(rise - 1))
 }
 
 /// The number of distinct k-mers whose counts lie in some range, and the sum of their counts.

@@ -1,7 +1,9 @@
 //! Tests each rule on spectra and neighbourhoods for which the right answer is known.
 
 use thresh_dna::Spectrum;
-use thresh_rules::{Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules};
+use thresh_rules::{
+    Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules, Series,
+};
 
 /// Makes a spectrum from parts. Each part is a number of k-mers, and the mean of the Poisson distribution of their
 /// counts.
@@ -30,12 +32,25 @@ fn sequenced(read_length: usize, depth: f64, k: usize) -> (impl Fn(usize) -> u64
 fn series(options: &Options, read_length: usize, depth: f64) -> Vec<usize> {
     let (occurrences, sampled_spectrum) =
         (&sequenced(read_length, depth, 15).0, &|k| sequenced(read_length, depth, k).1);
-    let facts = ReadFacts { reads: (1e6 * depth) as u64 / read_length as u64, pairs: 0, occurrences, sampled_spectrum };
-    options.rounds(&facts).iter().map(|round| round.k).collect()
+    let facts = ReadFacts {
+        reads: (1e6 * depth) as u64 / read_length as u64,
+        pairs: 0,
+        occurrences,
+        sampled_spectrum,
+        variant_pairs: None,
+    };
+    Series::choose(options, &facts).without_pairs.iter().map(|round| round.k).collect()
 }
 
 fn rules(min_count: u64) -> Rules {
-    Rules { k: 31, min_count, error_tenths: 40, recurrent_error_millionths: 1000, min_contig_len: 50 }
+    Rules {
+        k: 31,
+        min_count,
+        error_tenths: 40,
+        recurrent_error_millionths: 1000,
+        min_contig_len: 50,
+        copy_tenths: None,
+    }
 }
 
 fn unitig(kmers: u64, mean: u64) -> Coverage {

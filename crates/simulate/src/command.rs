@@ -285,7 +285,7 @@ impl PlantOverrides {
 }
 
 /// Reads `4600`, `50k`, `2.5Mb` or `16G`. The units are powers of ten.
-fn parse_bases(text: &str) -> Result<u64, &'static str> {
+pub fn parse_bases(text: &str) -> Result<u64, &'static str> {
     let number =
         text.to_ascii_lowercase().trim_end_matches('b').replace('k', "e3").replace('m', "e6").replace('g', "e9");
     let bases = number.parse::<f64>().ok().filter(|bases| (1.0..=1e13).contains(bases));

@@ -35,7 +35,7 @@ mod strand;
 mod truth;
 mod verify;
 
-pub use command::{Args, run};
+pub use command::{Args, parse_bases, run};
 pub use genome::Genome;
 pub use plant::variants::Alleles;
 pub use probes::{Probe, ProbeKind};

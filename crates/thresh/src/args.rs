@@ -75,6 +75,10 @@ pub struct Assembly {
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 
+    /// The size of one haplotype with all its subgenomes, as in 16G. It says which k-mers are single-copy [default: estimated]
+    #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
+    genome_size: Option<u64>,
+
     /// Also write graph.gfa, with the graph of unitigs and each contig as a path
     #[arg(long)]
     gfa: bool,
@@ -231,6 +235,7 @@ impl Assembly {
             gfa,
             trim: !self.no_trim && !unitigs,
             haplotypes: self.haplotypes,
+            genome_size: self.genome_size,
         })
     }
 

@@ -72,6 +72,6 @@ fn slightly_heterozygous_plant() {
 
 #[test]
 fn heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.1, exact_aung: 5_700.0, cuts_per_mb: 12.2, duplication: 1.135 };
+    let floor = Quality { genome_fraction: 95.9, exact_aung: 6_120.0, cuts_per_mb: 13.3, duplication: 1.115 };
     assert_at_least("--profile plant --heterozygosity 0.005", floor);
 }

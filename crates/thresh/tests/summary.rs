@@ -104,6 +104,7 @@ fn each_cause_of_a_poor_assembly_has_its_warning() {
         ("", "--min-contig-len 20000", "try a lower --min-contig-len"),
         ("--profile diploid", "--haplotypes keep", "both haplotypes were written"),
         ("--read-length 125", "--single", "the contigs are short"),
+        ("--read-length 75", "", "the reads are short"),
     ] {
         let run = run_on(&format!("--genome-size 300k {simulation}"), options);
         let warnings = warnings(&run);

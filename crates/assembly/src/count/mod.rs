@@ -27,7 +27,7 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_pool::{Pool, Priority, SpillCell};
-use thresh_rules::{RoundSpec, Rules};
+use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Counter, Plan, Shard, Tally};
 
 pub(crate) use self::input::Input;
@@ -73,7 +73,8 @@ impl Table {
     }
 
     fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
-        let (context, options, k) = (input.context, &input.context.options.for_round(spec), spec.k);
+        let (context, k) = (input.context, spec.k);
+        let options = &Options { min_count: spec.min_count, ..context.options.clone() };
         context.enter(k, Phase::SCATTER);
         let (plan, owners) = self.fill::<W>(input, k)?;
 
@@ -82,7 +83,7 @@ impl Table {
         self.seal::<W>(context, &plan, &sealer)?;
         let mut tally = self.add_up(context)?;
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
-        let rules = Rules::new(options, k, &tally.spectrum);
+        let rules = Rules::of_round(options, spec, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
             tally = self.add_up(context)?;

@@ -36,7 +36,7 @@ pub fn join_with_memos(
             list.push(unitig.bases.iter().copied().collect::<SequenceBuf>().sequence(), unitig.total_count);
         }
         let graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
-        let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k));
+        let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k), None);
 
         let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);

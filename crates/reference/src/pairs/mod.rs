@@ -18,11 +18,17 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the contigs and the alternates of a graph, in no particular order, or the reason why the pairs cannot be used.
-pub fn contigs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
+/// `copy_tenths` is that of the round's rules.
+pub fn contigs(
+    graph: &UnitigGraph,
+    reads: &Reads,
+    options: &Options,
+    copy_tenths: Option<u64>,
+) -> Result<Sequences, Unusable> {
     let k = graph.k;
     let mut survey = DepthSurvey::default();
     graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), k));
-    let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k));
+    let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths);
     let anchors = Anchors { graph, rules };
 
     with_width!(k, W => {

@@ -1,7 +1,5 @@
 //! Which unitigs are anchors, and how the place of a k-mer in one is described.
 
-use std::ops::RangeBounds;
-
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, Spectrum};
 
@@ -20,8 +18,6 @@ const INDEXED_KMERS: u64 = 1600;
 const LEAST_ALLELES: u64 = 8;
 /// Below this depth of one copy, it takes more bubbles to show heterozygosity.
 const THIN_TENTHS: u64 = 90;
-/// Two sequences that differ at more sites than this are taken for subgenomes.
-const MOST_SITES_IN_10_KB: u64 = 140;
 
 /// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,29 +47,10 @@ impl DepthSurvey {
         self
     }
 
-    /// The depth of the median k-mer of the long unitigs, in tenths.
+    /// The depth of the median k-mer of the long unitigs, in tenths. It stands in for the depth of one copy if the coverage
+    /// is too thin for the genome to be profiled.
     fn usual_tenths(&self) -> u64 {
-        median(&self.long, ..).or_else(|| median(&self.all, ..)).unwrap_or(10)
-    }
-
-    /// Moves an estimate of one copy's depth to the middle of the peak that it lies in. In a heterozygous sample some
-    /// long unitigs belong to one haplotype, which makes the first estimate too low.
-    fn centred(&self, tenths: u64) -> u64 {
-        median(&self.all, tenths * 3 / 4 + 1..=tenths * 3 / 2).unwrap_or(tenths)
-    }
-
-    /// Whether the usual depth is that of one haplotype, as it is when most k-mers hold a heterozygous site.
-    ///
-    /// The k-mers that both haplotypes share then have twice that depth, and their share says how far apart the
-    /// haplotypes are. Nothing else tells such a diploid from an inbred tetraploid, so the two sequences are taken for
-    /// haplotypes only if they are closer than subgenomes usually are.
-    fn is_usual_depth_haploid(&self, k: usize) -> bool {
-        let usual = self.usual_tenths();
-        let [single, double] = [(50, 150), (150, 250)].map(|percents| within(&self.all, usual, percents));
-        let expected_share = (0..k).fold(1_000_000, |share, _| share * (10_000 - MOST_SITES_IN_10_KB) / 10_000);
-        // Uneven coverage also puts k-mers at twice the usual depth, but it makes no bubbles.
-        let has_bubbles = 20 * k as u64 * within(&self.substitutions, usual, (50, 150)) >= single;
-        has_bubbles && 1_000_000 * double > expected_share * (double + single / 2)
+        median(&self.long).or_else(|| median(&self.all)).unwrap_or(10)
     }
 
     /// The numbers of substitutions whose unitigs have about half of one copy's depth, and about all of it. The first
@@ -82,10 +59,17 @@ impl DepthSurvey {
         [(35, 65), (75, 135)].map(|percents| within(&self.substitutions, copy_tenths, percents))
     }
 
-    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all.
-    pub fn rules(&self, options: &Options, k: usize, reads: u64, occurrences: u64) -> PairRules {
-        let is_haploid = options.haplotypes != Haplotypes::Keep && self.is_usual_depth_haploid(k);
-        let copy_tenths = self.usual_tenths() * if is_haploid { 2 } else { 1 };
+    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all. `copy_tenths` is the depth of one
+    /// copy by the [profile](crate::GenomeProfile) of the genome.
+    pub fn rules(
+        &self,
+        options: &Options,
+        k: usize,
+        reads: u64,
+        occurrences: u64,
+        copy_tenths: Option<u64>,
+    ) -> PairRules {
+        let copy_tenths = copy_tenths.unwrap_or_else(|| self.usual_tenths()).max(1);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
         // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
         let outnumber =
@@ -96,7 +80,6 @@ impl DepthSurvey {
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
-        let copy_tenths = if is_heterozygous { self.centred(self.centred(copy_tenths)) } else { copy_tenths };
         let kmers_per_read = (occurrences / reads.max(1)).max(1);
         PairRules {
             k,
@@ -110,11 +93,10 @@ impl DepthSurvey {
     }
 }
 
-/// The median of the part of a histogram that lies in a range of depths.
-fn median(histogram: &Spectrum, range: impl RangeBounds<u64>) -> Option<u64> {
-    let rows = || histogram.rows().filter(|(tenths, _)| range.contains(tenths));
-    let (total, mut passed) = (rows().map(|(_, kmers)| kmers).sum::<u64>(), 0);
-    rows().find_map(|(tenths, kmers)| {
+/// The median of a histogram.
+fn median(histogram: &Spectrum) -> Option<u64> {
+    let (total, mut passed) = (histogram.at_least(0), 0);
+    histogram.rows().find_map(|(tenths, kmers)| {
         passed += kmers;
         (2 * passed > total).then_some(tenths)
     })

@@ -4,8 +4,8 @@
 //! mate. The mates beyond one end of the unitig therefore spell the sequence that follows it, for up to one insert
 //! length, however many other copies of that sequence the genome has. The steps are these.
 //!
-//! 1. **Choose the anchors.** A [`DepthSurvey`] of all unitigs gives the depth of one copy of the genome, and says
-//!    whether the sample is heterozygous. The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds.
+//! 1. **Choose the anchors.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy, and a
+//!    [`DepthSurvey`] of all unitigs says whether the sample is heterozygous. The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds.
 //! 2. **Place the reads.** The first and the last [indexed](is_indexed) k-mer of each read are looked up in the anchors,
 //!    which gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
 //!    of short inserts that face inwards, the reads are assembled as single reads instead.

@@ -6,22 +6,37 @@
 //!
 //! The shape of the mixture thus has three parameters, which are found by searching ever finer grids. For a given shape,
 //! the sizes of the components follow by non-negative least squares.
+//!
+//! Where peaks overlap, a wide one can be fitted as several narrow ones, and the other way round. So the sizes are also held
+//! within what the [pairs of variants](super::variants) allow, if those are known: a peak at half of the depth needs pairs
+//! of alleles, and one at twice the depth needs pairs of variants between two copies.
 
 use std::array;
 
+use libm::{exp, log, log1p, pow};
 use thresh_dna::Spectrum;
+
+use super::variants::EvenPairs;
 
 /// The position of each peak, in multiples of the depth. The fit ends before the last, which stands for all beyond it.
 const COPIES: [f64; 5] = [0.5, 1.0, 1.5, 2.0, 3.0];
+const HALF: usize = 0;
+const SINGLE: usize = 1;
+const ONE_AND_A_HALF: usize = 2;
+const DOUBLE: usize = 3;
 /// The errors are one more component, after the peaks.
 const COMPONENTS: usize = COPIES.len() + 1;
+/// A site makes 62 k-mers of half depth, and is seen in 16 pairs.
+const LEAST_KMERS_PER_PAIR: f64 = 4.0;
+/// Indels, clusters of sites and sequence that only one haplotype has make such k-mers, but no pairs.
+const MOST_KMERS_PER_PAIR: f64 = 12.0;
 const MOST_BINS: u64 = 48;
 const GRID_LEVELS: i32 = 7;
 const LEAST_SQUARES_SWEEPS: usize = 60;
 
 /// The mixture that fits a spectrum best.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Mixture {
+pub(super) struct Mixture {
     /// The mean count of a single-copy k-mer.
     pub depth: f64,
     /// The share of all occurrences that hold an error.
@@ -32,6 +47,8 @@ pub(crate) struct Mixture {
     pub single: f64,
     /// Their share in the peak at twice the depth.
     pub double: f64,
+    /// The least count from which on a k-mer is more likely to be the genome's than an error.
+    pub least_true_count: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -52,48 +69,60 @@ struct Bins {
 }
 
 impl Mixture {
-    /// Fits a spectrum whose depth is within a third of `guess`. Without `has_alleles` there is no peak at half of it.
-    pub fn fit(spectrum: &Spectrum, guess: f64, has_alleles: bool) -> Self {
-        let bins = Bins::of(spectrum, guess);
+    /// Fits a spectrum whose depth is within a third of `guess`.
+    /// K-mers below `least_count` are not fitted, and count as errors.
+    pub fn fit(spectrum: &Spectrum, guess: f64, least_count: u64, pairs: Option<&EvenPairs>) -> Self {
+        let bins = Bins::of(spectrum, guess, least_count);
         let mut best = Shape { depth: guess, unevenness: 0.2, error_slope: 6.0 };
         for level in 0..GRID_LEVELS {
-            let steps = [-2.0, -1.0, 0.0, 1.0, 2.0].map(|step| step * 0.5f64.powi(level));
+            let steps = [-2.0, -1.0, 0.0, 1.0, 2.0].map(|step| step / f64::from(1 << level));
             let grid = (0..75).map(|point| Shape {
                 depth: best.depth * (1.0 + 0.1 * steps[point % 5]),
                 unevenness: (best.unevenness + 0.08 * steps[point / 5 % 5]).clamp(0.02, 0.4),
                 error_slope: (best.error_slope + steps[point / 25 * 2]).clamp(3.0, 9.0),
             });
-            let scored = grid.map(|shape| (bins.sizes(shape, has_alleles).1, shape));
+            let scored = grid.map(|shape| (bins.sizes(shape, pairs).1, shape));
             best = scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the grid is not empty").1;
         }
 
-        let (sizes, _) = bins.sizes(best, has_alleles);
+        let (sizes, _) = bins.sizes(best, pairs);
         let occurrences_at = |count: f64, component: usize| count * sizes[component] * best.heights(count)[component];
-        let below_bins = spectrum.rows().take_while(|row| row.0 < bins.first_count).map(|row| (row.0 * row.1) as f64);
-        let errors_in_bins = bins.bins.iter().map(|bin| bins.width as f64 * occurrences_at(bin.0, COPIES.len()));
-        let true_singletons: f64 = (0..COPIES.len()).map(|peak| occurrences_at(1.0, peak)).sum();
+        let errors_at = |count: f64| occurrences_at(count, COPIES.len());
+        let true_at = |count: f64| (0..COPIES.len()).map(|peak| occurrences_at(count, peak)).sum::<f64>();
+        let unexplained = |(count, kmers): (u64, u64)| ((count * kmers) as f64 - true_at(count as f64)).max(0.0);
+        let errors_below_bins = spectrum.rows_in(..bins.first_count).map(unexplained);
+        let errors_in_bins = bins.bins.iter().map(|bin| bins.width as f64 * errors_at(bin.0));
         let all = spectrum.occurrences() as f64;
-        let erroneous = (below_bins.chain(errors_in_bins).sum::<f64>() - true_singletons).clamp(0.0, 0.99 * all);
+        let erroneous = errors_below_bins.chain(errors_in_bins).sum::<f64>().min(0.99 * all);
         let share = |peak: usize| sizes[peak] * COPIES[peak] * best.depth / (all - erroneous);
-        Self { depth: best.depth, erroneous: erroneous / all, half: share(0), single: share(1), double: share(3) }
+        let is_mostly_errors = |&count: &f64| count < 0.4 * best.depth && errors_at(count) > true_at(count);
+        let last_of_errors = bins.bins.iter().map(|bin| bin.0).rfind(is_mostly_errors);
+        Self {
+            depth: best.depth,
+            erroneous: erroneous / all,
+            half: share(HALF),
+            single: share(SINGLE),
+            double: share(DOUBLE),
+            least_true_count: last_of_errors.map_or(bins.first_count, |count| count as u64 + 1),
+        }
     }
 }
 
 impl Shape {
     /// The height of each component at a count. Each peak is scaled to hold one k-mer.
     fn heights(self, count: f64) -> [f64; COMPONENTS] {
-        let size = self.unevenness.powi(-2);
+        let size = 1.0 / (self.unevenness * self.unevenness);
         let ways = ln_gamma(count + size) - ln_gamma(size) - ln_gamma(count + 1.0);
-        let peak = |mean: f64| (ways - size * (mean / size).ln_1p() - count * (size / mean).ln_1p()).exp();
-        let errors = (count / self.depth).powf(-self.error_slope);
+        let peak = |mean: f64| exp(ways - size * log1p(mean / size) - count * log1p(size / mean));
+        let errors = pow(count / self.depth, -self.error_slope);
         array::from_fn(|component| COPIES.get(component).map_or(errors, |copies| peak(copies * self.depth)))
     }
 }
 
 impl Bins {
     /// Singletons are left out, since most errors are seen once and their number says nothing about the other errors.
-    fn of(spectrum: &Spectrum, depth: f64) -> Self {
-        let first_count = ((depth / 5.0) as u64).max(2);
+    fn of(spectrum: &Spectrum, depth: f64, least_count: u64) -> Self {
+        let first_count = ((depth / 5.0) as u64).max(least_count.min(depth as u64)).max(2);
         let counts = (2.5 * depth) as u64 + 3 - first_count;
         let width = counts.div_ceil(MOST_BINS);
         let middle = |bin: u64| (first_count + bin * width) as f64 + (width - 1) as f64 / 2.0;
@@ -106,7 +135,7 @@ impl Bins {
     }
 
     /// The sizes of the components that fit best, and the chi-squared of that fit apart from a constant.
-    fn sizes(&self, shape: Shape, has_alleles: bool) -> ([f64; COMPONENTS], f64) {
+    fn sizes(&self, shape: Shape, pairs: Option<&EvenPairs>) -> ([f64; COMPONENTS], f64) {
         let (mut products, mut targets) = ([[0.0; COMPONENTS]; COMPONENTS], [0.0; COMPONENTS]);
         // The variance of a bin is its height. The floor keeps nearly empty bins from ruling the fit.
         let floor = self.bins.iter().map(|bin| bin.1).sum::<f64>() / self.bins.len() as f64 / 20.0;
@@ -119,9 +148,17 @@ impl Bins {
         }
         let dot = |a: &[f64; COMPONENTS], b: &[f64; COMPONENTS]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
         let mut sizes = [0.0; COMPONENTS];
-        for row in (usize::from(!has_alleles)..COMPONENTS).cycle().take(LEAST_SQUARES_SWEEPS * COMPONENTS) {
-            // A peak that lies wholly outside the bins gives 0/0 here, which `max` turns into a size of zero.
-            sizes[row] = (sizes[row] + (targets[row] - dot(&products[row], &sizes)) / products[row][row]).max(0.0);
+        let pairs = pairs.map(|pairs| [1.0, 2.0].map(|copies| pairs.sharing(copies, shape.depth)));
+        for row in (0..COMPONENTS).cycle().take(LEAST_SQUARES_SWEEPS * COMPONENTS) {
+            let (least, most) = match (row, pairs) {
+                (HALF, Some([alleles, _])) => (LEAST_KMERS_PER_PAIR * alleles, MOST_KMERS_PER_PAIR * alleles),
+                (ONE_AND_A_HALF, Some([alleles, _])) => (0.0, LEAST_KMERS_PER_PAIR * alleles),
+                (DOUBLE, Some([_, paralogues])) => (0.0, sizes[SINGLE] / 5.0 + MOST_KMERS_PER_PAIR * paralogues),
+                _ => (0.0, f64::MAX),
+            };
+            // A peak that lies wholly outside the bins gives 0/0 here, which `max` turns into the least size.
+            let best = sizes[row] + (targets[row] - dot(&products[row], &sizes)) / products[row][row];
+            sizes[row] = best.max(least).min(most);
         }
         (sizes, dot(&products.map(|row| dot(&row, &sizes)), &sizes) - 2.0 * dot(&targets, &sizes))
     }
@@ -129,5 +166,5 @@ impl Bins {
 
 /// The logarithm of the gamma function, by Stirling's series. From 2 upwards its error is below 0.0004.
 fn ln_gamma(x: f64) -> f64 {
-    (x - 0.5) * x.ln() - x + 0.5 * std::f64::consts::TAU.ln() + 1.0 / (12.0 * x)
+    (x - 0.5) * log(x) - x + 0.5 * log(std::f64::consts::TAU) + 1.0 / (12.0 * x)
 }

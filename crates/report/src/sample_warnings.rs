@@ -1,0 +1,119 @@
+//! Warns of what the profile of the genome shows about the sample: that it is not of one individual, that reads were given
+//! twice, or that its size is in doubt.
+
+use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, TwoCopies};
+
+use crate::text::{self, percent, rounded};
+use crate::{Estimate, Measurements, Run};
+
+/// A smaller share of foreign reads is not worth a warning.
+const LEAST_FOREIGN_SHARE: f64 = 0.03;
+/// From this share of foreign reads on, a sample is called a mixture.
+const MIXTURE_SHARE: f64 = 0.25;
+/// Below this coverage, a contaminant's k-mers make no peak from which its depth could be told.
+const LEAST_MEASURED_COVERAGE: f64 = 5.0;
+
+impl Run {
+    pub(crate) fn sample_warnings(&self, profile: &GenomeProfile, measurements: &Measurements) -> Vec<String> {
+        let Some(estimate) = self.estimate else { return Vec::new() };
+        let ploidy = profile.two_copies.filter(|_| self.options.genome_size.is_none());
+        let warnings = [
+            profile.given_twice.map(given_twice),
+            profile.contaminant.and_then(|it| thin_contaminant(it, estimate)),
+            self.deep_contaminant(profile, estimate, measurements),
+            profile.minor_variant_share.map(second_individual),
+            ploidy.map(|it| doubtful_ploidy(it, estimate, self.options.haplotypes)),
+            self.options.genome_size.and_then(|size| unlikely_size(size, profile, estimate)),
+        ];
+        warnings.into_iter().flatten().collect()
+    }
+
+    fn deep_contaminant(
+        &self,
+        profile: &GenomeProfile,
+        estimate: Estimate,
+        measurements: &Measurements,
+    ) -> Option<String> {
+        let (bases, copies) = measurements.depths.deeper_genome(self.depth(self.rounds.last()?.k)?)?;
+        let what = format!(
+            "{} at about {}x, which may also be a large organelle",
+            text::bases(bases as f64),
+            rounded(copies * estimate.coverage)
+        );
+        foreign_reads(bases as f64 * copies / profile.size * profile.share_of_reads(), &what, estimate)
+    }
+}
+
+fn given_twice(share: f64) -> String {
+    format!(
+        "about {} of the reads were given twice, since their errors occur twice; check that the input does not hold raw \
+         files beside trimmed ones, or plain files beside compressed copies",
+        percent(share)
+    )
+}
+
+fn thin_contaminant(contaminant: Contaminant, estimate: Estimate) -> Option<String> {
+    let coverage = contaminant.relative_depth * estimate.coverage;
+    let what = if coverage < LEAST_MEASURED_COVERAGE {
+        "sequence with too little coverage to assemble".to_owned()
+    } else {
+        format!("sequence at about {}x", rounded(coverage))
+    };
+    foreign_reads(contaminant.share, &what, estimate)
+}
+
+fn foreign_reads(share: f64, what: &str, estimate: Estimate) -> Option<String> {
+    let cause = if share < MIXTURE_SHARE {
+        "the reads show contamination"
+    } else {
+        "the reads are a mixture of genomes, or have much contamination"
+    };
+    (share >= LEAST_FOREIGN_SHARE).then(|| {
+        format!(
+            "{cause}: about {} of them come from {what}, beside the genome of {} at {}x for which thresh chose its \
+             thresholds; tell the contigs apart by their depth and GC content, or give --genome-size if the other genome is \
+             the one that you want",
+            percent(share),
+            text::bases(estimate.genome_size as f64),
+            rounded(estimate.coverage),
+        )
+    })
+}
+
+fn second_individual(share: f64) -> String {
+    format!(
+        "the reads look like a mixture of related individuals, or come from an autopolyploid: most variants are carried by \
+         about {} of the reads rather than by half; check for samples that were pooled or swapped",
+        percent(share)
+    )
+}
+
+fn doubtful_ploidy(copies: TwoCopies, estimate: Estimate, haplotypes: Haplotypes) -> String {
+    let diploid = estimate.genome_size as f64 / if copies.are_haplotypes { 1.0 } else { 2.0 };
+    let option =
+        |size: f64| format!("--genome-size {}", text::bases(size).replace(' ', "").trim_end_matches(['b', 'p']));
+    let advice = if copies.are_haplotypes && haplotypes != Haplotypes::Keep {
+        format!("it was taken for the diploid, so give {} to keep both copies", option(2.0 * diploid))
+    } else {
+        format!("both copies were kept, so give --haplotypes collapse {} to get one", option(diploid))
+    };
+    format!(
+        "the genome has two copies that differ at about {} of their bases, and k-mers cannot tell a very heterozygous diploid \
+         of {} from an inbred tetraploid of {}; {advice}",
+        percent(copies.divergence),
+        text::bases(diploid),
+        text::bases(2.0 * diploid),
+    )
+}
+
+fn unlikely_size(given: u64, profile: &GenomeProfile, estimate: Estimate) -> Option<String> {
+    let without_organelles = GenomeProfile::sizes_agree(estimate.genome_size as f64, given as f64);
+    (!GenomeProfile::sizes_agree(profile.size, given as f64) && !without_organelles).then(|| {
+        format!(
+            "--genome-size {} fits no peak of the k-mer spectrum, so the thresholds are those for the estimate of {}; give \
+             the size of one haplotype, with all of its subgenomes",
+            text::bases(given as f64),
+            text::bases(estimate.genome_size as f64),
+        )
+    })
+}

@@ -1,0 +1,116 @@
+//! Profiles genomes from spectra and variants that are made to measure.
+
+use thresh_dna::Spectrum;
+use thresh_rules::{GenomeProfile, ReadFacts, VariantPairs};
+
+/// The sampled k-mers of some reads. They are the same at every k.
+#[derive(Default)]
+struct Sample {
+    spectrum: Spectrum,
+    pairs: VariantPairs,
+}
+
+/// Each count with its chance, in a Poisson distribution.
+fn poisson(mean: f64) -> impl Iterator<Item = (u32, f64)> + Clone {
+    (1..3 * mean as u32 + 20).scan(-mean, move |log_chance, count| {
+        *log_chance += (mean / f64::from(count)).ln();
+        Some((count, log_chance.exp()))
+    })
+}
+
+impl Sample {
+    /// A genome of 10,000 k-mers at a depth of 30, with its errors.
+    fn inbred() -> Self {
+        Self::default().with_kmers(1e6, 0.02).with_kmers(1e4, 30.0)
+    }
+
+    fn with_kmers(mut self, kmers: f64, depth: f64) -> Self {
+        poisson(depth).for_each(|(count, chance)| self.spectrum.add(count.into(), (kmers * chance).round() as u64));
+        self
+    }
+
+    /// Adds the two variants of each site. Each has 31 k-mers, of which 16 are seen in a pair.
+    fn with_sites(mut self, sites: f64, depths: [f64; 2]) -> Self {
+        for (first, chance) in poisson(depths[0]) {
+            for (second, other_chance) in poisson(depths[1]) {
+                for _ in 0..(16.0 * sites * chance * other_chance).round() as u64 {
+                    self.pairs.add_centre(&[(0, first), (1, second)]);
+                }
+            }
+        }
+        self.with_kmers(31.0 * sites, depths[0]).with_kmers(31.0 * sites, depths[1])
+    }
+
+    fn profile(&self, given_size: Option<u64>) -> GenomeProfile {
+        let (occurrences, sampled_spectrum) = (&|_| self.spectrum.occurrences(), &|_| self.spectrum.clone());
+        let facts = ReadFacts { reads: 1, pairs: 0, occurrences, sampled_spectrum, variant_pairs: Some(&self.pairs) };
+        GenomeProfile::of(&facts, given_size).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_size(profile: GenomeProfile, size: f64) {
+    assert!((profile.size / size - 1.0).abs() < 0.05, "{profile:?}");
+}
+
+#[test]
+fn a_peak_at_half_of_the_depth_is_of_alleles_only_if_its_kmers_pair_up() {
+    let diploid = Sample::inbred().with_sites(60.0, [15.0; 2]).profile(None);
+    assert_size(diploid, 11_860.0);
+    assert!((0.0035..0.0065).contains(&diploid.heterozygosity) && diploid.contaminant.is_none(), "{diploid:?}");
+
+    let mixture = Sample::inbred().with_kmers(8000.0, 15.0).profile(None);
+    assert!(mixture.heterozygosity == 0.0 && mixture.contaminant.is_some(), "{mixture:?}");
+}
+
+#[test]
+fn a_thin_contaminant_is_set_apart_even_if_it_has_more_kmers_than_the_genome() {
+    for (kmers, depth) in [(3e4, 2.0), (4e4, 5.0), (1e4, 9.0)] {
+        let profile = Sample::inbred().with_kmers(kmers, depth).profile(None);
+        assert_size(profile, 1e4);
+        assert!((30.0 * profile.contaminant.unwrap().relative_depth - depth).abs() < 1.0, "{profile:?}");
+    }
+}
+
+#[test]
+fn an_organelle_with_most_of_the_reads_is_not_the_genome() {
+    let profile = Sample::inbred().with_kmers(500.0, 900.0).profile(None);
+    assert!(profile.contaminant.is_none() && profile.is_true_kmer(20, 0), "{profile:?}");
+}
+
+#[test]
+fn a_given_size_chooses_between_a_diploid_and_a_tetraploid() {
+    // The two copies of 19,300 k-mers differ at 2% of their bases.
+    let sample = Sample::inbred().with_sites(300.0, [15.0; 2]);
+    for (given_size, size, are_haplotypes) in
+        [(None, 38_600.0, false), (Some(40_000), 38_600.0, false), (Some(20_000), 19_300.0, true)]
+    {
+        let profile = sample.profile(given_size);
+        assert_size(profile, size);
+        assert_eq!(profile.two_copies.unwrap().are_haplotypes, are_haplotypes);
+    }
+    assert_size(Sample::inbred().profile(Some(5_000)), 1e4);
+}
+
+#[test]
+fn reads_that_are_given_twice_change_no_estimate() {
+    let (once, mut twice) = (Sample::inbred(), Sample::default());
+    once.spectrum.rows().for_each(|(count, kmers)| twice.spectrum.add(2 * count, kmers));
+    let [once, twice] = [once, twice].map(|sample| sample.profile(None));
+    assert_eq!((once.given_twice, twice.given_twice), (None, Some(1.0)));
+    assert_eq!((once.size, once.error_rate), (twice.size, twice.error_rate));
+}
+
+#[test]
+fn the_work_does_not_grow_with_the_depth() {
+    let mut spectrum = Spectrum::default();
+    spectrum.add(1 << 50, 100);
+    assert!(GenomeProfile::of_spectrum(31, &spectrum).is_some());
+}
+
+#[test]
+fn variants_that_few_reads_carry_show_a_second_individual() {
+    let share = |depths| Sample::inbred().with_sites(60.0, depths).profile(None).minor_variant_share;
+    assert!((0.17..0.25).contains(&share([6.0, 24.0]).unwrap()));
+    assert_eq!(share([15.0, 15.0]), None);
+}

@@ -1,0 +1,88 @@
+//! A sample that is not simply one genome is assembled at the right depth, and the warning names what is wrong with it.
+
+mod common;
+
+use common::Sandbox;
+use serde_json::Value;
+use thresh_simulate::Score;
+
+const PLANT: &str = "--profile plant --genome-size 1M --heterozygosity 0";
+
+/// Simulates reads into a folder, and gives the options that name them.
+fn simulate(sandbox: &Sandbox, folder: &str, simulation: &str) -> String {
+    sandbox.run(&format!("simulate -t 2 -o {folder} {simulation}"));
+    format!("-1 {folder}/L1_R1.fq -2 {folder}/L1_R2.fq")
+}
+
+/// Gives `run.json`, and the exact auNG of the contigs against the genome in the folder `genome`.
+fn assemble(sandbox: &Sandbox, args: &str) -> (Value, f64) {
+    sandbox.run(&format!("assemble --nodes 2 -t 4 --force -o out {args}"));
+    let score = Score::of_files(&sandbox.path("out/contigs.fa"), &sandbox.path("genome/genome.fa")).unwrap();
+    (sandbox.json("out/run.json"), score.exact_aung)
+}
+
+fn assert_same_as_reference(sandbox: &Sandbox, args: &str) {
+    sandbox.run(&format!("reference -t 4 --force -o expected {args}"));
+    sandbox.assert_same("out", "expected", args);
+}
+
+#[track_caller]
+fn assert_warns(run: &Value, expected: &str) {
+    let warnings = &run["warnings"];
+    assert!(warnings[0].as_str().is_some_and(|first| first.contains(expected)), "no `{expected}` in {warnings}");
+}
+
+#[track_caller]
+fn assert_size(run: &Value, size: f64) {
+    let estimate = run["estimated_genome_size"].as_f64().unwrap();
+    assert!((estimate / size - 1.0).abs() < 0.15, "{estimate} for {size}");
+}
+
+#[test]
+fn other_genomes_and_repeated_reads_cost_little_and_are_named() {
+    let sandbox = Sandbox::new();
+    let plant = simulate(&sandbox, "genome", PLANT);
+    let (clean, clean_aung) = assemble(&sandbox, &plant);
+    assert_eq!(clean["warnings"], serde_json::json!([]));
+    for (other, expected) in [
+        ("--profile haploid --seed 2 --genome-size 500k --coverage 9", "the reads show contamination"),
+        ("--profile haploid --seed 3 --genome-size 3M --coverage 6", "a mixture of genomes"),
+        (PLANT, "were given twice"),
+    ] {
+        let reads = format!("{plant} {}", simulate(&sandbox, "other", other));
+        let (run, aung) = assemble(&sandbox, &reads);
+        assert_warns(&run, expected);
+        assert_size(&run, 1e6);
+        assert!(aung > 0.85 * clean_aung, "{other}: {aung} against {clean_aung}");
+        assert_same_as_reference(&sandbox, &reads);
+        std::fs::remove_dir_all(sandbox.path("other")).unwrap();
+    }
+}
+
+#[test]
+fn a_very_heterozygous_diploid_is_taken_for_a_tetraploid_unless_its_size_is_given() {
+    let sandbox = Sandbox::new();
+    let reads = simulate(&sandbox, "genome", "--profile plant --genome-size 1M --ploidy 1 --heterozygosity 0.02");
+    let (doubled, _) = assemble(&sandbox, &reads);
+    assert_warns(&doubled, "cannot tell a very heterozygous diploid");
+    assert_size(&doubled, 2e6);
+
+    let args = format!("--haplotypes collapse --genome-size 1M {reads}");
+    let (collapsed, _) = assemble(&sandbox, &args);
+    let ratio =
+        |figure: fn(&Value) -> &Value| figure(&collapsed).as_f64().unwrap() / figure(&doubled).as_f64().unwrap();
+    assert!((1.9..2.1).contains(&ratio(|run| &run["pairing"]["single_copy_depth"])));
+    assert!(ratio(|run| &run["contig_bases"]) < 0.85);
+    assert_same_as_reference(&sandbox, &args);
+}
+
+#[test]
+fn a_size_that_fits_no_peak_is_reported_and_changes_no_contig() {
+    let sandbox = Sandbox::new();
+    let reads = simulate(&sandbox, "genome", "--genome-size 300k");
+    let (_, aung) = assemble(&sandbox, &reads);
+    // The size of one subgenome must not make the three of them pass for alleles.
+    let (run, aung_with_size) = assemble(&sandbox, &format!("--genome-size 100k {reads}"));
+    assert_warns(&run, "fits no peak");
+    assert_eq!((&run["estimated_genome_size"], aung_with_size), (&100_000.into(), aung));
+}
