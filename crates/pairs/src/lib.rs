@@ -30,7 +30,7 @@ mod totals;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, UnitigGraph};
-use thresh_rules::pairs::{Library, PairRules, Unusable};
+use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 
 use crate::evidence::{Evidence, ExtensionMemo, Recruits};
 pub use crate::layout::Figures;
@@ -53,8 +53,8 @@ pub struct Memo {
     placements: PlacementMemo,
     /// The extensions by the reads of each end alone.
     first_extensions: ExtensionMemo,
-    /// The extensions of open ends by the reads of the anchors behind them too.
-    second_extensions: ExtensionMemo,
+    /// The extensions of open ends by the reads of the anchors behind them too, for each time that they are made.
+    later_extensions: [ExtensionMemo; MOST_LATER_EXTENSIONS],
 }
 
 /// What the pairs have made of a graph.
@@ -106,10 +106,18 @@ pub fn contigs<const W: usize>(
 
     announce(Step::Extend);
     let mut evidence = Evidence::extend(team, setting, &index, &recruits, &memo.first_extensions)?;
-    let requests = Layout::of(team, &evidence)?.requests_of_open_ends(team)?;
-    evidence.extend_again(team, &index, recruits, requests, &memo.second_extensions)?;
-    drop(index);
-    let layout = Layout::of(team, &evidence)?;
+    let mut layout = Layout::of(team, &evidence)?;
+    let mut open_ends = layout.open_ends(team)?;
+    for memo in &memo.later_extensions {
+        let requests = layout.requests_of_open_ends(team)?;
+        evidence.extend_again(team, &index, &recruits, requests, memo)?;
+        layout = Layout::of(team, &evidence)?;
+        let open_before = std::mem::replace(&mut open_ends, layout.open_ends(team)?);
+        if !is_worth_extending_again(open_before, open_ends) {
+            break;
+        }
+    }
+    drop((index, recruits));
 
     announce(Step::Spell);
     let alternates = layout.alternates(team)?;

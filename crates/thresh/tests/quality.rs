@@ -59,6 +59,12 @@ fn thin_wheat() {
 }
 
 #[test]
+fn wheat_with_short_reads() {
+    let floor = Quality { genome_fraction: 0.0, exact_aung: 0.0, cuts_per_mb: 99.0, duplication: 1.03 };
+    assert_at_least("--profile wheat --read-length 75", floor);
+}
+
+#[test]
 fn inbred_plant() {
     let floor = Quality { genome_fraction: 97.1, exact_aung: 22_300.0, cuts_per_mb: 2.5, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0", floor);

@@ -97,7 +97,7 @@ impl<'a> Evidence<'a> {
         &mut self,
         team: &Team,
         index: &AnchorIndex<W>,
-        recruits: Recruits,
+        recruits: &Recruits,
         requests: Vec<RecordList>,
         memo: &ExtensionMemo,
     ) -> Result<()> {
@@ -108,7 +108,7 @@ impl<'a> Evidence<'a> {
             let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
             requests.sort_unstable_by_key(|request| request.behind);
             let mut moved = vec![Vec::new(); requests.len()];
-            recruits.drain(bucket, |read| {
+            recruits.for_each(bucket, |read| {
                 let end = read.header.end(anchors.first_end());
                 let first = requests.partition_point(|request| request.behind < end);
                 for (request, out) in requests.iter().zip(&mut moved).skip(first).take_while(|(it, _)| it.behind == end)
@@ -182,7 +182,7 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// Extends the ends of one bucket that have reads, except those whose extension is `known`. For a second extension,
+/// Extends the ends of one bucket that have reads, except those whose extension is `known`. For a later extension,
 /// `coverages` has the coverage of all the anchors together that recruited the reads of each end.
 fn extend_ends(
     setting: Setting,
@@ -208,7 +208,7 @@ fn extend_ends(
         let end = end_of(&reads[0]);
         let caller = match coverages {
             None => setting.rules.caller(anchors.coverage(end.unitig())),
-            Some(together) => setting.rules.caller(together[&end]).for_second_extension(),
+            Some(together) => setting.rules.caller(together[&end]).for_later_extension(),
         };
         let anchor = unitigs.get(end.unitig()).towards(end);
         extended.push((end, extender.extend(anchor, reads, setting.library, caller)));

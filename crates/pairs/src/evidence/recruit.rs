@@ -59,12 +59,9 @@ impl Recruits {
         Ok(())
     }
 
-    /// Empties one bucket, and visits its reads one by one.
-    pub(super) fn drain(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
-        self.inbox.buckets().drain(bucket, |records| {
-            Read::read_all(records).for_each(&mut visit);
-            Ok(())
-        })
+    /// Visits the reads of one bucket one by one.
+    pub(super) fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
+        Ok(self.inbox.buckets().scan(bucket, |records| Read::read_all(records).for_each(&mut visit))?)
     }
 }
 

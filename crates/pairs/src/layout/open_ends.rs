@@ -10,6 +10,15 @@ use super::join::Layout;
 use crate::evidence::{AnchorBucket, Request};
 
 impl Layout<'_> {
+    /// The number of ends of anchors, on all nodes, that are joined to nothing.
+    pub fn open_ends(&self, team: &Team) -> Result<u64> {
+        let counts = team.map(self.buckets.iter().collect(), |layout| {
+            let layout = layout.read()?;
+            Ok(layout.ends().filter(|&end| layout.join(end).is_none()).count() as u64)
+        })?;
+        team.all_reduce(counts.into_iter().sum(), |a, b| a + b)
+    }
+
     /// Passes a request back from each open end along its chain, one anchor in each step. Gives the [`Request`]s that
     /// each bucket has to answer, among which are those of the open ends themselves.
     pub fn requests_of_open_ends(self, team: &Team) -> Result<Vec<RecordList>> {

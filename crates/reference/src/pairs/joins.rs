@@ -81,6 +81,15 @@ impl Layout {
         alternates.map(Contig::of_unitig).collect()
     }
 
+    /// Whether this is an end of an anchor, and is joined to nothing.
+    pub fn is_open(&self, end: usize) -> bool {
+        self.roles[end / 2] == Role::Anchor && self.joins[end].is_none()
+    }
+
+    pub fn open_ends(&self) -> u64 {
+        (0..self.joins.len()).filter(|&end| self.is_open(end)).count() as u64
+    }
+
     /// Gives the contigs that are written.
     pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
         let (rules, mut contigs) = (&anchors.rules, Vec::new());

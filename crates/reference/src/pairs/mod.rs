@@ -7,7 +7,10 @@ mod recruit;
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
-use thresh_rules::pairs::{DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, PairRules, Role, Unusable, is_indexed};
+use thresh_rules::pairs::{
+    DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_indexed,
+    is_worth_extending_again,
+};
 use thresh_rules::{Coverage, Options};
 
 use self::consensus::Extension;
@@ -32,17 +35,22 @@ pub fn contigs(
     let anchors = Anchors { graph, rules };
 
     with_width!(k, W => {
-        let index = AnchorIndex::<W>::new(&anchors);
-        let library = index.sample_inserts(reads).library()?;
-        let recruited = index.recruit(reads, &library);
-        let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
+            let index = AnchorIndex::<W>::new(&anchors);
+            let library = index.sample_inserts(reads).library()?;
+            let recruited = index.recruit(reads, &library);
+            let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
 
-        let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
-        let layout = Layout::of(&anchors, &ends);
-        ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
-        let layout = Layout::of(&anchors, &ends);
-        Ok(Sequences { contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
-    })
+            let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
+    let mut layout = Layout::of(&anchors, &ends);
+    for _ in 0..MOST_LATER_EXTENSIONS {
+            ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
+                let before = std::mem::replace(&mut layout, Layout::of(&anchors, &ends));
+                if !is_worth_extending_again(before.open_ends(), layout.open_ends()) {
+                    break;
+                }
+            }
+            Ok(Sequences { contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
+        })
 }
 
 /// The unitigs, as the rules for pairs see them. An end is given by its number.
@@ -98,7 +106,7 @@ struct Extender<'a, const W: usize> {
 
 impl<const W: usize> Extender<'_, W> {
     /// Extends the first of some ends with the reads of all. Each end comes with its distance from the first.
-    fn extend(&self, ends: &[(usize, i32)], is_second: bool) -> Extended {
+    fn extend(&self, ends: &[(usize, i32)], is_later: bool) -> Extended {
         let (anchors, rules, end) = (self.anchors, &self.anchors.rules, ends[0].0);
         if !anchors.is_anchor(end / 2) {
             return Extended::default();
@@ -107,7 +115,7 @@ impl<const W: usize> Extender<'_, W> {
             self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.library))
         });
         let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
-        let caller = if is_second { caller.for_second_extension() } else { caller };
+        let caller = if is_later { caller.for_later_extension() } else { caller };
         let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
@@ -118,9 +126,9 @@ impl<const W: usize> Extender<'_, W> {
         Extended { path: rules.path(&found), extension }
     }
 
-    /// Extends an open end a second time, with the help of the anchors behind it, if there are any.
+    /// Extends an open end again, with the help of the anchors behind it, if there are any.
     fn extend_again(&self, layout: &Layout, end: usize, earlier: &mut Extended) {
-        if layout.roles[end / 2] != Role::Anchor || layout.joins[end].is_some() {
+        if !layout.is_open(end) {
             return;
         }
         let mut ends = vec![(end, 0)];

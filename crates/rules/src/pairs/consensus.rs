@@ -19,7 +19,7 @@
 //! another copy, or has an indel.
 //!
 //! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it is
-//! called despite several votes for another. The first extension of an end takes no other base. The second, which only
+//! called despite several votes for another. The first extension of an end takes no other base. A later one, which only
 //! open ends get, may cross a dip in the coverage on up to [`MOST_UNCONFIRMED`] bases in a row, and is afterwards cut back
 //! to its last confirmed base. So a join always rests on two pairs, and no chimeric fragment can make one by itself.
 
@@ -111,8 +111,8 @@ impl PairRules {
 }
 
 impl Caller {
-    /// The same caller for the second extension of an end.
-    pub fn for_second_extension(self) -> Self {
+    /// The same caller for an end that is extended again.
+    pub fn for_later_extension(self) -> Self {
         Self { most_unconfirmed: MOST_UNCONFIRMED, ..self }
     }
 

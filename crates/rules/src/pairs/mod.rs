@@ -23,6 +23,7 @@
 //!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
 //!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
 //!    This extension may cross a dip in the coverage, so an end that ran out of reads gets it even with no anchor behind.
+//!    The step is repeated while that [is worth it](is_worth_extending_again), at most [`MOST_LATER_EXTENSIONS`] times in all.
 //! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
@@ -43,7 +44,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint, is_indexed};
 pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
-pub use self::paths::{Connection, Hit, MOST_ANCHORS_BEHIND, Role, THREADING_ROUNDS, Verdict};
+pub use self::paths::{
+    Connection, Hit, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, Role, THREADING_ROUNDS, Verdict,
+    is_worth_extending_again,
+};
 pub use self::recruit::{LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature};
 
 /// What to do with the two alleles of a heterozygous site.

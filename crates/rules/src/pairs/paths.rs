@@ -11,8 +11,19 @@ use crate::{Coverage, UnitigEnd, UnitigId};
 
 /// The most times that repeats and alleles are set aside before the ends are joined.
 pub const THREADING_ROUNDS: usize = 2;
-/// The most anchors behind an open end that give it their reads for its second extension.
+/// The most anchors behind an open end that give it their reads when it is extended again.
 pub const MOST_ANCHORS_BEHIND: usize = 5;
+/// The most times that the open ends are extended again.
+pub const MOST_LATER_EXTENSIONS: usize = 5;
+
+/// Whether the open ends are extended once more, given their numbers before and after the last time.
+///
+/// Mates lie a whole insert from their anchor. If reads are short beside the inserts, only an anchor or a chain that is
+/// nearly as long as an insert has reads for every base beyond it. Chains then grow outwards from the long anchors, and
+/// each time join a good share of the open ends. With reads of 150 bases at 40x, the first time joins less than a tenth.
+pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
+    8 * open_now < 7 * open_before
+}
 
 /// The least distance between two k-mers of an extension that are looked up, unless one is the last. Hardly any anchor
 /// is short enough to lie between two of them.
