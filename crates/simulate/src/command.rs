@@ -105,6 +105,12 @@ struct Overrides {
     /// The share of fragments with no insert
     #[arg(long, value_name = "SHARE", help_heading = "Reads")]
     adapter_dimers: Option<f64>,
+    /// The share of GGC motifs after which half of the reads end in a tail of quality 2, with errors that recur
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    dephasing: Option<f64>,
+    /// Places of 40 bases that no fragment spans, for each megabase
+    #[arg(long, value_name = "N", help_heading = "Reads")]
+    dropouts_per_mb: Option<f64>,
     /// Sort the reads by position. A shard is then a slice of the genome
     #[arg(long, help_heading = "Reads")]
     sorted: bool,
@@ -263,6 +269,8 @@ impl Overrides {
             error_rate: self.error_rate.unwrap_or(recipe.error_rate),
             short_inserts: self.short_inserts.unwrap_or(recipe.short_inserts),
             adapter_dimers: self.adapter_dimers.unwrap_or(recipe.adapter_dimers),
+            dephasing: self.dephasing.unwrap_or(recipe.dephasing),
+            dropouts_per_mb: self.dropouts_per_mb.unwrap_or(recipe.dropouts_per_mb),
             sorted: self.sorted || recipe.sorted,
             ..recipe
         }

@@ -20,6 +20,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod command;
+mod flaws;
 mod genome;
 mod ordered;
 mod output;

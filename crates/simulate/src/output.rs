@@ -197,21 +197,27 @@ impl Qualities {
         Self { scores: (0..1 << 19).map(score).collect(), rng }
     }
 
-    fn write_record(&self, pair: u64, mate: usize, Read { letters, miscalls, qualities }: &Read, out: &mut Vec<u8>) {
+    fn write_record(&self, pair: u64, mate: usize, read: &Read, out: &mut Vec<u8>) {
         out.push(b'@');
         out.extend_from_slice(itoa::Buffer::new().format(pair).as_bytes());
         out.extend_from_slice([b"/1\n", b"/2\n"][mate]);
-        out.extend_from_slice(letters);
+        out.extend_from_slice(&read.letters);
         out.extend_from_slice(b"\n+\n");
-        if !qualities.is_empty() {
-            out.extend_from_slice(qualities);
-            return out.push(b'\n');
+        if read.qualities.is_empty() {
+            self.write_made_up(pair, mate, read, out);
+        } else {
+            out.extend_from_slice(&read.qualities);
         }
+        let tail = out.len() - read.dephased;
+        out[tail..].fill(b'#');
+        out.push(b'\n');
+    }
+
+    fn write_made_up(&self, pair: u64, mate: usize, Read { letters, miscalls, .. }: &Read, out: &mut Vec<u8>) {
         let (start, mut rng) = (out.len(), self.rng.child(2 * pair + mate as u64));
         out.extend_from_slice(&self.scores[rng.index(self.scores.len() - letters.len())..][..letters.len()]);
         for &at in miscalls {
             out[start + at] = if letters[at] == b'N' { b'#' } else { b",,:F"[rng.index(4)] };
         }
-        out.push(b'\n');
     }
 }

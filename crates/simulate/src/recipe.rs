@@ -79,6 +79,12 @@ pub struct Recipe {
     pub short_inserts: f64,
     /// The share of fragments with no insert at all.
     pub adapter_dimers: f64,
+    /// The share of the genome's GGC motifs after which half of the reads lose their phase, and end in a tail of quality 2.
+    #[serde(default)]
+    pub dephasing: f64,
+    /// Places in each megabase that no fragment spans, as at hairpins that PCR cannot copy.
+    #[serde(default)]
+    pub dropouts_per_mb: f64,
     /// Whether fragments come in order of position. A shard then covers only a slice of the genome.
     pub sorted: bool,
     /// If present, transposons nest, errors follow the quality scores, and these further parameters apply.
@@ -153,6 +159,8 @@ impl Recipe {
             error_rate: 0.0018,
             short_inserts: 0.02,
             adapter_dimers: 0.005,
+            dephasing: 0.0,
+            dropouts_per_mb: 0.0,
             sorted: false,
             plant: None,
         }
@@ -178,6 +186,8 @@ impl Recipe {
             ("--error-rate", self.error_rate, 0.0..=0.25),
             ("--short-inserts", self.short_inserts, 0.0..=1.0),
             ("--adapter-dimers", self.adapter_dimers, 0.0..=1.0),
+            ("--dephasing", self.dephasing, 0.0..=1.0),
+            ("--dropouts-per-mb", self.dropouts_per_mb, 0.0..=1000.0),
         ];
         if let Some(plant) = self.plant {
             ensure!(!self.sorted && self.motif_rate == 0.0, "the profile plant has no --sorted and no --motif-rate");

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use thresh_dna::LETTERS;
 
+use crate::flaws::{MOST_DRAWS, dephase, spans_dropout};
 use crate::plant::gc_efficiency;
 use crate::plant::qualities::miscall_by_quality;
 use crate::random::{Binomial, Rng};
@@ -36,6 +37,8 @@ pub struct Read {
     pub miscalls: Vec<usize>,
     /// The quality scores. They are empty unless the errors were drawn from them.
     pub qualities: Vec<u8>,
+    /// The number of bases at its end that were read out of phase. They have quality 2, whatever `qualities` says.
+    pub dephased: usize,
 }
 
 impl Read {
@@ -144,9 +147,16 @@ impl Simulation {
         }
     }
 
-    /// Chooses the chromosome and the start of a fragment. A fragment that would reach past the end of the chromosome
-    /// is moved inwards, so that the ends are covered too.
+    /// Chooses the chromosome and the start of a fragment that spans no dropout.
     fn place(&self, pair: u64, len: u64, rng: &mut Rng) -> (u64, u64) {
+        let mut places = std::iter::repeat_with(|| self.place_anywhere(pair, len, rng));
+        let is_kept = |&(_, start): &(u64, u64)| !spans_dropout(start..start + len, self.recipe.dropouts_per_mb);
+        places.by_ref().take(MOST_DRAWS).find(is_kept).or_else(|| places.next()).expect("draws never end")
+    }
+
+    /// Chooses the chromosome and the start of any fragment. A fragment that would reach past the end of the chromosome
+    /// is moved inwards, so that the ends are covered too.
+    fn place_anywhere(&self, pair: u64, len: u64, rng: &mut Rng) -> (u64, u64) {
         let chromosome_len = self.genome.chromosome_len();
         let total = chromosome_len * self.genome.ploidy();
         let even = if self.recipe.sorted {
@@ -175,6 +185,7 @@ impl Simulation {
         letters.extend(ADAPTER.iter().take(len - letters.len()));
         letters.resize(len, b'G');
         read.miscalls.clear();
+        dephase(read, self.recipe.dephasing, rng);
         if self.recipe.plant.is_some() {
             return miscall_by_quality(read, mate, self.recipe.error_rate, rng);
         }
