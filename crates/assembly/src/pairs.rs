@@ -56,11 +56,15 @@ pub(crate) fn run(
     memo: &PairsMemo,
     mut assembly: Assembly,
 ) -> Result<Result<(Sequences, Assembly), Unusable>> {
-    let (graph, k, summary) = (&assembly.graph, assembly.graph.k(), context.reads.summary);
+    let (k, summary) = (assembly.graph.k(), context.reads.summary);
     context.enter(k, ANCHOR);
-    let survey = thresh_pairs::survey(context.team, graph)?;
+    let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
     let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
-    let joined = join(context, graph, &rules, &memo.for_reads(context.reads.digest));
+    let mut merged_bubbles = 0;
+    if rules.expects_alleles() {
+        (assembly, merged_bubbles) = merge_alleles(context, assembly, &rules)?;
+    }
+    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest));
     // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
@@ -89,6 +93,7 @@ pub(crate) fn run(
         half_depth_substitutions,
         full_depth_substitutions,
         collapsed_alleles: rules.collapses,
+        merged_bubbles,
         anchors,
         repeats,
         alleles,
@@ -96,6 +101,16 @@ pub(crate) fn run(
     };
     assembly.statistics.pairing = Some(pairing);
     Ok(Ok((Sequences { contigs, alternates: Some(alternates) }, assembly)))
+}
+
+/// Merges the alleles of the graph's simple bubbles, and checks that every other k-mer is still there. Also gives their number.
+fn merge_alleles(context: &Context, assembly: Assembly, rules: &PairRules) -> Result<(Assembly, u64)> {
+    let team = context.team;
+    let (graph, merged) = with_width!(rules.k, W => thresh_graph::merge_alleles::<W>(team, assembly.graph, rules))?;
+    let own = (graph.kmer_checksum(team)?, merged.kmers, merged.arms);
+    let (kmers, left_out, arms) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
+    context.verify("the k-mers in the graph, with those of the merged alleles,", kmers + left_out, assembly.kmers)?;
+    Ok((Assembly { graph, kmers, ..assembly }, arms))
 }
 
 fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) -> Result<Result<Joined, Unusable>> {

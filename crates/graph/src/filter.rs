@@ -81,9 +81,14 @@ impl UnitigGraph {
 
 /// Sends each end at which its unitig looks like an error to the bucket that holds the unitig.
 fn send_likely_errors<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &Rules) -> Result<Inbox> {
-    for_each_junction::<W>(team, graph, |ends, outbox| {
-        ends.iter()
-            .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
-            .try_for_each(|end| outbox.send(end.reply_to, &end.end))
-    })
+    for_each_junction::<W>(
+        team,
+        graph,
+        |unitig| unitig.coverage(graph.k()),
+        |ends, outbox| {
+            ends.iter()
+                .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
+                .try_for_each(|end| outbox.send(end.reply_to, &end.end))
+        },
+    )
 }

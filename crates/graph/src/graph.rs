@@ -15,6 +15,7 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::Loaded;
 use thresh_rules::Coverage;
+use thresh_rules::pairs::PairRules;
 
 use crate::checksum::KmerChecksum;
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
@@ -57,6 +58,12 @@ impl<'a> Unitig<'a> {
     #[inline]
     pub fn coverage(&self, k: usize) -> Coverage {
         Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
+    }
+
+    /// That coverage without GC bias.
+    #[inline]
+    pub fn corrected(&self, rules: &PairRules) -> Coverage {
+        rules.corrected(self.coverage(rules.k), self.sequence.gc_bases())
     }
 }
 

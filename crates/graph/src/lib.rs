@@ -22,6 +22,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod alleles;
 mod checksum;
 mod clean;
 mod compact;
@@ -45,6 +46,7 @@ mod sorted;
 mod storage;
 mod text;
 
+pub use alleles::{Merged, merge_alleles};
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;

@@ -105,6 +105,12 @@ impl<'a> Sequence<'a> {
         (0..self.words.len()).map(move |word| self.window(32 * word as isize) & first_bases(self.len - 32 * word))
     }
 
+    /// The number of bases that are G or C, which are those whose two bits differ.
+    #[inline]
+    pub fn gc_bases(self) -> u64 {
+        self.words().map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones())).sum()
+    }
+
     /// The memory of a sequence that has not been reversed: four bases to a byte, with the first in the lowest bits.
     pub(crate) fn packed(self) -> &'a [u8] {
         assert!(!self.reversed, "only the forward strand is in memory");

@@ -58,8 +58,8 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let mut unusable_pairs = None;
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
-        let built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
-        let contigs = pairs::contigs(&built.graph, reads, options, built.copy_tenths)
+        let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
+        let contigs = pairs::contigs(&mut built.graph, reads, options, built.copy_tenths)
             .map_err(|reason| unusable_pairs = Some(reason));
         Some((contigs.ok()?, built))
     });
@@ -107,8 +107,8 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
 }
 
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
-/// cannot be used.
-pub fn join_by_pairs(graph: &UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
+/// cannot be used. The graph is left with its alleles merged.
+pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
     Ok(pairs::contigs(graph, reads, options, None)?.sorted(graph.k))
 }
 

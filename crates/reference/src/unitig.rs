@@ -1,6 +1,7 @@
 //! Unitigs as plain vectors of bases, and the canonical form of a cycle.
 
 use thresh_dna::{Kmer, LETTERS};
+use thresh_rules::pairs::PairRules;
 use thresh_rules::{Coverage, sort_key};
 
 /// The k-mers of a sequence of bases, in order and on its strand.
@@ -29,6 +30,15 @@ impl Unitig {
 
     pub(crate) fn coverage(&self, k: usize) -> Coverage {
         Coverage { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
+    }
+
+    pub(crate) fn gc_bases(&self) -> u64 {
+        self.bases.iter().filter(|&&base| b"CG".contains(&LETTERS[usize::from(base)])).count() as u64
+    }
+
+    /// The coverage without GC bias.
+    pub(crate) fn corrected(&self, rules: &PairRules) -> Coverage {
+        rules.corrected(self.coverage(rules.k), self.gc_bases())
     }
 
     pub(crate) fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {

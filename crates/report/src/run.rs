@@ -131,6 +131,8 @@ pub struct Pairing {
     pub full_depth_substitutions: u64,
     /// Whether the two alleles of a site were collapsed into one contig.
     pub collapsed_alleles: bool,
+    /// Bubbles of the graph whose two arms were merged as alleles.
+    pub merged_bubbles: u64,
     /// Unitigs in which reads were anchored.
     pub anchors: u64,
     /// Anchors that turned out to be repeats.

@@ -72,18 +72,18 @@ fn bacterium_with_low_quality_tails() {
 
 #[test]
 fn inbred_plant() {
-    let floor = Quality { genome_fraction: 97.1, exact_aung: 22_300.0, cuts_per_mb: 2.5, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 97.3, exact_aung: 23_100.0, cuts_per_mb: 3.1, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0", floor);
 }
 
 #[test]
 fn slightly_heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.2, exact_aung: 12_750.0, cuts_per_mb: 8.3, duplication: 1.05 };
+    let floor = Quality { genome_fraction: 96.9, exact_aung: 19_600.0, cuts_per_mb: 6.0, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0.001", floor);
 }
 
 #[test]
 fn heterozygous_plant() {
-    let floor = Quality { genome_fraction: 95.9, exact_aung: 6_120.0, cuts_per_mb: 13.3, duplication: 1.115 };
+    let floor = Quality { genome_fraction: 96.9, exact_aung: 13_900.0, cuts_per_mb: 9.7, duplication: 1.065 };
     assert_at_least("--profile plant --heterozygosity 0.005", floor);
 }

@@ -54,7 +54,7 @@ impl AnchorBucket {
         let ids = graph.ids().of_local_bucket(bucket);
         assert!(2 * (ids.end - ids.start) <= 1 << END_BITS, "a bucket of the graph has too many unitigs");
         let unitigs = unitigs.iter().map(|unitig| {
-            let coverage = unitig.coverage(rules.k);
+            let coverage = unitig.corrected(rules);
             Extended { coverage, ends: rules.is_anchor(coverage).then(Box::default) }
         });
         Self { first_id: ids.start, unitigs: unitigs.collect() }
@@ -74,6 +74,7 @@ impl AnchorBucket {
         &self.unitigs[(id - self.first_id) as usize]
     }
 
+    /// The coverage of a unitig, corrected for GC bias.
     pub fn coverage(&self, id: UnitigId) -> Coverage {
         self.unitig(id).coverage
     }

@@ -76,8 +76,10 @@ impl LayoutBucket {
         self.unitig_mut(id).role = self.role(id).max(role);
     }
 
-    pub fn skipped(&self, end: UnitigEnd) -> SkippedHits {
-        self.unitig(end.unitig()).skipped[end.side()]
+    /// The unitigs whose paths make connections, which are the anchors and the alleles, with the hits that those skip.
+    pub fn sources(&self) -> Vec<(UnitigId, Role, [SkippedHits; 2])> {
+        let all = (self.first_id..).zip(&self.unitigs).map(|(id, unitig)| (id, unitig.role, unitig.skipped));
+        all.filter(|(_, role, _)| matches!(role, Role::Anchor | Role::Allele)).collect()
     }
 
     pub fn skipped_mut(&mut self, end: UnitigEnd) -> &mut SkippedHits {

@@ -75,11 +75,7 @@ impl<'a> Layout<'a> {
 
     /// The connections between the anchors that have not been set aside.
     fn connections(&self, team: &Team, with_bases: bool) -> Result<Connections<'a>> {
-        let sources = |bucket: usize| {
-            let layout = self.buckets[bucket].read()?;
-            Ok(layout.ends().map(|end| (end, layout.skipped(end))).collect())
-        };
-        self.evidence.send_connections(team, sources, with_bases)
+        self.evidence.send_connections(team, |bucket| Ok(self.buckets[bucket].read()?.sources()), with_bases)
     }
 
     /// Does one round of threading. Gives `false` if it changes no path, so that a further round would change nothing.
@@ -91,7 +87,7 @@ impl<'a> Layout<'a> {
                 connections.drain(bucket, |end, connections, _| {
                     let anchor = end.unitig();
                     match evidence.setting.rules.judge(anchors.coverage(anchor), connections) {
-                        Verdict::Open | Verdict::Unique => (),
+                        Verdict::Open | Verdict::Unique(_) => (),
                         Verdict::Repeat => layout.set_aside(anchor, Role::Repeat),
                         Verdict::Alleles(ids) => ids.iter().for_each(|id| id.write(&mut alleles)),
                     }
@@ -138,7 +134,10 @@ impl<'a> Layout<'a> {
             let (anchors, notices) = (evidence.buckets[bucket].read()?, inbox.take(bucket)?);
             Ok(layout.update(|layout| {
                 for Notice { source, anchor } in notices.records() {
-                    layout.skipped_mut(source).skip(&anchors.end(source).path, anchor);
+                    // A bridge is made from both paths of its source.
+                    for end in [source, source.opposite()] {
+                        layout.skipped_mut(end).skip(&anchors.end(end).path, anchor);
+                    }
                 }
             })?)
         })?;
@@ -153,10 +152,11 @@ impl<'a> Layout<'a> {
             let (unitigs, anchors) = (setting.graph.bucket(bucket)?, evidence.buckets[bucket].read()?);
             layout.update(|layout| {
                 connections.drain(bucket, |end, connections, between| {
-                    let (own, Connection { neighbour, gap, .. }) = (&anchors.end(end).extension, connections[0]);
-                    if rules.judge(anchors.coverage(end.unitig()), connections) == Verdict::Unique
-                        && rules.offers_join(end, &connections[0], own.len(), own.stop)
+                    let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
+                    if let Verdict::Unique(first) = rules.judge(anchor, connections)
+                        && rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
                     {
+                        let (Connection { neighbour, gap, .. }, between) = (connections[first], between[first]);
                         layout.set_join(end, Some(Join { neighbour, gap, between: between.part(0..between.len()) }));
                     }
                 })?;
@@ -180,8 +180,7 @@ impl<'a> Layout<'a> {
                 let agrees = |&Offer { to, from, overlap }: &Offer| {
                     let own = unitigs.get(to.unitig()).towards(to.opposite());
                     layout.join(to).is_some_and(|join| join.neighbour == from)
-                        && (setting.rules.collapses
-                            || own.part(0..overlap.len()).sequence().words().eq(overlap.words()))
+                        && setting.rules.may_overlap(own.bases().zip(overlap.bases()).filter(|(a, b)| a != b).count())
                 };
                 let mut accepted: Vec<_> = offers.records().filter(agrees).map(|offer| offer.to).collect();
                 accepted.sort_unstable();

@@ -126,7 +126,8 @@ impl Layout<'_> {
                     let beyond = ends.map(|end| bases_beyond(&anchors, &laid, end));
                     let len = unitig.sequence.len() + beyond.iter().map(|bases| bases.sequence().len()).sum::<usize>();
                     let extension = |end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() };
-                    let is_written_alone = rules.is_written_alone(unitig.coverage(rules.k), role, ends.map(extension));
+                    let is_written_alone =
+                        rules.is_written_alone(anchors.coverage(unitig.id), role, ends.map(extension));
                     if !(is_joined || is_written_alone && len >= rules.min_contig_len) {
                         figures.accounted_for = figures.accounted_for.wrapping_add(checksum(unitig.sequence));
                         continue;

@@ -41,7 +41,7 @@ impl<const W: usize> AnchorIndex<W> {
     pub fn build(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
         assert!(graph.ids().total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         let k = rules.k;
-        let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.coverage(k));
+        let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.corrected(rules));
         let entries = team.map(graph.buckets(), |bucket| {
             let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(k).kmers) as usize;
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
@@ -51,7 +51,7 @@ impl<const W: usize> AnchorIndex<W> {
         let (_, inbox) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
             let mut sent = 0;
             for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
-                let coverage = anchor.coverage(k);
+                let coverage = anchor.corrected(rules);
                 let depth = rules.depth(coverage);
                 for at in indexed_kmers(anchor.sequence, k) {
                     let Some(position) = Position::new(anchor.id, depth, at as u64, coverage.kmers) else { continue };

@@ -19,7 +19,10 @@ pub(crate) use self::reads::{PlacedPair, PlacedReads, PlacementMemo};
 /// Surveys the depths of the unitigs on all nodes.
 pub fn survey(team: &Team, graph: &UnitigGraph) -> Result<DepthSurvey> {
     let parts = team.for_each(graph.buckets().len(), DepthSurvey::default, |survey, bucket| {
-        graph.bucket(bucket)?.iter().for_each(|unitig| survey.add(unitig.coverage(graph.k()), graph.k()));
+        graph
+            .bucket(bucket)?
+            .iter()
+            .for_each(|unitig| survey.add(unitig.coverage(graph.k()), unitig.sequence.gc_bases(), graph.k()));
         Ok(())
     })?;
     team.all_reduce(parts.into_iter().fold(DepthSurvey::default(), DepthSurvey::merge), DepthSurvey::merge)

@@ -28,13 +28,15 @@ fn chromosome(rng: &mut Rng, repeats: &[Letters]) -> Letters {
     letters
 }
 
-/// The other haplotype of a chromosome, with substitutions and indels.
+/// The other haplotype of a chromosome, with substitutions, indels and perhaps a long insertion.
 fn haplotype(rng: &mut Rng, chromosome: &[u8]) -> Letters {
     let mut letters = mutated(rng, chromosome, 300);
     for _ in 0..letters.len() / 1500 {
         let (at, inserted) = (rng.usize(..letters.len() - 20), rng.usize(..12));
         letters.splice(at..at + rng.usize(..12), random(rng, inserted));
     }
+    let (at, inserted) = (rng.usize(..letters.len()), rng.usize(..1500).saturating_sub(500));
+    letters.splice(at..at, random(rng, inserted));
     letters
 }
 
@@ -77,7 +79,7 @@ fn sample(rng: &mut Rng, k: usize) -> Vec<Pair> {
 #[test]
 fn any_team_gives_the_contigs_of_the_reference() {
     let seeds = std::env::var("THRESH_PAIR_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    let (mut with_joins, mut with_alternates) = (0, 0);
+    let (mut with_joins, mut with_alternates, mut with_merges) = (0, 0, 0);
     for seed in 0..seeds {
         let rng = &mut Rng::with_seed(seed);
         let k = [15, 21, 31, 33, 63, 65, 97, 127][rng.usize(..8)];
@@ -87,9 +89,10 @@ fn any_team_gives_the_contigs_of_the_reference() {
             sample(rng, k).chunks(rng.usize(100..900)).map(|pairs| Batch::from_pairs(pairs.to_vec(), false)).collect();
         let reads = Reads::from_batches(batches.clone());
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
+        let mut merged = graph.clone();
         let expected =
-            thresh_reference::join_by_pairs(&graph, &reads, &options).map(|Sequences { contigs, alternates }| {
-                [fasta(&contigs, k), gfa(&graph, Some(&contigs)), alternates_fasta(&alternates, k)]
+            thresh_reference::join_by_pairs(&mut merged, &reads, &options).map(|Sequences { contigs, alternates }| {
+                [fasta(&contigs, k), gfa(&merged, Some(&contigs)), alternates_fasta(&alternates, k)]
             });
 
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
@@ -116,9 +119,11 @@ fn any_team_gives_the_contigs_of_the_reference() {
         let canonical: BTreeSet<_> =
             contigs.iter().map(|contig| contig.clone().min(reverse_complement(contig))).collect();
         assert_eq!(canonical.len(), contigs.len(), "seed {seed}: two contigs are equal");
+        with_merges += u64::from(merged.unitigs.len() < graph.unitigs.len());
         let longest_unitig = graph.unitigs.iter().map(|unitig| unitig.bases.len()).max();
         with_joins += u64::from(contigs.first().map(Vec::len) > longest_unitig);
     }
     assert!(20 * with_alternates > seeds, "only {with_alternates} samples had alternates");
+    assert!(20 * with_merges > seeds, "only {with_merges} samples had bubbles to merge");
     assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig longer than any unitig");
 }

@@ -54,24 +54,26 @@ pub fn check<'a>(fasta: &[u8], gfa: &'a [u8], k: usize) -> (BTreeMap<&'a str, &'
 }
 
 #[test]
-fn the_other_allele_stays_in_the_graph() {
+fn the_graph_lacks_only_the_alleles_of_merged_bubbles() {
     let (rng, k) = (&mut Rng::with_seed(1), 41);
-    let first = random(rng, 8000);
+    let first = random(rng, 9000);
     let (mut second, sites) = (first.clone(), (1000..7500).step_by(700));
     sites.clone().for_each(|at| second[at] = if first[at] == b'A' { b'C' } else { b'A' });
+    second.splice(8000..8300, random(rng, 300));
     let sequencer = Sequencer { coverage: 25, ..Sequencer::USUAL };
-    let pairs = [sequencer.pairs(rng, &first), sequencer.pairs(rng, &second)].concat();
-    let reads = Reads::from_pairs(pairs);
-    let assembly =
-        thresh_reference::assemble(&reads, &Options { haplotypes: Haplotypes::Collapse, gfa: true, ..options(k) });
+    let reads = Reads::from_pairs([sequencer.pairs(rng, &first), sequencer.pairs(rng, &second)].concat());
 
-    let (segments, paths) = check(&assembly.contigs, assembly.gfa.as_ref().unwrap(), k);
-    assert!(paths.len() == 1 && paths[0].len() > 10, "the alleles were not collapsed: {paths:?}");
-    for allele in sites.flat_map(|at| [&first, &second].map(|haplotype| &haplotype[at - k / 2..=at + k / 2])) {
-        let holds = |(name, letters): (&&str, &&str)| {
-            name.starts_with('u') && crate::sample::occurs_in(allele, letters.as_bytes())
+    for (haplotypes, alleles_of_a_site) in [(Haplotypes::Collapse, 1), (Haplotypes::Keep, 2)] {
+        let assembly = thresh_reference::assemble(&reads, &Options { haplotypes, gfa: true, ..options(k) });
+        let (segments, paths) = check(&assembly.contigs, assembly.gfa.as_ref().unwrap(), k);
+        assert_eq!(paths.len() == 1, haplotypes == Haplotypes::Collapse, "{paths:?}");
+        let alleles_in_graph = |at: usize| {
+            let unitigs = || segments.iter().filter(|(name, _)| name.starts_with('u'));
+            let alleles = [&first, &second].map(|haplotype| &haplotype[at - k / 2..=at + k / 2]).into_iter();
+            alleles.filter(|allele| unitigs().any(|(_, it)| crate::sample::occurs_in(allele, it.as_bytes()))).count()
         };
-        assert!(segments.iter().any(holds), "an allele is lost");
+        assert!(sites.clone().all(|at| alleles_in_graph(at) == alleles_of_a_site));
+        assert_eq!(alleles_in_graph(8150), 2, "an allele with sequence of its own is lost");
     }
 }
 

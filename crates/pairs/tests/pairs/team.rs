@@ -35,8 +35,11 @@ pub fn join_with_memos(
         for unitig in graph.unitigs.iter().skip(team.rank()).step_by(nodes) {
             list.push(unitig.bases.iter().copied().collect::<SequenceBuf>().sequence(), unitig.total_count);
         }
-        let graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
+        let mut graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
         let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k), None);
+        if rules.expects_alleles() {
+            (graph, _) = with_width!(k, W => thresh_graph::merge_alleles::<W>(team, graph, &rules))?;
+        }
 
         let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);

@@ -2,7 +2,7 @@
 
 use thresh_rules::UnitigEnd;
 use thresh_rules::format::Visit;
-use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
+use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
 
 use super::{Anchors, Extended, reverse_complement};
 use crate::contigs::Contig;
@@ -39,7 +39,7 @@ impl Layout {
         for _ in 0..THREADING_ROUNDS {
             for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {
                 match judge(end, connections) {
-                    Verdict::Open | Verdict::Unique => (),
+                    Verdict::Open | Verdict::Unique(_) => (),
                     Verdict::Repeat => roles[end / 2] = roles[end / 2].max(Role::Repeat),
                     Verdict::Alleles(ids) => ids.into_iter().for_each(|id| roles[id as usize] = Role::Allele),
                 }
@@ -47,28 +47,21 @@ impl Layout {
         }
 
         let offer = |(end, connections): (usize, &Vec<Oriented>)| {
-            let (own, &(connection, is_outward)) = (&ends[end].extension, connections.first()?);
-            let offers = judge(end, connections) == Verdict::Unique
-                && anchors.rules.offers_join(
-                    UnitigEnd::from_number(end as u64),
-                    &connection,
-                    own.bases.len(),
-                    own.stop,
-                );
-            let Connection { neighbour, offset, source, gap, .. } = connection;
-            let mut between = Vec::new();
-            if gap > 0 {
-                let bases = &ends[source.number() as usize].extension.bases[offset as usize..][..gap as usize];
-                between = if is_outward { bases.to_vec() } else { reverse_complement(bases) };
-            }
-            offers.then_some(Join { neighbour: neighbour.number() as usize, gap, between })
+            let Verdict::Unique(first) = judge(end, connections) else { return None };
+            let (own, (connection, is_outward)) = (&ends[end].extension, connections[first]);
+            let (named, anchor) = (UnitigEnd::from_number(end as u64), anchors.coverage(end / 2));
+            anchors.rules.offers_join(named, anchor, &connection, own.bases.len(), own.stop).then(|| {
+                let bases = bases_between(anchors, ends, &connection);
+                let between = if is_outward { bases } else { reverse_complement(&bases) };
+                Join { neighbour: connection.neighbour.number() as usize, gap: connection.gap, between }
+            })
         };
         let offers: Vec<Option<Join>> = connections(anchors, ends, &roles).iter().enumerate().map(offer).collect();
         let is_accepted = |end: usize, join: &Join| {
             let overlap = (-join.gap).max(0) as usize;
+            let (own, other) = (anchors.tail(end, overlap), reverse_complement(&anchors.tail(join.neighbour, overlap)));
             offers[join.neighbour].as_ref().is_some_and(|other| other.neighbour == end)
-                && (anchors.rules.collapses
-                    || anchors.tail(end, overlap) == reverse_complement(&anchors.tail(join.neighbour, overlap)))
+                && anchors.rules.may_overlap(own.iter().zip(&other).filter(|(a, b)| a != b).count())
         };
         let joins = offers.iter().enumerate().map(|(end, offer)| offer.clone().filter(|join| is_accepted(end, join)));
         Self { roles, joins: joins.collect() }
@@ -131,9 +124,9 @@ impl Layout {
                 bases.drain(..first);
                 visits.iter_mut().for_each(|visit| visit.start += before.len() - first);
             }
-            let coverage = members.iter().map(|&id| anchors.coverage(id)).sum();
-            let is_written =
-                members.len() > 1 || rules.is_written_alone(coverage, role, [before.bases.len(), after.bases.len()]);
+            let coverage = members.iter().map(|&id| anchors.graph.unitigs[id].coverage(rules.k)).sum();
+            let extensions = [before.bases.len(), after.bases.len()];
+            let is_written = members.len() > 1 || rules.is_written_alone(anchors.coverage(entry / 2), role, extensions);
             if is_written && bases.len() >= rules.min_contig_len {
                 contigs.push(Contig { total_count: rules.total_count(coverage, bases.len()), bases, visits });
             }
@@ -145,16 +138,37 @@ impl Layout {
 /// The connections of each end, in order.
 fn connections(anchors: &Anchors, ends: &[Extended], roles: &[Role]) -> Vec<Vec<Oriented>> {
     let mut connections = vec![Vec::new(); ends.len()];
-    for (source, extended) in ends.iter().enumerate().filter(|(source, _)| roles[source / 2] == Role::Anchor) {
-        let path = extended.path.iter().copied().filter(|hit| roles[hit.exit.unitig() as usize] == Role::Anchor);
-        let depth = anchors.rules.depth(anchors.coverage(source / 2));
-        for [(exit, outward), (entry, inward)] in
-            anchors.rules.connections(UnitigEnd::from_number(source as u64), depth, path)
-        {
-            connections[exit.number() as usize].push((outward, true));
-            connections[entry.number() as usize].push((inward, false));
+    let mut add = |[(exit, outward), (entry, inward)]: BothSides| {
+        connections[exit.number() as usize].push((outward, true));
+        connections[entry.number() as usize].push((inward, false));
+    };
+    let path = |end: UnitigEnd| {
+        ends[end.number() as usize].path.iter().copied().filter(|hit| roles[hit.exit.unitig() as usize] == Role::Anchor)
+    };
+    for (id, &role) in (0..).zip(roles) {
+        let (rules, both, anchor) = (&anchors.rules, UnitigEnd::both(id), anchors.coverage(id as usize));
+        if matches!(role, Role::Anchor | Role::Allele) {
+            both.into_iter().flat_map(|end| rules.connections(end, (anchor, role), path(end))).for_each(&mut add);
+        }
+        if role == Role::Allele {
+            rules.bridge(id, anchor, both.map(|end| path(end).next())).into_iter().for_each(&mut add);
         }
     }
     connections.iter_mut().for_each(|connections| connections.sort_unstable());
     connections
+}
+
+/// The bases between the two anchors of a connection, on the strand of its source's extension.
+fn bases_between(
+    anchors: &Anchors,
+    ends: &[Extended],
+    &Connection { offset, source, gap, .. }: &Connection,
+) -> Vec<u8> {
+    if gap <= 0 {
+        return Vec::new();
+    }
+    let source = source.number() as usize;
+    let behind = [reverse_complement(&ends[source ^ 1].extension.bases), anchors.towards(source)].concat();
+    let whole = [&behind[..], &ends[source].extension.bases].concat();
+    whole[(behind.len() as i32 + offset) as usize..][..gap as usize].to_vec()
 }

@@ -1,5 +1,6 @@
 //! Joins unitigs by the read pairs, step by step as [`thresh_rules::pairs`] describes it.
 
+mod bubbles;
 mod consensus;
 mod joins;
 mod recruit;
@@ -21,18 +22,22 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the contigs and the alternates of a graph, in no particular order, or the reason why the pairs cannot be used.
-/// `copy_tenths` is that of the round's rules.
+/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged.
 pub fn contigs(
-    graph: &UnitigGraph,
+    graph: &mut UnitigGraph,
     reads: &Reads,
     options: &Options,
     copy_tenths: Option<u64>,
 ) -> Result<Sequences, Unusable> {
     let k = graph.k;
     let mut survey = DepthSurvey::default();
-    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), k));
+    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
     let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths);
-    let anchors = Anchors { graph, rules };
+    if rules.expects_alleles() {
+        *graph = bubbles::merge_alleles(graph, &rules);
+    }
+    let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();
+    let anchors = Anchors { graph, rules, coverages };
 
     with_width!(k, W => {
             let index = AnchorIndex::<W>::new(&anchors);
@@ -57,6 +62,8 @@ pub fn contigs(
 struct Anchors<'a> {
     graph: &'a UnitigGraph,
     rules: PairRules,
+    /// The coverage of each unitig, corrected for GC bias.
+    coverages: Vec<Coverage>,
 }
 
 impl Anchors<'_> {
@@ -65,7 +72,7 @@ impl Anchors<'_> {
     }
 
     fn coverage(&self, id: usize) -> Coverage {
-        self.graph.unitigs[id].coverage(self.rules.k)
+        self.coverages[id]
     }
 
     fn is_anchor(&self, id: usize) -> bool {

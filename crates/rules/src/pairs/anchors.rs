@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, Spectrum};
 
+use super::gc_bias::GcSurvey;
 use super::{Haplotypes, PairRules};
 use crate::{Coverage, Options, UnitigEnd, UnitigId};
 
@@ -28,11 +29,13 @@ pub struct DepthSurvey {
     long: Spectrum,
     /// The unitigs of exactly k k-mers, which is what a single substitution makes.
     substitutions: Spectrum,
+    by_gc: GcSurvey,
 }
 
 impl DepthSurvey {
-    /// Adds a unitig of a graph of k-mers of length `k`.
-    pub fn add(&mut self, unitig: Coverage, k: usize) {
+    /// Adds a unitig of a graph of k-mers of length `k`. So many of its bases are G or C.
+    pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
+        self.by_gc.add(unitig, gc_bases, k);
         let tenths = mean_tenths(unitig);
         self.all.add(tenths, unitig.kmers);
         self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
@@ -44,6 +47,7 @@ impl DepthSurvey {
         self.all.merge(&other.all);
         self.long.merge(&other.long);
         self.substitutions.merge(&other.substitutions);
+        self.by_gc.merge(&other.by_gc);
         self
     }
 
@@ -84,6 +88,7 @@ impl DepthSurvey {
         PairRules {
             k,
             copy_tenths,
+            gc_bias: self.by_gc.bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,
             collapses,
@@ -117,10 +122,17 @@ pub(super) fn mean_tenths(unitig: Coverage) -> u64 {
 pub struct Depth(pub u8);
 
 impl Depth {
+    pub(super) const HALF: Self = Self::percent(50);
+    pub(super) const ONE: Self = Self::percent(100);
     const FOUR_COPIES: u8 = 128;
 
     pub(super) const fn percent(percent: u32) -> Self {
         Self((32 * percent / 100) as u8)
+    }
+
+    /// The depth in 32nds of a copy, rounded down. It stops growing at a million copies.
+    pub(super) fn parts(self) -> i64 {
+        self.0.checked_sub(Self::FOUR_COPIES).map_or(self.0.into(), |doublings| 128 << doublings.min(18))
     }
 
     /// Whether the unitig is more likely to have several copies than one.
@@ -135,6 +147,12 @@ impl Depth {
 }
 
 impl PairRules {
+    /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
+    /// judges a depth takes this, and only the counts that are written are the true ones.
+    pub fn corrected(&self, unitig: Coverage, gc_bases: u64) -> Coverage {
+        self.gc_bias.correct(unitig, gc_bases, self.k)
+    }
+
     /// The depth of a unitig, or of several together, relative to that of one copy.
     pub fn depth(&self, unitig: Coverage) -> Depth {
         let parts = 320 * u128::from(unitig.total_count) / (u128::from(unitig.kmers) * u128::from(self.copy_tenths));
@@ -145,7 +163,7 @@ impl PairRules {
     pub fn is_anchor(&self, unitig: Coverage) -> bool {
         // Heterozygous sites cut repeats into short unitigs that three or four haplotypes share, whose depth is too
         // uncertain to tell them from two. A whole allele has k k-mers, and is still an anchor.
-        let least = if self.collapses { LEAST_ANCHOR_KMERS.max(self.k as u64 / 2) } else { LEAST_ANCHOR_KMERS };
+        let least = if self.expects_alleles() { LEAST_ANCHOR_KMERS.max(self.k as u64 / 2) } else { LEAST_ANCHOR_KMERS };
         unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
     }
 }

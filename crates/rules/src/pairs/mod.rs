@@ -5,7 +5,10 @@
 //! length, however many other copies of that sequence the genome has. The steps are these.
 //!
 //! 1. **Choose the anchors.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy, and a
-//!    [`DepthSurvey`] of all unitigs says whether the sample is heterozygous. The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds.
+//!    [`DepthSurvey`] of all unitigs says whether the sample is heterozygous. The *anchors* are the unitigs for which
+//!    [`PairRules::is_anchor`] holds.
+//!    Depths are [corrected](PairRules::corrected) for GC bias. If the sample is heterozygous, the alleles of its simple
+//!    bubbles are [merged](PairRules::merged_arm) first, which makes the anchors fewer and longer.
 //! 2. **Place the reads.** The first and the last [indexed](is_indexed) k-mer of each read are looked up in the anchors,
 //!    which gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
 //!    of short inserts that face inwards, the reads are assembled as single reads instead.
@@ -17,7 +20,8 @@
 //! 5. **Join.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
 //!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
 //!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
-//!    that step over them. This is done [`THREADING_ROUNDS`] times. Then two ends are joined if each has the other as
+//!    that step over them, or that [bridge](PairRules::bridge) them.
+//!    This is done [`THREADING_ROUNDS`] times. Then two ends are joined if each has the other as
 //!    its only neighbour.
 //! 6. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
 //!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
@@ -34,20 +38,24 @@
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
 //! the order of the reads or on where anything is computed.
 
+mod alleles;
 mod anchors;
+mod connections;
 pub mod consensus;
+mod gc_bias;
 mod library;
 mod paths;
 mod recruit;
+mod written;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::alleles::Bubble;
 pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint, is_indexed};
+pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
+pub use self::gc_bias::GcBias;
 pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
-pub use self::paths::{
-    Connection, Hit, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, Role, THREADING_ROUNDS, Verdict,
-    is_worth_extending_again,
-};
+pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, is_worth_extending_again};
 pub use self::recruit::{LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature};
 
 /// What to do with the two alleles of a heterozygous site.
@@ -71,6 +79,8 @@ pub struct PairRules {
     /// The mean count, in tenths, of the k-mers of single-copy sequence. In a heterozygous sample, this is the count
     /// of a k-mer that both haplotypes have.
     pub copy_tenths: u64,
+    /// How that count varies with GC.
+    pub gc_bias: GcBias,
     /// The mean number of k-mers in a read, which is at least 1.
     pub kmers_per_read: u64,
     /// Whether the graph shows the sample to be heterozygous.

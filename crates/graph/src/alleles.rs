@@ -1,0 +1,154 @@
+//! Merges the two arms of each simple bubble that the rules take for alleles, and glues what is left.
+//!
+//! A *fork* is a junction with one unitig on one side, the *flank*, and two on the other, the *arms*. A bubble is two
+//! arms that share a fork at each of their ends. The steps are these.
+//!
+//! 1. The owner of each fork describes it to both arms.
+//! 2. Each arm that hears of the same other arm at both ends decides, by [`PairRules::merged_arm`]. The two see the same
+//!    bubble, so they agree. One leaves the graph. The other takes over its count, and tells the flanks.
+//! 3. The unitigs are glued at those junctions, and at any other that has one unitig on either side.
+
+use thresh_exchange::{Result, Team};
+use thresh_rules::Coverage;
+use thresh_rules::pairs::{Bubble, PairRules};
+
+use crate::checksum::KmerChecksum;
+use crate::end_record::{EndRecord, for_each_junction};
+use crate::glue::{Gluing, OverlapLength};
+use crate::graph::{Unitig, UnitigGraph};
+use crate::ids::UnitigEnd;
+use crate::piece::{self, Piece};
+use crate::shuffle::{self, Inbox, Outbox, Record, RecordBuckets, Word};
+
+/// What one node has taken out of the graph.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Merged {
+    /// The number of arms.
+    pub arms: u64,
+    /// Their k-mers.
+    pub kmers: KmerChecksum,
+}
+
+/// Tells an end what is at its junction.
+#[derive(Clone, Copy)]
+struct Report {
+    end: UnitigEnd,
+    /// `None` if the junction has no other branch, so that the end is to be glued.
+    fork: Option<Fork>,
+}
+
+/// A fork as one of its arms sees it. The coverages are corrected.
+#[derive(Clone, Copy)]
+struct Fork {
+    other_arm: (UnitigEnd, Coverage),
+    flank: (UnitigEnd, Coverage),
+}
+
+impl Record<'_> for Report {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.end.number() << 1 | u64::from(self.fork.is_some())).write(out);
+        for (end, coverage) in self.fork.iter().flat_map(|fork| [fork.other_arm, fork.flank]) {
+            (end, [coverage.kmers, coverage.total_count]).write(out);
+        }
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let first = u64::take(words);
+        let mut unitig = || {
+            let (end, [kmers, total_count]) = Record::take(words);
+            (end, Coverage { kmers, total_count })
+        };
+        let fork = (first & 1 == 1).then(|| Fork { other_arm: unitig(), flank: unitig() });
+        Self { end: UnitigEnd::from_number(first >> 1), fork }
+    }
+}
+
+/// Returns the graph with the alleles of its simple bubbles merged, and what this node took out.
+pub fn merge_alleles<const W: usize>(
+    team: &Team,
+    graph: UnitigGraph,
+    rules: &PairRules,
+) -> Result<(UnitigGraph, Merged)> {
+    let reports = for_each_junction::<W>(team, &graph, |unitig| unitig.corrected(rules), report)?;
+    let decided = RecordBuckets::new(graph.ids().local_buckets(), team.pool());
+    let layout = graph.ids().layout(team, graph.ids().total());
+    let (merged, flanks) = shuffle::all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
+        decide::<W>(&graph, rules, bucket, &reports, &decided, outbox)
+    })?;
+
+    let (k, pieces) = (graph.k(), RecordBuckets::new(decided.count(), team.pool()));
+    drop(graph);
+    team.map((0..decided.count()).collect(), |bucket| {
+        let mut open_ends: Vec<UnitigEnd> = flanks.take(bucket)?.records().collect();
+        open_ends.sort_unstable();
+        let mut records = Vec::new();
+        for (id, Piece { sequence, total_count, open, .. }) in decided.take(bucket)?.records::<(u64, Piece)>() {
+            let open = UnitigEnd::both(id).map(|end| open[end.side()] || open_ends.binary_search(&end).is_ok());
+            piece::write(&mut records, open, total_count, sequence.len(), sequence.words());
+        }
+        Ok(pieces.append(bucket, &records)?)
+    })?;
+    let (glued, _) =
+        Gluing::begin::<W>(team, OverlapLength::junctions(k), pieces.sources().collect())?.finish::<W>(team)?;
+    let (arms, kmers) = (merged.iter().map(|it| it.arms).sum(), merged.iter().map(|it| it.kmers).sum());
+    Ok((UnitigGraph::new::<W>(team, k, glued.sources().collect())?, Merged { arms, kmers }))
+}
+
+/// Tells the ends at one junction if they are the arms of a fork, or if they have no branch beside them.
+fn report<const W: usize>(ends: &[EndRecord<W>], outbox: &mut Outbox) -> Result<()> {
+    let unitig = |it: &EndRecord<W>| (UnitigEnd::from_number(it.end), it.coverage);
+    for own in ends.iter().filter(|own| !own.side.palindrome) {
+        let (mut across, mut beside) =
+            (own.neighbours(ends), ends.iter().filter(|it| it.side == own.side && it.end != own.end));
+        if let (Some(flank), None, other_arm, None) = (across.next(), across.next(), beside.next(), beside.next()) {
+            let fork = other_arm.map(|other_arm| Fork { other_arm: unitig(other_arm), flank: unitig(flank) });
+            outbox.send(own.reply_to, &Report { end: UnitigEnd::from_number(own.end), fork })?;
+        }
+    }
+    Ok(())
+}
+
+/// Appends the unitigs of a bucket that stay to `decided`, each after its id, and tells the flanks of merged bubbles.
+fn decide<const W: usize>(
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    bucket: usize,
+    reports: &Inbox,
+    decided: &RecordBuckets,
+    outbox: &mut Outbox,
+) -> Result<Merged> {
+    let mut reports: Vec<Report> = reports.take(bucket)?.records().collect();
+    reports.sort_unstable_by_key(|report| report.end);
+    let report_of = |end| reports.binary_search_by_key(&end, |it| it.end).ok().map(|at| reports[at].fork);
+    let (unitigs, mut merged, mut records) = (graph.bucket(bucket)?, Merged::default(), Vec::new());
+    for (id, piece) in unitigs.pieces() {
+        let heard = UnitigEnd::both(id).map(report_of);
+        let (mut open, mut total_count) = (heard.map(|report| matches!(report, Some(None))), piece.total_count);
+        if let [Some(Some(first)), Some(Some(last))] = heard
+            && let (other_end, other) = first.other_arm
+            && last.other_arm.0 == other_end.opposite()
+            && other_end.unitig() != id
+        {
+            let (own, place) = (Unitig::new(id, piece).corrected(rules), usize::from(other_end.unitig() < id));
+            let arms = if place == 0 { [own, other] } else { [other, own] };
+            match rules.merged_arm(Bubble { arms, flanks: [first.flank.1, last.flank.1] }) {
+                None => (),
+                Some(arm) if arm == place => {
+                    merged.arms += 1;
+                    merged.kmers = merged.kmers + KmerChecksum::of::<W>([piece], rules.k);
+                    continue;
+                }
+                Some(_) => {
+                    (open, total_count) = ([true; 2], PairRules::merged_count(total_count, [own, other]));
+                    for (flank, _) in [first.flank, last.flank] {
+                        outbox.send(graph.ids().bucket_of(flank.unitig()), &flank)?;
+                    }
+                }
+            }
+        }
+        id.write(&mut records);
+        piece::write(&mut records, open, total_count, piece.sequence.len(), piece.sequence.words());
+    }
+    decided.append(bucket, &records)?;
+    Ok(merged)
+}

@@ -1,0 +1,87 @@
+//! Whether two branches are the alleles of one place, or belong to two copies of a sequence.
+//!
+//! The shape of the graph is the same in both cases, and only the number of reads tells them apart. Alleles have half of
+//! a copy's depth each, and the sequence on either side has one copy's. Homoeologues and repeats have twice that. The
+//! depth of a short unitig rests on a dozen reads, so no limit on it is safe. Instead each unitig of the place gives its
+//! [odds](PairRules::odds), which grow with its number of reads, and those are added up. A long flank then outweighs
+//! a branch that is deep by chance.
+
+use super::{Connection, Depth, PairRules};
+use crate::Coverage;
+
+/// A unitig counts with at most this many k-mers. Coverage varies along a genome by more than chance, so further
+/// k-mers would add little.
+const MOST_KMERS_COUNTED: u64 = 500;
+/// The least odds, in tenths, at which an end takes its neighbours for alleles in a heterozygous sample.
+const LEAST_ODDS: i64 = 10;
+/// The same in a sample that has hardly any alleles, where a place needs far better evidence of its own.
+const LEAST_ODDS_IF_INBRED: i64 = 300;
+/// What it adds to the odds that a path steps over one neighbour to reach the other. That is usual if only one haplotype
+/// has an anchor there.
+const ODDS_OF_A_STEP: i64 = 10;
+/// Two neighbours lie side by side if they have more than this many positions in common.
+const LEAST_COMMON_KMERS: i32 = 10;
+/// An arm is merged only if it has fewer bases of its own than this, which is the usual least length of a contig.
+/// A longer one is left to the layout, which can write it as an alternate.
+const MOST_BASES_MERGED: usize = 200;
+
+/// Two unitigs that leave the same unitig and enter the same unitig, with no other branch at either place. The coverages
+/// are [corrected](PairRules::corrected).
+#[derive(Clone, Copy, Debug)]
+pub struct Bubble {
+    /// The two arms, in the order of their ids.
+    pub arms: [Coverage; 2],
+    /// The unitig before them and the one after them, in any order.
+    pub flanks: [Coverage; 2],
+}
+
+impl PairRules {
+    /// Whether alleles are collapsed, and common enough to explain why two sequences of one place differ a little.
+    pub fn expects_alleles(&self) -> bool {
+        self.collapses && self.is_heterozygous
+    }
+
+    /// How much more likely a unitig is to have `expected` as its true depth than twice that, in tenths of a natural
+    /// logarithm. This is Myers' A-statistic: the reads that it is expected to have, less ln 2 times those that it has.
+    fn odds(&self, kmers: u64, depth: Depth, expected: Depth) -> i64 {
+        let read_starts = (kmers.min(MOST_KMERS_COUNTED) + self.kmers_per_read - 1) as i64;
+        let excess = 1000 * expected.parts() - 693 * depth.parts();
+        read_starts * self.copy_tenths as i64 * excess / (1000 * Depth::ONE.parts() * self.kmers_per_read as i64)
+    }
+
+    /// The odds that a unitig has one copy rather than two.
+    pub(super) fn odds_of_one_copy(&self, unitig: Coverage) -> i64 {
+        self.odds(unitig.kmers, self.depth(unitig), Depth::ONE)
+    }
+
+    /// Which arm of a bubble is taken out of the graph, if they are alleles. It is the one with fewer reads, so the longer
+    /// allele of an indel usually stays.
+    pub fn merged_arm(&self, Bubble { arms, flanks }: Bubble) -> Option<usize> {
+        let of_arms = arms.map(|arm| self.odds(arm.kmers, self.depth(arm), Depth::HALF));
+        let odds: i64 = of_arms.into_iter().chain(flanks.map(|flank| self.odds_of_one_copy(flank))).sum();
+        let lesser = usize::from(arms[1].total_count < arms[0].total_count);
+        let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
+        (odds >= 0 && own_bases < MOST_BASES_MERGED).then_some(lesser)
+    }
+
+    /// The total count of the arm that stays, once it stands for both alleles. The two coverages are corrected, and the
+    /// total counts are not.
+    pub fn merged_count(total_count: u64, [kept, merged]: [Coverage; 2]) -> u64 {
+        let gained = u128::from(merged.total_count * kept.kmers.min(merged.kmers) / merged.kmers);
+        total_count + (gained * u128::from(total_count) / u128::from(kept.total_count.max(1))) as u64
+    }
+
+    /// Whether two different neighbours of an anchor's end both follow it at the same place in the genome.
+    pub(super) fn are_alleles(&self, anchor: Coverage, neighbours: [&Connection; 2]) -> bool {
+        let [(start, end), (other_start, other_end)] = neighbours.map(|it| (it.gap, it.gap + i32::from(it.kmers)));
+        let of_neighbours = if end.min(other_end) - start.max(other_start) > LEAST_COMMON_KMERS {
+            // One of two alleles may have a copy's depth, if it shares its sequence with a repeat or a flank.
+            let [one, other] = neighbours.map(|it| self.odds(it.kmers.into(), it.depth, Depth::HALF));
+            one.max(other)
+        } else {
+            ODDS_OF_A_STEP
+        };
+        let least = if self.is_heterozygous { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
+        self.collapses && self.odds_of_one_copy(anchor) + of_neighbours >= least
+    }
+}

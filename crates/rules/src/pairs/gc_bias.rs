@@ -1,0 +1,88 @@
+//! How the depth of one copy varies with the share of G and C.
+//!
+//! PCR and cluster growth disfavour fragments that are very rich or very poor in G and C, often by half. Two copies of
+//! such a sequence then have the depth of one, and their two continuations look like alleles. So every rule that asks
+//! for a number of copies is given a [corrected](GcBias::correct) coverage.
+//!
+//! The bias is measured in the graph itself. Unitigs are sorted into bins by their GC, and the main peak of their depths
+//! is followed from the fullest bin outwards. A bin with too few unitigs takes the depth of the bin before it.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
+
+use super::anchors::mean_tenths;
+use crate::Coverage;
+
+/// Each bin is 2% of GC wide. The first ends at 19%, and the last begins at 79%.
+const BINS: usize = 32;
+const FIRST_BIN: u64 = 9;
+/// A unitig counts with at most this many k-mers, so that no single one decides a bin.
+const MOST_WEIGHT: u64 = 1000;
+/// With fewer k-mers than this near its peak, a bin is not measured.
+const LEAST_WEIGHT: u64 = 10_000;
+
+/// The depths of the unitigs in each bin, in tenths.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct GcSurvey([Spectrum; BINS]);
+
+/// For each bin, the depth of one copy as a percentage of its usual depth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GcBias([u8; BINS]);
+
+fn bin(unitig: Coverage, gc_bases: u64, k: usize) -> usize {
+    let bases = unitig.kmers + k as u64 - 1;
+    (((50 * gc_bases + bases / 2) / bases).saturating_sub(FIRST_BIN) as usize).min(BINS - 1)
+}
+
+impl GcSurvey {
+    /// Adds a unitig, unless it is as short as an allele or an error makes it.
+    pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
+        if unitig.kmers > k as u64 {
+            self.0[bin(unitig, gc_bases, k)].add(mean_tenths(unitig), unitig.kmers.min(MOST_WEIGHT));
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(own, more)| own.merge(more));
+    }
+
+    /// Measures the bias. If most k-mers of a heterozygous sample belong to one haplotype, the main peak is at half of
+    /// a copy's depth.
+    pub fn bias(&self, copy_tenths: u64, is_heterozygous: bool) -> GcBias {
+        let weight = |bin: &Spectrum, tenths| peak(bin, tenths).map(|(_, weight)| weight).sum::<u64>();
+        let in_all_bins = |tenths| self.0.iter().map(|bin| weight(bin, tenths)).sum::<u64>();
+        let half = copy_tenths.div_ceil(2);
+        let usual = if is_heterozygous && in_all_bins(half) > in_all_bins(copy_tenths) { half } else { copy_tenths };
+        let centred = |bin: &Spectrum, tenths| {
+            let (total, mut passed) = (weight(bin, tenths), 0);
+            let median = peak(bin, tenths).find(|&(_, weight)| {
+                passed += weight;
+                2 * passed > total
+            });
+            median.filter(|_| total >= LEAST_WEIGHT).map_or(tenths, |(tenths, _)| tenths)
+        };
+
+        let fullest = (0..BINS).max_by_key(|&bin| weight(&self.0[bin], usual)).expect("there are bins");
+        let mut percents = [100; BINS];
+        for outwards in [Vec::from_iter(fullest..BINS), Vec::from_iter((0..=fullest).rev())] {
+            let mut tenths = usual;
+            for bin in outwards {
+                tenths = centred(&self.0[bin], centred(&self.0[bin], tenths));
+                percents[bin] = (100 * tenths / usual).clamp(25, 150) as u8;
+            }
+        }
+        GcBias(percents)
+    }
+}
+
+/// The rows of a bin that are nearer to this depth than to half or twice of it, with a margin.
+fn peak(bin: &Spectrum, tenths: u64) -> impl Iterator<Item = (u64, u64)> {
+    bin.rows().filter(move |&(depth, _)| 3 * depth > 2 * tenths && 2 * depth <= 3 * tenths)
+}
+
+impl GcBias {
+    /// The coverage that a unitig with so many G and C would have without the bias.
+    pub fn correct(&self, unitig: Coverage, gc_bases: u64, k: usize) -> Coverage {
+        Coverage { total_count: 100 * unitig.total_count / u64::from(self.0[bin(unitig, gc_bases, k)]), ..unitig }
+    }
+}

@@ -1,0 +1,54 @@
+//! Which sequences are written, once the anchors have been joined.
+
+use super::consensus::has_tandem_repeat;
+use super::{Depth, PairRules, Role};
+use crate::Coverage;
+
+/// So many bases at an open end of a contig are searched for a tandem repeat. That is about the longest insert.
+const SEARCHED_BASES: usize = 1000;
+
+impl PairRules {
+    /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
+    /// written with its two extensions, whose whole lengths are given. A deep repeat is not written, since the
+    /// extensions that ran into it have put it into the contig of each copy. A repeat of ordinary depth may lie between
+    /// alleles that are not written themselves, so it is.
+    ///
+    /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
+    /// repeat. Its reads then come from many copies, so their mates agree on nothing.
+    pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
+        let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
+        let least_depth = Depth::percent(if self.is_heterozygous && !self.collapses { 30 } else { 60 });
+        match role {
+            Role::NoAnchor => true,
+            Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= least_depth && mates_agree,
+            Role::Repeat => !self.depth(unitig).is_deep(),
+            Role::Allele => false,
+        }
+    }
+
+    /// Whether a unitig is written to `alternates.fa`. That is so if it has been set aside as the other allele, and is
+    /// as long as a contig must be. An allele of at most 2k k-mers may differ by just one or two substitutions,
+    /// and is then no sequence of its own.
+    pub fn is_alternate(&self, unitig: Coverage, role: Role) -> bool {
+        let k = self.k as u64;
+        role == Role::Allele && unitig.kmers > 2 * k && unitig.kmers + k > self.min_contig_len as u64
+    }
+
+    /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
+    /// `inwards` gives the bases of the contig from that end on, on either strand, before any are cut.
+    ///
+    /// In a tandem repeat whose unit is shorter than the range of the inserts, the mates of a neighbouring unit can
+    /// be placed on this one, and may all agree on a variant that it does not have. So there the flank is kept only as
+    /// far as the reads reach that have a k-mer in the anchor, because their places are exact.
+    pub fn doubtful_bases(&self, flank: usize, inwards: impl Iterator<Item = u8>) -> usize {
+        let from_mates = flank.saturating_sub(self.kmers_per_read as usize - 1);
+        let is_doubtful = from_mates > 0 && has_tandem_repeat(&inwards.take(SEARCHED_BASES).collect::<Vec<_>>());
+        if is_doubtful { from_mates } else { 0 }
+    }
+
+    /// The total count of a contig of `len` bases whose unitigs have this coverage together. The k-mers between them
+    /// are taken to have the same mean count, since those of a repeat are counted for all of its copies at once.
+    pub fn total_count(&self, unitigs: Coverage, len: usize) -> u64 {
+        (u128::from(unitigs.total_count) * (len + 1 - self.k) as u128 / u128::from(unitigs.kmers)) as u64
+    }
+}
