@@ -110,6 +110,7 @@ impl Epochs {
             }
         };
         if let Some(Membership(team)) = &team {
+            reporter.join(team, &members);
             if let Err(cause) = self.manifest.await_job(job_update.job).await {
                 reporter.set_state(State::Broken { accused: Vec::new(), cause });
                 return std::future::pending().await;

@@ -17,7 +17,6 @@ use crate::config::Config;
 use crate::control::coordinator::Event;
 use crate::control::discovery::Discovery;
 use crate::control::follower::Follower;
-use crate::control::health::HealthMonitor;
 use crate::control::leader::Leader;
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::Progress;
@@ -76,6 +75,7 @@ impl Node {
             network: platform.network.clone(),
             job_update: job_update.subscribe(),
             gauges: gauges.clone(),
+            traffic: Arc::default(),
             scheduler: platform.scheduler.clone(),
             pool: config.workload(0).pool(config.memory, &config.spill_dir),
             observer: platform.observer.clone(),
@@ -103,8 +103,7 @@ impl Node {
             scheduler: platform.scheduler.clone(),
             config,
             rpc,
-            progress: Arc::new(Progress::new(gauges, platform.observer.clone())),
-            health: Arc::default(),
+            progress: Arc::new(Progress::new(gauges, context.traffic.clone(), platform.observer.clone())),
             manifest,
             job_update,
             contact,
@@ -140,16 +139,10 @@ impl Node {
             manifest: self.follower.manifest.clone(),
         };
         let mut tasks = tokio::task::JoinSet::new();
-        let (config, job_updates) = (&self.context.config, self.context.job_update.clone());
+        let config = &self.context.config;
         tasks.spawn(self.discovery.clone().run());
         tasks.spawn(self.leader.clone().run());
         tasks.spawn(self.follower.manifest.clone().keep_saving());
-        tasks.spawn(HealthMonitor::run(
-            self.follower.health.clone(),
-            config.clone(),
-            self.platform.clone(),
-            job_updates,
-        ));
         tasks.spawn(epochs.run());
         let peers = &config.spec.peers;
         let mut outcome = self.follower.run().await;
@@ -188,7 +181,6 @@ impl Node {
         match request {
             Request::Ping => Response::Done,
             Request::JobUpdate => self.job_update(),
-            Request::Echo(bytes) => Response::Echo(bytes),
             Request::CheckLink { to, limit } => self.check_link(to, limit).await,
             Request::Forward { to, request } => self.forward(to, &request).await,
             Request::Presence => Response::Presence(Box::new(self.discovery.presence())),
@@ -275,6 +267,7 @@ impl Node {
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
+        self.context.traffic.count_received(batch.len());
         match (self.stream_handler(epoch, id.source).await, Batch::decode(batch)) {
             (Err(answer), _) => answer,
             (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
@@ -295,6 +288,7 @@ impl Node {
 
     /// Stores a replica for a fellow member of the present team.
     async fn store_replica(&self, epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability) -> Response {
+        self.context.traffic.count_received(batch.len());
         let Some(batch) = Batch::decode(batch).ok().filter(|batch| batch.digest() == version.digest) else {
             return Response::Later("a replica was damaged on its way".to_owned());
         };

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub struct Gauges {
     frames: AtomicU64,
     frame_bytes: AtomicU64,
+    received_bytes: AtomicU64,
     buffered: AtomicU64,
     peak_buffered: AtomicU64,
     waiting: AtomicU64,
@@ -17,6 +18,11 @@ impl Gauges {
     /// The number and total size of the frames sent or relayed.
     pub fn sent(&self) -> (u64, u64) {
         (self.frames.load(Relaxed), self.frame_bytes.load(Relaxed))
+    }
+
+    /// The total size of the frames that have come.
+    pub fn received(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
     }
 
     /// The most that the send buffers have held at once.
@@ -41,6 +47,10 @@ impl Gauges {
     pub(crate) fn count_frame(&self, bytes: usize) {
         self.frames.fetch_add(1, Relaxed);
         self.frame_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.received_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub(crate) fn buffer(&self, bytes: usize) {

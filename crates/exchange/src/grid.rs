@@ -35,13 +35,24 @@ pub(crate) enum Hop {
 pub struct Grid {
     size: usize,
     columns: usize,
+    /// The node at which reductions end.
+    root: usize,
 }
 
 impl Grid {
     /// Lays out `size` nodes.
     pub fn new(size: usize, routing: Routing) -> Self {
         let direct = routing == Routing::Direct || routing == Routing::Auto && size <= MOST_DIRECT;
-        Self { size, columns: if direct { size } else { (size - 1).isqrt() + 1 } }
+        Self { size, columns: if direct { size } else { (size - 1).isqrt() + 1 }, root: 0 }
+    }
+
+    /// The same grid, with the root whose turn it is in this step.
+    ///
+    /// All frames of a reduction pass the root. If that were always the same node, nobody could tell a fault of its
+    /// network from a network that is slow for all.
+    pub(crate) fn in_step(self, step: u32) -> Self {
+        let (step, rows) = (step as usize, self.size.div_ceil(self.columns));
+        Self { root: if rows == 1 { step % self.size } else { step % rows * self.columns }, ..self }
     }
 
     /// The number of nodes.
@@ -70,34 +81,31 @@ impl Grid {
         if from % self.columns == to % self.columns { Hop::Second } else { Hop::First }
     }
 
-    /// The parent of a node in the tree along which reductions go. The nodes of a row report to the first node of that
-    /// row, and the first nodes report to node 0.
+    /// The parent of a node in the tree along which reductions go. The nodes of a row report to its head, and the heads
+    /// report to the root.
     pub(crate) fn parent(&self, rank: usize) -> Option<usize> {
-        match rank % self.columns {
-            0 => (rank > 0).then_some(0),
-            column => Some(rank - column),
-        }
+        [self.head(rank), self.root].into_iter().find(|&above| above != rank)
     }
 
-    /// The children of a node in that tree. They ascend, which makes a reduction merge its values in the order of
-    /// ranks.
-    pub(crate) fn children(&self, rank: usize) -> impl Iterator<Item = usize> {
-        (rank + 1..self.size).filter(move |&child| self.parent(child) == Some(rank))
+    /// The children of a node in that tree. They ascend, which lets a reduction merge its values in the order of ranks.
+    pub(crate) fn children(&self, rank: usize) -> impl Iterator<Item = usize> + Clone {
+        (0..self.size).filter(move |&child| self.parent(child) == Some(rank))
     }
 
-    /// The first node of the row that `rank` is in.
+    /// The head of the row that `rank` is in. It is the row's first node, or the root if there is only one row.
     pub(crate) fn head(&self, rank: usize) -> usize {
-        rank - rank % self.columns
+        rank - rank % self.columns + self.root % self.columns
     }
 
-    /// The first node of each row. They are all linked to each other, since they make up a column.
-    pub(crate) fn heads(&self) -> impl ExactSizeIterator<Item = usize> {
-        (0..self.size).step_by(self.columns)
+    /// The head of each row. They are all linked to each other, since they make up a column.
+    pub(crate) fn heads(&self) -> impl ExactSizeIterator<Item = usize> + Clone {
+        (self.head(0)..self.size).step_by(self.columns)
     }
 
     /// The other nodes in the row of a head.
-    pub(crate) fn rest_of_row(&self, head: usize) -> std::ops::Range<usize> {
-        head + 1..self.size.min(head + self.columns)
+    pub(crate) fn rest_of_row(&self, head: usize) -> impl Iterator<Item = usize> + Clone {
+        let first = head - head % self.columns;
+        (first..self.size.min(first + self.columns)).filter(move |&rank| rank != head)
     }
 
     /// The node to which `from` hands a message for `to` in a light exchange.
@@ -127,7 +135,7 @@ mod tests {
             let linked = |a: usize, b| peers[a].binary_search(&b).is_ok();
             assert!(peers.iter().all(|peers| peers.len() <= 3 * size.isqrt() + 3));
             for from in 0..size {
-                assert!(grid.parent(from).is_none_or(|parent| linked(from, parent)));
+                assert!((0..70).filter_map(|step| grid.in_step(step).parent(from)).all(|parent| linked(from, parent)));
                 for to in (0..size).filter(|&to| to != from) {
                     let relay = grid.next(from, to);
                     assert!(linked(from, relay) && linked(relay, from));

@@ -27,9 +27,11 @@
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one.
 //! `shares` says which node owns a hash.
+//! `awaited` tells whom a step is waiting for.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod awaited;
 mod frame;
 mod gauges;
 mod grid;
@@ -47,6 +49,7 @@ mod team;
 mod termination;
 mod writer;
 
+pub use awaited::Awaited;
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};

@@ -1,6 +1,6 @@
 //! Routes the messages of a *light* exchange, which takes three hops.
 //!
-//! 1. Each node sends all its messages to the *head* of its row in the grid, which is the first node of that row.
+//! 1. Each node sends all its messages to the *head* of its row in the grid.
 //! 2. Each head sends every other head the messages for that head's row.
 //! 3. Each head sends every node of its row the messages for that node.
 //!

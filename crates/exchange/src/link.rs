@@ -83,7 +83,7 @@ impl Link {
             bytes.reserve(wanted);
             match timeout(self.link_timeout, stream.take(wanted as u64).read_buf(&mut bytes)).await {
                 Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
-                Ok(Ok(_)) => {}
+                Ok(Ok(count)) => self.switch.gauges.count_received(count),
                 Ok(Err(error)) => return Err(self.broken(error)),
                 Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.link_timeout))),
             }
@@ -96,7 +96,10 @@ impl Link {
         let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
         match kind {
             Kind::Ping => return Ok(()),
-            Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
+            Kind::Value => {
+                self.switch.ports[self.port].last_frame.arrive(step);
+                return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved);
+            }
             Kind::Messages | Kind::End => {}
         }
         if step <= *ended {
@@ -113,6 +116,7 @@ impl Link {
         }
         if kind == Kind::End {
             *ended = step;
+            self.switch.ports[self.port].last_frame.arrive(step);
             self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop));
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! An exclusive prefix scan over a team, like `MPI_Exscan`, for several independent sequences at once.
 //!
-//! It uses the tree of reductions, in which every subtree is a run of consecutive ranks that begins with its root. On
-//! the way up, each node merges the values of its subtree. On the way down, it is told what lies before its subtree,
+//! It uses the tree of reductions with node 0 as its root, so that every subtree is a run of consecutive ranks that
+//! begins with its own root. On the way up, each node merges the values of its subtree. On the way down, it is told what lies before its subtree,
 //! and tells each child what lies before the child's.
 
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ impl Team {
         };
         let own_keys: Vec<K> = values.keys().copied().collect();
         let (mut subtree, mut children) = (values, Vec::new());
+        self.need_values(step, grid.children(rank));
         for child in grid.children(rank) {
             let mut before_child = Vec::new();
             for (key, value) in decode::<BTreeMap<K, T>>(child, &self.receive_value(child)?)? {
@@ -36,7 +37,7 @@ impl Team {
         let mut outside = BTreeMap::new();
         if let Some(parent) = grid.parent(rank) {
             send(parent, &subtree);
-            outside = decode(parent, &self.receive_value(parent)?)?;
+            outside = decode(parent, &self.receive_answer(step, parent)?)?;
         }
         for (child, before_child) in children {
             let with_outside = |(key, inside): (K, Option<T>)| match (outside.get(&key), inside) {

@@ -1,6 +1,9 @@
 //! Runs blocking programs beside the asynchronous tasks that serve their network connections.
 
 use std::pin::{Pin, pin};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// Decides how blocking programs are run. A simulator supplies one that runs one thing at a time, in a seeded order.
 pub trait Scheduler: Send + Sync {
@@ -32,6 +35,11 @@ pub trait Scheduler: Send + Sync {
     /// Lets an asynchronous task do work that may block for a long time, without holding up the other tasks.
     fn step_aside(&self, work: &mut dyn FnMut()) {
         work();
+    }
+
+    /// For how long all of this node's threads together have computed.
+    fn processor_time(&self) -> Duration {
+        Duration::ZERO
     }
 }
 
@@ -93,13 +101,16 @@ impl Scheduler for Threads {
     fn step_aside(&self, work: &mut dyn FnMut()) {
         tokio::task::block_in_place(work);
     }
+
+    fn processor_time(&self) -> Duration {
+        clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
     use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
-    use std::time::Duration;
 
     use super::*;
 

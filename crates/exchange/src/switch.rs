@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 
+use crate::awaited::LastFrame;
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
 use crate::outgoing::{Credit, Outgoing};
@@ -25,6 +26,7 @@ const SMALL_FRAME: usize = 4 << 10;
 pub(crate) struct Port {
     pub peer: usize,
     pub hop: Hop,
+    pub last_frame: LastFrame,
     staged: Mutex<Option<Outgoing>>,
     /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
     /// credit.
@@ -47,6 +49,10 @@ impl Port {
 
     pub fn ping(&self) {
         self.send(Outgoing::new(0, Kind::Ping, 0));
+    }
+
+    pub fn unwritten(&self) -> usize {
+        self.unwritten.load(SeqCst)
     }
 
     pub fn note_written(&self) {
@@ -106,6 +112,7 @@ impl Switch {
                 Port {
                     peer,
                     hop,
+                    last_frame: LastFrame::default(),
                     staged: Mutex::default(),
                     queue,
                     unwritten: AtomicUsize::new(0),

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::awaited::{self, Awaited};
 use crate::frame::{Envelope, Kind};
 use crate::light::LightRouter;
 use crate::link::Link;
@@ -165,6 +166,11 @@ impl Team {
         Duration::from_nanos(self.barrier_nanos.load(Relaxed))
     }
 
+    /// The peer that the program is waiting for at this moment, if it is waiting for one. Any thread may ask.
+    pub fn awaited(&self) -> Option<Awaited> {
+        awaited::awaited(&self.switch.ports, self.steps.load(Relaxed)).filter(|_| self.gauges().is_waiting())
+    }
+
     /// A handle with which to stop this team.
     pub fn interrupter(&self) -> Interrupter {
         Interrupter(self.switch.clone())
@@ -184,6 +190,7 @@ impl Team {
         self.switch.open(step, sink);
         let result = produce(&Post { team: self, step }).and_then(|produced| {
             self.switch.advance(step, Event::Posted);
+            self.switch.ports.iter().for_each(|port| port.last_frame.need(step));
             let mut finished = self.switch.finished.subscribe();
             self.wait_at_barrier(async { drop(finished.wait_for(|&finished| finished == step).await) })?;
             Ok(produced)
@@ -209,7 +216,7 @@ impl Team {
     /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
     pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
         let step = self.begin_step()?;
-        let (grid, rank) = (self.switch.grid, self.rank());
+        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
         let receive = |router: &mut LightRouter, peer| {
             let unpacked = router.unpack(peer, &self.receive_value(peer)?);
             unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
@@ -218,12 +225,15 @@ impl Team {
         messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
         if grid.head(rank) == rank {
             let other_heads = || grid.heads().filter(|&head| head != rank);
+            self.need_values(step, grid.rest_of_row(rank));
             grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
             other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
+            self.need_values(step, other_heads());
             other_heads().try_for_each(|head| receive(&mut router, head))?;
             grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
         } else {
             self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
+            self.need_values(step, [grid.head(rank)]);
             receive(&mut router, grid.head(rank))?;
         }
         Ok((router.arrived, router.posted_bytes))
@@ -240,16 +250,23 @@ impl Team {
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
-    pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, mut value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
+    pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
         let step = self.begin_step()?;
-        let (grid, rank) = (self.switch.grid, self.rank());
-        for child in grid.children(rank) {
-            value = merge(value, decode(child, &self.receive_value(child)?)?);
+        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        self.need_values(step, grid.children(rank));
+        let value_of = |child| decode(child, &self.receive_value(child)?);
+        let mut before = None;
+        for child in grid.children(rank).filter(|&child| child < rank) {
+            before = before.into_iter().chain([value_of(child)?]).reduce(&merge);
+        }
+        let mut value = before.into_iter().chain([value]).reduce(&merge).expect("this node has a value");
+        for child in grid.children(rank).filter(|&child| child > rank) {
+            value = merge(value, value_of(child)?);
         }
         let mut encoded = postcard::to_stdvec(&value).expect("values can be encoded");
         if let Some(parent) = grid.parent(rank) {
             self.send_value(parent, step, &encoded);
-            encoded = self.receive_value(parent)?;
+            encoded = self.receive_answer(step, parent)?;
             value = decode(parent, &encoded)?;
         }
         grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
@@ -369,6 +386,16 @@ impl Team {
         let mut outgoing = Outgoing::new(step, Kind::Value, encoded.len());
         outgoing.frame.extend_from_slice(encoded);
         self.switch.ports[self.switch.port_of(peer)].send(outgoing);
+    }
+
+    /// Notes whose values this step waits for next.
+    pub(crate) fn need_values(&self, step: u32, peers: impl IntoIterator<Item = usize>) {
+        peers.into_iter().for_each(|peer| self.switch.ports[self.switch.port_of(peer)].last_frame.need(step));
+    }
+
+    pub(crate) fn receive_answer(&self, step: u32, parent: usize) -> Result<Vec<u8>> {
+        self.need_values(step, [parent]);
+        self.receive_value(parent)
     }
 
     pub(crate) fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {

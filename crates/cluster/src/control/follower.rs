@@ -16,7 +16,6 @@ use thresh_exchange::Scheduler;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::health::HealthMonitor;
 use super::manifest::ManifestFile;
 use super::progress::Progress;
 use super::raft::voters::seeds;
@@ -41,7 +40,6 @@ pub(crate) struct Follower {
     pub config: Arc<Config>,
     pub rpc: Arc<RpcClient>,
     pub progress: Arc<Progress>,
-    pub health: Arc<HealthMonitor>,
     pub store: Arc<Store>,
     pub scheduler: Arc<dyn Scheduler>,
     pub manifest: Arc<ManifestFile>,
@@ -273,9 +271,10 @@ impl Follower {
         let report = Report {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
                 || !known.admitted && self.progress.is_program_running(),
-            health: self.health.health(),
             synced_manifest: self.manifest.synced_version(),
-            ..self.progress.report()
+            ..self
+                .progress
+                .report_with_waiting(self.store.is_writing().then_some(*node), self.scheduler.processor_time())
         };
         let heartbeat = Heartbeat {
             node: *node,

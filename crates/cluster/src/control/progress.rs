@@ -1,15 +1,19 @@
 //! What a node has to report, which its program writes and each heartbeat reads.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_exchange::Gauges;
+use thresh_exchange::{Gauges, Team};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::effort::{EffortMeter, Reading};
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Phase, Report, State, epoch_counter};
+use crate::protocol::messages::{Awaited, Phase, Report, State, epoch_counter};
+use crate::store::replicator::Traffic;
 
 /// More than the phases of any stage.
 const POSITIONS_PER_STAGE: u32 = 256;
@@ -21,6 +25,10 @@ pub(crate) struct Progress {
     /// Where the contigs were when this node last heard that its team had found them.
     pub contigs: Mutex<Option<String>>,
     gauges: Arc<Gauges>,
+    traffic: Arc<Traffic>,
+    /// The latest team, and the node number of each of its ranks.
+    team: Mutex<(Weak<Team>, Vec<usize>)>,
+    effort: Mutex<EffortMeter>,
     observer: Arc<dyn Observer>,
 }
 
@@ -32,12 +40,15 @@ pub(crate) struct Reporter {
 }
 
 impl Progress {
-    pub fn new(gauges: Arc<Gauges>, observer: Arc<dyn Observer>) -> Self {
+    pub fn new(gauges: Arc<Gauges>, traffic: Arc<Traffic>, observer: Arc<dyn Observer>) -> Self {
         Self {
             report: watch::Sender::default(),
             is_program_running: false.into(),
             contigs: Mutex::default(),
             gauges,
+            traffic,
+            team: Mutex::default(),
+            effort: Mutex::default(),
             observer,
         }
     }
@@ -46,11 +57,29 @@ impl Progress {
         self.report.send_modify(|report| {
             *report = Report { job: report.job, epoch, published: report.published.take(), ..Report::default() }
         });
+        *self.team.lock() = Default::default();
         Reporter { progress: self.clone(), epoch }
     }
 
     pub fn report(&self) -> Report {
         Report { waiting: self.gauges.is_waiting(), activity: self.gauges.activity(), ..self.report.borrow().clone() }
+    }
+
+    /// Adds to the report whom the node is waiting for, and how hard it works. `writer` is this node, if a batch is
+    /// waiting for its disk.
+    pub fn report_with_waiting(&self, writer: Option<usize>, processor_time: Duration) -> Report {
+        let (report, (sent, received)) = (self.report(), self.traffic.bytes());
+        let in_team = || {
+            let (team, members) = &*self.team.lock();
+            let awaited = team.upgrade()?.awaited()?;
+            Some(Awaited { node: members[awaited.peer], is_behind: awaited.is_behind })
+        };
+        let own_disk = writer.map(|node| Awaited { node, is_behind: true });
+        let awaited = own_disk.or_else(|| self.traffic.awaited()).or_else(in_team).filter(|_| report.waiting);
+        let (bytes_sent, bytes_received) = (sent + self.gauges.sent().1, received + self.gauges.received());
+        let effort =
+            self.effort.lock().read(Reading { at: Instant::now(), processor_time, bytes_sent, bytes_received });
+        Report { awaited, effort, ..report }
     }
 
     /// Notes that the program is running, so that one that never ends can be reported. A node runs one at a time.
@@ -71,6 +100,10 @@ impl Progress {
 }
 
 impl Reporter {
+    pub fn join(&self, team: &Arc<Team>, members: &[usize]) {
+        *self.progress.team.lock() = (Arc::downgrade(team), members.to_vec());
+    }
+
     /// Ties the process to a job. Unlike the rest, this holds even if a later epoch has begun.
     pub fn work_on(&self, job: u64) {
         self.progress.report.send_modify(|report| report.job = Some(job));

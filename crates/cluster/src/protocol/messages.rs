@@ -37,6 +37,11 @@ pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
 }
 
+/// The shortest time for which the links of a team of this size may be silent.
+pub(crate) fn least_link_timeout(members: usize) -> Duration {
+    LEAST_LINK_TIMEOUT + LEAST_LINK_TIMEOUT * members as u32 / 200
+}
+
 /// What a process says of itself to each leader that it meets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -57,11 +62,31 @@ pub(crate) struct Hello {
     pub is_stopping: bool,
 }
 
-/// How long a node's disk and its network have lately taken to answer a probe.
+/// A member that another is waiting for. A node that waits for its own disk names itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Awaited {
+    pub node: usize,
+    /// Whether it is behind the rest. If not, the node that waits is waiting for most of its peers.
+    pub is_behind: bool,
+}
+
+/// How hard a node has worked since its last heartbeat.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Health {
-    pub disk: Duration,
-    pub network: Duration,
+pub(crate) struct Effort {
+    /// The processor time that it has used, for each second.
+    pub cores: f32,
+    /// The bytes that it has sent in a second, or those that it has received if they are more.
+    pub speed: f32,
+    /// The most bytes that it has ever received in a second.
+    pub best_speed: f32,
+}
+
+impl Effort {
+    /// From 0 for a program that hangs to 1 for one that computes. On a crowded machine, that gets it only a part of a
+    /// core.
+    pub fn computing(&self) -> f32 {
+        (4.0 * self.cores).min(1.0)
+    }
 }
 
 /// How a node's part in its epoch stands. The leader hears of a change at once.
@@ -102,6 +127,9 @@ pub(crate) struct Report {
     pub activity: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
+    /// By which, if it can name one.
+    pub awaited: Option<Awaited>,
+    pub effort: Effort,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
@@ -109,7 +137,6 @@ pub(crate) struct Report {
     /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
-    pub health: Health,
     /// The [`JobManifest::sources_version`] of the manifest that it has synced.
     pub synced_manifest: Option<u64>,
 }

@@ -52,8 +52,6 @@ pub(crate) enum Request {
     Ping,
     /// To any node: the latest that it has heard from the leader.
     JobUpdate,
-    /// To any node: send these bytes back. It measures the network.
-    Echo(Bytes),
     /// To any node: see whether a new connection to another can be made within this time.
     CheckLink { to: usize, limit: Duration },
     /// To any node: pass this encoded request on to another, which the sender cannot reach, and return its answer.
@@ -110,7 +108,6 @@ pub(crate) enum Response {
     /// The leader does not know this process, which should send its heartbeat again with a hello.
     Introduce,
     JobUpdate(JobUpdate),
-    Echo(Bytes),
     Presence(Box<Presence>),
     Raft(Box<RaftResponse>),
     Status(Box<Status>),

@@ -93,6 +93,8 @@ pub(crate) struct Store {
     syncing: Arc<tokio::sync::Mutex<()>>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
+    /// Each call of [`Store::write`] holds a clone of this while it runs.
+    writes: Arc<()>,
 }
 
 #[derive(Default)]
@@ -139,8 +141,8 @@ impl Store {
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
-        let (syncing, scrubbing) = Default::default();
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing })
+        let (syncing, scrubbing, writes) = Default::default();
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, writes })
     }
 
     /// Refuses from now on every batch that is sent in an earlier epoch.
@@ -304,6 +306,11 @@ impl Store {
         self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// Whether a client or another node is waiting for this disk.
+    pub fn is_writing(&self) -> bool {
+        Arc::strong_count(&self.writes) > 1
+    }
+
     /// Runs `write` on a thread that may block, and then syncs if `durability` asks for it. `write` returns `false` if
     /// it came too late for its epoch, and so does this.
     ///
@@ -315,7 +322,7 @@ impl Store {
         durability: Durability,
         limit: Duration,
     ) -> io::Result<bool> {
-        let sync = durability == Durability::Sync;
+        let (sync, _running) = (durability == Durability::Sync, self.writes.clone());
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
         let written = async {

@@ -1,7 +1,9 @@
 //! Chooses the members that hold this node's second replicas, and sends those replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,6 +11,7 @@ use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
 use crate::config::Location;
+use crate::protocol::messages::Awaited;
 use crate::protocol::{Durability, Request, Response};
 use crate::rpc::RpcClient;
 use crate::source::{BatchVersion, SourceId};
@@ -55,6 +58,49 @@ impl Turns {
     }
 }
 
+/// The bytes of batches that a node has sent and received, and the calls to members that have not been answered.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    sent: AtomicU64,
+    received: AtomicU64,
+    /// The node of each open call, oldest first, and the number of nodes among which its caller chooses.
+    calls: Mutex<Vec<(usize, usize)>>,
+}
+
+/// Is listed in a [`Traffic`] until it is dropped.
+struct OpenCall<'a>(&'a Traffic, (usize, usize));
+
+impl Traffic {
+    pub fn count_received(&self, bytes: usize) {
+        self.received.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Those sent, and those received.
+    pub fn bytes(&self) -> (u64, u64) {
+        (self.sent.load(Relaxed), self.received.load(Relaxed))
+    }
+
+    /// The member that has owed an answer for the longest time.
+    pub fn awaited(&self) -> Option<Awaited> {
+        let calls = self.calls.lock();
+        let (&(node, partners), owing) = (calls.first()?, BTreeSet::from_iter(calls.iter().map(|&(node, _)| node)));
+        Some(Awaited { node, is_behind: owing.len() <= (partners / 2).max(1) })
+    }
+
+    fn open_call(&self, node: usize, partners: usize) -> OpenCall<'_> {
+        self.calls.lock().push((node, partners));
+        OpenCall(self, (node, partners))
+    }
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        let mut calls = self.0.calls.lock();
+        let place = calls.iter().position(|&call| call == self.1).expect("it is listed");
+        calls.remove(place);
+    }
+}
+
 /// Sends the second replicas of one epoch.
 ///
 /// It has connections of its own, so that heartbeats never queue behind batches. They end with the epoch, because an
@@ -70,6 +116,7 @@ pub(crate) struct Replicator {
     /// The ranks of this member's partners. There are none if the job has one node.
     pub partners: Vec<usize>,
     pub turns: Turns,
+    pub traffic: Arc<Traffic>,
     /// How long a member that still answers pings may take over a call.
     pub disk_timeout: Duration,
     /// How long a member may take over a ping.
@@ -90,7 +137,10 @@ impl Replicator {
         let peer = self.partners[self.turns.take(version.id.source) % self.partners.len()];
         let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
         let cause = match self.call(self.members[peer], &request).await {
-            Ok(Response::Done) => return Ok(()),
+            Ok(Response::Done) => {
+                self.traffic.sent.fetch_add(batch.bytes().len() as u64, Relaxed);
+                return Ok(());
+            }
             Ok(Response::Later(cause)) => cause,
             Ok(other) => format!("an unexpected answer, {other:?}"),
             Err(error) => error.to_string(),
@@ -101,6 +151,7 @@ impl Replicator {
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
     /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
+        let _open = self.traffic.open_call(node, self.partners.len());
         let pings = async {
             loop {
                 tokio::time::sleep(self.link_timeout / 4).await;

@@ -31,7 +31,7 @@ impl Coordinator {
             follower.heartbeat_number = heartbeat.number;
             let before = std::mem::replace(&mut follower.report, heartbeat.report);
             let latest = &self.followers[&node].report;
-            self.deadline.note_progress(node, &before, latest);
+            self.deadline.note_progress(&before, latest);
             let is_news = before.state != latest.state;
             if let Some(report) = self.report_of(node).filter(|report| report.position >= self.reached.0) {
                 self.reached = (report.position, report.phase);

@@ -1,7 +1,7 @@
-//! Gives each step a deadline, for members that send heartbeats but keep the others waiting.
+//! Gives each step a deadline, for hangs that no one node's debt shows: of a reader, of the publisher, or of many nodes.
 //!
-//! The time runs while no member makes progress, or while nearly all wait for the same few. When it is up, a new epoch
-//! starts. The members that were awaited are left out of it, if they are at most half of the team. The step may be slow
+//! The time runs while no member makes progress or computes. When it is up, a new epoch starts. The members that were
+//! awaited are left out of it, if they are at most half of the team. The step may be slow
 //! wherever it is done, so the deadline doubles with each retry, until the job gets further than it has been.
 //!
 //! If nobody can be left out, the same team tries again. That seldom helps, and a long step on all nodes looks the
@@ -11,18 +11,15 @@ use std::time::Duration;
 
 use super::Coordinator;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Phase, Report, State};
+use crate::protocol::messages::{Report, State};
 use crate::source::list_numbers;
 
 const FIRST_DEADLINE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Deadline {
     /// For how long no member has made progress.
     stillness: Duration,
-    /// For how long the rest of the team has been waiting for `laggards`, less twice the time for which it has not.
-    lag: Duration,
-    laggards: Vec<usize>,
     retries: u32,
 }
 
@@ -36,38 +33,26 @@ impl Deadline {
         self.retries = 0;
     }
 
-    pub fn note_progress(&mut self, node: usize, before: &Report, latest: &Report) {
-        let has_advanced = (before.done, before.total) != (latest.done, latest.total);
-        let place = |report: &Report| (report.epoch, report.position, report.waiting, report.activity);
-        if has_advanced || place(before) != place(latest) {
+    pub fn note_retry(&mut self) {
+        self.retries += 1;
+    }
+
+    /// Doubles a limit for each time that the team has changed in vain.
+    pub fn stretch(&self, limit: Duration) -> Duration {
+        limit.saturating_mul(2u32.saturating_pow(self.retries))
+    }
+
+    pub fn note_progress(&mut self, before: &Report, latest: &Report) {
+        let place = |it: &Report| (it.epoch, it.position, it.done, it.total, it.waiting, it.activity);
+        // One task, such as a shard with a giant partition, may take any time.
+        let is_computing = latest.state == State::Working && !latest.waiting && latest.effort.computing() == 1.0;
+        if is_computing || place(before) != place(latest) {
             self.stillness = Duration::ZERO;
-        }
-        // One node may rightly spend minutes on a compressed file, which any other would have to begin again.
-        if has_advanced && latest.phase == Phase::INGEST && self.laggards.contains(&node) {
-            self.lag = Duration::ZERO;
         }
     }
 
     pub fn stands_still(&self) -> bool {
         self.stillness > FIRST_DEADLINE
-    }
-
-    /// The members that all the others have been waiting for long enough to tell the user.
-    pub fn awaited(&self) -> Vec<usize> {
-        if self.lag > FIRST_DEADLINE / 5 { self.laggards.clone() } else { Vec::new() }
-    }
-
-    /// `few` are the only busy members, or none if many are busy.
-    fn note_lag(&mut self, few: &[usize], passed: Duration) {
-        if few.is_empty() {
-            self.lag = self.lag.saturating_sub(2 * passed);
-            return;
-        }
-        self.laggards.retain(|node| few.contains(node));
-        if self.laggards.is_empty() || self.lag.is_zero() {
-            (self.laggards, self.lag) = (few.to_vec(), Duration::ZERO);
-        }
-        self.lag += passed;
     }
 }
 
@@ -80,10 +65,8 @@ impl Coordinator {
             is_at_work && members > 2 && self.reports().count() == members && (1..=members / 2).contains(&busy.len());
         let deadline = &mut self.deadline;
         deadline.stillness = if is_at_work { deadline.stillness + passed } else { Duration::ZERO };
-        deadline.note_lag(if can_spare && busy.len() <= (members / 16).max(1) { &busy } else { &[] }, passed);
 
-        let Deadline { stillness, lag, retries, .. } = *deadline;
-        let limit = FIRST_DEADLINE.saturating_mul(2u32.saturating_pow(retries));
+        let (Deadline { stillness, retries }, limit) = (*deadline, deadline.stretch(FIRST_DEADLINE));
         let long_limit = |part: u32| (self.config.pause_limit / part).max(2 * FIRST_DEADLINE);
         let has_new_suspect = can_spare && busy.iter().any(|&node| self.quarantine.times(node) == 0);
         let complaint = || {
@@ -100,9 +83,8 @@ impl Coordinator {
             let remedy = "repair or stop those nodes, or raise --pause-limit if the step is only slow, and run the same command again";
             self.failure =
                 Some(Outcome::Failed(format!("no progress in a new epoch either; {}; {remedy}", complaint())));
-        } else if can_spare && (stillness > limit || lag > limit.max((now - self.epoch_began) / 2)) {
-            // The lag must also exceed half of the epoch's age, since that work may have to be done again.
-            for node in if stillness > limit { busy } else { self.deadline.laggards.clone() } {
+        } else if can_spare && stillness > limit {
+            for node in busy {
                 self.evict(now, node, "it held up all the others");
             }
             // Finding a hung node for the first time is progress, so it does not count against the pause limit.

@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use super::{Coordinator, Effect};
 use crate::protocol::job_state::Link;
-use crate::protocol::messages::{LEAST_LINK_TIMEOUT, Report, State};
+use crate::protocol::messages::{Report, State, least_link_timeout};
 use crate::source::list_numbers;
 
 /// Complaints about one fault come from many nodes, within about this time of each other.
 const SETTLING: Duration = Duration::from_millis(300);
 /// A complaint that is repeated within this time is not taken for bad luck.
 const REMEMBERED: Duration = Duration::from_secs(120);
-const LINK_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(20);
 /// The time-out of a link grows to at most this many times its least value.
 const MOST_SLOWDOWN: u32 = 4;
 
@@ -81,7 +80,7 @@ impl Links {
 
     /// How long the links of the next team may be silent.
     pub fn timeout(&self, present: Duration, members: usize) -> Duration {
-        let least = LEAST_LINK_TIMEOUT + LINK_TIMEOUT_PER_MEMBER * members as u32;
+        let least = least_link_timeout(members);
         present.saturating_mul(1 + u32::from(self.is_overloaded)).clamp(least, MOST_SLOWDOWN * least)
     }
 }

@@ -3,28 +3,39 @@
 //! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be alive,
 //! so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against anyone.
 //! And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get longer.
+//! So does a node that nobody is waiting for, since its silence costs nothing yet.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use crate::protocol::messages::{heartbeat_interval, least_link_timeout};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
 const MOST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A pause between ticks that is longer than this means that the leader itself did not run.
 const OWN_STALL: Duration = Duration::from_millis(500);
-/// Nodes that fall silent together get this many time-outs.
-const TIMEOUTS_IF_MANY: u32 = 4;
+/// Nodes that fall silent together, or that nobody misses, get this many time-outs.
+const TIMEOUTS_IN_DOUBT: u32 = 4;
 
 pub(super) struct Liveness {
     heard: BTreeMap<usize, Duration>,
+    heartbeat_interval: Duration,
     least_timeout: Duration,
     worst_gap: Duration,
     ticked: Duration,
 }
 
 impl Liveness {
-    pub fn new(now: Duration, heartbeat_interval: Duration) -> Self {
-        let least_timeout = LEAST_TIMEOUT.max(8 * heartbeat_interval);
-        Self { heard: BTreeMap::new(), least_timeout, worst_gap: Duration::ZERO, ticked: now }
+    pub fn new(now: Duration, nodes: usize) -> Self {
+        // The more nodes there are, the longer is the longest pause that some sound one makes.
+        let least_timeout = LEAST_TIMEOUT.max(least_link_timeout(nodes) / 2);
+        Self {
+            heard: BTreeMap::new(),
+            heartbeat_interval: heartbeat_interval(nodes),
+            least_timeout,
+            worst_gap: Duration::ZERO,
+            ticked: now,
+        }
     }
 
     pub fn timeout(&self) -> Duration {
@@ -69,14 +80,18 @@ impl Liveness {
         Duration::ZERO
     }
 
-    /// Forgets the nodes that have been silent for too long, and gives them.
-    pub fn give_up(&mut self, now: Duration) -> Vec<usize> {
-        let silent_for = |limit| self.heard.iter().filter(move |&(_, &heard)| now.saturating_sub(heard) > limit);
-        let many = silent_for(self.timeout() / 2).count() > (self.heard.len() / 4).max(1);
-        let silent: Vec<usize> =
-            silent_for(self.timeout() * if many { TIMEOUTS_IF_MANY } else { 1 }).map(|(&node, _)| node).collect();
-        silent.iter().for_each(|&node| self.forget(node));
-        silent
+    /// The time since a node was last heard, in heartbeat intervals.
+    pub fn missed_heartbeats(&self, node: usize, now: Duration) -> f64 {
+        self.heard.get(&node).map_or(0.0, |&heard| now.saturating_sub(heard).div_duration_f64(self.heartbeat_interval))
+    }
+
+    /// The nodes that have been silent for too long, each with that time.
+    pub fn silent(&self, now: Duration, is_missed: impl Fn(usize) -> bool) -> Vec<(usize, Duration)> {
+        let silences = || self.heard.iter().map(|(&node, &heard)| (node, now.saturating_sub(heard)));
+        let timeout = self.timeout();
+        let are_many = silences().filter(|&(_, silence)| silence > timeout / 2).count() > (self.heard.len() / 4).max(1);
+        let limit = |node| timeout * if are_many || !is_missed(node) { TIMEOUTS_IN_DOUBT } else { 1 };
+        silences().filter(|&(node, silence)| silence > timeout && silence > limit(node)).collect()
     }
 }
 
@@ -88,10 +103,10 @@ mod tests {
 
     /// The first time that any of eight nodes is given up, in heartbeats, when node n heartbeats at time t if `heartbeats(n, t)`.
     fn first_eviction(leader_runs: impl Fn(u32) -> bool, heartbeats: impl Fn(usize, u32) -> bool) -> Option<u32> {
-        let mut liveness = Liveness::new(Duration::ZERO, HEARTBEAT);
+        let mut liveness = Liveness::new(Duration::ZERO, 8);
         (0..400).filter(|&time| leader_runs(time)).find(|&time| {
             liveness.tick(time * HEARTBEAT);
-            let evicts = !liveness.give_up(time * HEARTBEAT).is_empty();
+            let evicts = !liveness.silent(time * HEARTBEAT, |_| true).is_empty();
             (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * HEARTBEAT));
             evicts
         })

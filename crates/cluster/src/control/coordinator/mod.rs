@@ -7,7 +7,7 @@
 //! | `liveness` | That a node is dead, because its heartbeats have stopped |
 //! | `links` | Whom to leave out when live members cannot reach each other |
 //! | `deadline` | What to do when a step does not finish |
-//! | `sickness` | That a host's disk or network is far slower than the others' |
+//! | `holdups` | Which host keeps the others waiting for longer than a new epoch would take |
 //! | `view_change` | When an epoch starts, and who is in its team |
 //! | `ending` | When the job pauses, and when it ends |
 //! | `status` | What nodes, clients and Raft are told |
@@ -16,9 +16,9 @@ mod admission;
 mod adoption;
 mod deadline;
 mod ending;
+mod holdups;
 mod links;
 mod liveness;
-mod sickness;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -29,13 +29,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::deadline::Deadline;
+use self::holdups::{Holdups, Member};
 use self::links::Links;
 use self::liveness::Liveness;
-use self::sickness::Sickness;
 use self::view_change::Quarantine;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobManifest, JobState, Outcome};
-use crate::protocol::messages::{Hello, Phase, Report, heartbeat_interval};
+use crate::protocol::messages::{Hello, Phase, Report, State};
 
 pub(crate) enum Event {
     Tick,
@@ -113,7 +113,9 @@ pub(crate) struct Coordinator {
     liveness: Liveness,
     links: Links,
     deadline: Deadline,
-    sickness: Sickness,
+    holdups: Holdups,
+    /// The nodes that the user has been told are sick.
+    named: BTreeSet<usize>,
     quarantine: Quarantine,
     /// What has made the present team give up, though it has lost no member.
     breakdown: Option<String>,
@@ -141,7 +143,7 @@ impl Coordinator {
     pub fn new(now: Duration, config: Arc<Config>, state: Arc<JobState>, former: Option<usize>) -> Self {
         let mut coordinator = Self {
             spec: config.spec.by_name(),
-            liveness: Liveness::new(now, heartbeat_interval(config.spec.peers.len())),
+            liveness: Liveness::new(now, config.spec.peers.len()),
             links: Links::new(state.broken_links.clone()),
             config,
             state: Arc::default(),
@@ -151,7 +153,8 @@ impl Coordinator {
             lost: BTreeSet::new(),
             departures: BTreeMap::new(),
             deadline: Deadline::default(),
-            sickness: Sickness::default(),
+            holdups: Holdups::default(),
+            named: BTreeSet::new(),
             quarantine: Quarantine::default(),
             breakdown: None,
             failure: None,
@@ -193,14 +196,61 @@ impl Coordinator {
     fn tick(&mut self, now: Duration) {
         let passed = self.liveness.tick(now);
         let timeout = self.liveness.timeout();
-        for node in self.liveness.give_up(now) {
-            self.lose(node, &format!("it was silent for over {timeout:.1?}"));
+        let is_at_work = self.is_at_work();
+        // A member whose heartbeats are lost in a crowded network may be doing its part all the same.
+        let is_missed = |node| !is_at_work || !self.members.contains(&node) || self.holdups.debt(node) > timeout / 4;
+        for (node, silence) in self.liveness.silent(now, is_missed) {
+            self.lose(node, &format!("it was silent for {silence:.1?}"));
         }
         if self.state.outcome.is_none() {
             self.watch_links(now);
             self.watch_deadline(now, passed);
-            self.watch_health(now, passed);
+            self.watch_holdups(now, passed);
             self.watch_progress(now);
+        }
+    }
+
+    /// Whether the team is whole, and all of it is running the program.
+    fn is_at_work(&self) -> bool {
+        self.lost.is_empty()
+            && self.reports().next().is_some()
+            && self.reports().all(|(_, report)| report.state == State::Working)
+    }
+
+    fn watch_holdups(&mut self, now: Duration, passed: Duration) {
+        if !self.lost.is_empty() || self.links.has_complaints() || self.breakdown.is_some() {
+            return;
+        }
+        let (view, publisher) = (&self.state.manifest.view, self.members.first().filter(|_| !self.config.spec.parts));
+        let member = |&node| {
+            let follower = self.followers.get(&node)?;
+            let report = Some(&follower.report).filter(|report| report.epoch == view.epoch);
+            let (host, silence) = (&*follower.hello.location.host, self.liveness.missed_heartbeats(node, now));
+            Some((node, Member { host, report, silence, is_publisher: publisher == Some(&node) }))
+        };
+        let team: holdups::Team = self.members.iter().filter_map(member).collect();
+        self.holdups.tick(passed, &team);
+        let cost = self.deadline.stretch(self.holdups.cost_of_epoch(view.link_timeout));
+        let mut sick = self.holdups.worst_debtors(&team, cost);
+        for (node, complaint) in sick.iter().filter(|(node, _)| self.named.insert(*node)) {
+            self.effects.push(Effect::Warn(format!("node {node} is sick: {complaint}")));
+        }
+        // A supplier was taken back for its reads, so it stays until they have been saved elsewhere, and no longer.
+        let is_ingesting = |report: &Report| {
+            [Phase::START, Phase::INGEST].contains(&report.phase) && report.state != State::AwaitingStreams
+        };
+        if team.values().any(|member| member.report.is_none_or(is_ingesting)) {
+            sick.retain(|(node, _)| !view.suppliers.contains(node));
+        } else if sick.is_empty() {
+            sick.extend(
+                view.suppliers.iter().filter_map(|&node| Some((node, self.quarantine.sickness(node)?.to_owned()))),
+            );
+        }
+        let rest = Vec::from_iter(team.iter().filter(|(node, _)| sick.iter().all(|(it, _)| it != *node)));
+        let hosts = BTreeSet::from_iter(rest.iter().map(|(_, member)| member.host));
+        if !sick.is_empty() && rest.len() >= 2 && hosts.len() > usize::from(view.spans_hosts) {
+            self.deadline.note_retry();
+            sick.into_iter().for_each(|(node, complaint)| self.evict_sick(now, node, complaint, cost));
         }
     }
 

@@ -124,7 +124,7 @@ impl Coordinator {
                 && self.members.iter().all(|&node| self.report_of(node).is_some_and(|it| it.saved)),
             published: self.is_published(),
             open_streams: self.open_streams(),
-            waiting_for: self.deadline.awaited(),
+            waiting_for: self.holdups.awaited(manifest.view.link_timeout),
             pause: self.pause.clone().map(|reason| Pause { reason, seconds_left: self.time_left(now).as_secs() }),
             outcome: self.state.outcome.clone(),
             nodes: (0..self.nodes()).map(node_status).collect(),

@@ -6,7 +6,7 @@ use thresh_rules::Options;
 use super::*;
 use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{GATHERING, Health, Heartbeat, State, View, epoch_counter, next_epoch};
+use crate::protocol::messages::{GATHERING, Heartbeat, State, View, epoch_counter, next_epoch};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);
@@ -317,24 +317,6 @@ fn finding_hung_nodes_one_after_another_does_not_count_against_the_pause_limit()
         Report { waiting: !is_stuck, is_stuck, ..Report::default() }
     });
     assert_eq!((leader.team().1, leader.failure()), (vec![2, 3], ""));
-}
-
-/// Gives the team after ten seconds in which each node's disk takes so many milliseconds to respond.
-fn team_with_disks(millis: [u64; NODES], waiting: bool) -> Vec<usize> {
-    let mut leader = Leader::in_first_epoch();
-    leader.run(10, |leader, node| {
-        let health = Health { disk: Duration::from_millis(millis[node]), ..Health::default() };
-        Report { health, waiting, activity: leader.now.as_secs(), ..Report::default() }
-    });
-    leader.team().1
-}
-
-#[test]
-fn a_sick_host_is_left_out_only_if_it_stands_out_and_the_team_is_waiting() {
-    assert_eq!(team_with_disks([2, 400, 3, 2], true), [0, 2, 3]);
-    assert_eq!(team_with_disks([2, 400, 3, 2], false), [0, 1, 2, 3]);
-    assert_eq!(team_with_disks([1, 70, 1, 1], true), [0, 1, 2, 3]);
-    assert_eq!(team_with_disks([300, 1000, 200, 400], true), [0, 1, 2, 3]);
 }
 
 #[test]

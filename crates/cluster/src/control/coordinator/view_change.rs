@@ -19,20 +19,39 @@ use crate::protocol::messages::{State, View, next_epoch};
 /// A node's first quarantine. Each further one is twice as long, so that any job has the time to finish in the end.
 const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 
-/// How often each node has been left out while it was alive, and when it last was.
+/// A sick host may make the team wait for the cost of an epoch each time that it is tried again. So it first stays out
+/// for this many times that cost.
+const COSTS_IN_QUARANTINE: u32 = 10;
+
+/// The nodes that have been left out while they were alive.
 #[derive(Default)]
-pub(super) struct Quarantine(BTreeMap<usize, (u32, Duration)>);
+pub(super) struct Quarantine(BTreeMap<usize, Stay>);
+
+struct Stay {
+    times: u32,
+    since: Duration,
+    length: Duration,
+    /// What was wrong with it, if it was left out for keeping the others waiting.
+    sickness: Option<String>,
+}
 
 impl Quarantine {
     pub fn times(&self, node: usize) -> u32 {
-        self.0.get(&node).map_or(0, |&(times, _)| times)
+        self.0.get(&node).map_or(0, |stay| stay.times)
+    }
+
+    pub fn sickness(&self, node: usize) -> Option<&str> {
+        self.0.get(&node)?.sickness.as_deref()
+    }
+
+    fn begin(&mut self, now: Duration, node: usize, first_length: Duration, sickness: Option<String>) {
+        let length = first_length.saturating_mul(2u32.saturating_pow(self.times(node)));
+        self.0.insert(node, Stay { times: self.times(node) + 1, since: now, length, sickness });
     }
 
     fn holds(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
-        let length = |times: u32| {
-            if is_job_paused { FIRST_QUARANTINE / 5 } else { FIRST_QUARANTINE * 2u32.saturating_pow(times - 1) }
-        };
-        self.0.get(&node).is_some_and(|&(times, since)| now < since + length(times))
+        let length = |stay: &Stay| if is_job_paused { FIRST_QUARANTINE / 5 } else { stay.length };
+        self.0.get(&node).is_some_and(|stay| now - stay.since < length(stay))
     }
 }
 
@@ -46,8 +65,14 @@ impl Coordinator {
 
     /// Leaves out a member that is alive, and puts it in quarantine.
     pub(super) fn evict(&mut self, now: Duration, node: usize, why: &str) {
-        self.quarantine.0.insert(node, (self.quarantine.times(node) + 1, now));
+        self.quarantine.begin(now, node, FIRST_QUARANTINE, None);
         self.leave_out(node, why);
+    }
+
+    /// Like [`Coordinator::evict`], for a member that has kept the others waiting for longer than an epoch's `cost`.
+    pub(super) fn evict_sick(&mut self, now: Duration, node: usize, sickness: String, cost: Duration) {
+        self.leave_out(node, &sickness);
+        self.quarantine.begin(now, node, cost.saturating_mul(COSTS_IN_QUARANTINE), Some(sickness));
     }
 
     fn leave_out(&mut self, node: usize, why: &str) {
@@ -111,9 +136,7 @@ impl Coordinator {
 
     fn is_fit(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
         let is_stuck = self.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
-        !is_stuck
-            && !self.sickness.is_sick(node)
-            && self.links.cut_off_from(node).all(|other| !team.contains_key(&other))
+        !is_stuck && self.links.cut_off_from(node).all(|other| !team.contains_key(&other))
     }
 
     /// The next view, if it is time for one.
@@ -135,7 +158,9 @@ impl Coordinator {
         let old = &self.manifest().view;
         let newcomers = team.len() - kept;
         let is_idle = self.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
-        let is_worth_admitting = newcomers > 0 && (is_idle || newcomers > kept / 3);
+        // Only its fault has been seen of a node that was left out alive, so it is no reason to interrupt the work.
+        let untried = team.keys().filter(|&&node| !self.members.contains(&node) && self.quarantine.times(node) == 0);
+        let is_worth_admitting = newcomers > 0 && is_idle || untried.count() > kept / 3;
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.manifests.values().map(|it| it.view.epoch).fold(old.epoch, u64::max);
         let is_due = !self.lost.is_empty() || self.breakdown.is_some() || is_worth_admitting || latest > old.epoch;
@@ -144,15 +169,19 @@ impl Coordinator {
         }
 
         let is_new = |node: &usize| !self.members.contains(node) || self.lost.contains(node);
-        let is_supplier = |node: &usize| (is_new(node) || old.suppliers.contains(node)) && !self.is_fit(*node, &team);
+        let is_suspect = |node| self.pause.is_some() && self.quarantine.times(node) > 0;
+        let is_supplier = |&node: &usize| {
+            (is_new(&node) || old.suppliers.contains(&node))
+                && (!self.is_fit(node, &team) || is_suspect(node) || self.quarantine.holds(now, node, false))
+        };
         let suppliers: Vec<usize> = team.keys().copied().filter(is_supplier).collect();
         // Pings queue behind batches on a sick supplier's link, so links get the longest time-out while it is a member.
-        let timeout_so_far = match (suppliers.iter().any(|&node| self.sickness.is_sick(node)), old.suppliers.is_empty())
-        {
-            (true, _) => Duration::MAX,
-            (false, true) => old.link_timeout,
-            (false, false) => Duration::ZERO,
-        };
+        let timeout_so_far =
+            match (suppliers.iter().any(|&node| self.quarantine.sickness(node).is_some()), old.suppliers.is_empty()) {
+                (true, _) => Duration::MAX,
+                (false, true) => old.link_timeout,
+                (false, false) => Duration::ZERO,
+            };
         let view = View {
             epoch: next_epoch(latest, self.config.incarnation),
             absent: (0..self.nodes()).filter(|node| !team.contains_key(node)).collect(),
@@ -208,7 +237,8 @@ mod tests {
 
     #[test]
     fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
-        let quarantine = Quarantine([(1, (10, Duration::ZERO))].into());
+        let mut quarantine = Quarantine::default();
+        (0..10).for_each(|_| quarantine.begin(Duration::ZERO, 1, FIRST_QUARANTINE, None));
         assert!(quarantine.holds(Duration::from_secs(2000), 1, false));
         assert!(!quarantine.holds(Duration::from_secs(6), 1, true));
     }

@@ -25,7 +25,7 @@ use crate::protocol::messages::{JobUpdate, Phase, State, View, epoch_counter};
 use crate::rpc::RpcClient;
 use crate::source::Source;
 use crate::store::Store;
-use crate::store::replicator::{Replicator, Turns, fit_partners};
+use crate::store::replicator::{Replicator, Traffic, Turns, fit_partners};
 use crate::store::submit::SubmitHandler;
 
 /// The parts of a node that outlast its epochs.
@@ -37,6 +37,7 @@ pub(crate) struct NodeContext {
     pub network: Arc<dyn Network>,
     pub job_update: watch::Receiver<JobUpdate>,
     pub gauges: Arc<Gauges>,
+    pub traffic: Arc<Traffic>,
     pub scheduler: Arc<dyn Scheduler>,
     pub pool: Arc<Pool>,
     pub observer: Arc<dyn Observer>,
@@ -86,6 +87,7 @@ impl EpochContext {
             members: members.clone(),
             partners: fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&members[rank])),
             turns: Turns::default(),
+            traffic: node.traffic.clone(),
             disk_timeout: view.disk_timeout(),
         };
         Ok(Self { node, team, view, members, locations, replicator: Arc::new(replicator), reporter })

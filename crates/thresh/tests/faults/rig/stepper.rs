@@ -62,6 +62,10 @@ impl Scheduler for Stepper {
         self.scheduler.step_aside(work);
     }
 
+    fn processor_time(&self) -> Duration {
+        self.scheduler.processor_time()
+    }
+
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
         self.scheduler.park_until(future);
         if is_all_waits(phase()) {

@@ -1,0 +1,206 @@
+//! Finds the host without which the job would end sooner.
+//!
+//! Each member reports which other member it is waiting for. Following those reports from a member leads to whoever
+//! holds it up: a node that is silent, that waits for nobody, that waits for its own disk or for most of its peers, or
+//! nodes that wait for each other, whose frames must then be on their way.
+//!
+//! Waiting counts against a node only as far as leaving that node out would remove it. So it does not count while the
+//! node computes, or moves data as fast as a usual member can. A hot shard would be as hot elsewhere, and a host at half
+//! speed is given less work instead. Nor does it count while the node reads a source or gathers the contigs.
+//!
+//! A node's *debt* is the time that the team has lost to it, less the time that the team has not. So it grows only
+//! while the node makes the job more than twice as slow. The node is left out when its debt exceeds what a new epoch
+//! would cost. Trouble that all hosts share raises all debts alike, and is taken off.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::protocol::messages::{Phase, Report, State};
+
+/// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
+const PART_REPEATED: f64 = 0.25;
+/// The user is told of a node that all others have been waiting for during this part of the least cost of an epoch.
+const PART_TOLD: f64 = 0.5;
+
+/// What the leader knows of a member at one moment.
+pub(super) struct Member<'a> {
+    pub host: &'a str,
+    /// What it has last said of the present epoch.
+    pub report: Option<&'a Report>,
+    /// The time since its last heartbeat, in heartbeat intervals.
+    pub silence: f64,
+    /// Whether it gathers the contigs of all the others.
+    pub is_publisher: bool,
+}
+
+pub(super) type Team<'a> = BTreeMap<usize, Member<'a>>;
+
+/// How a node holds others up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Silence,
+    /// It waits for nobody, and yet it has not done its part.
+    Program,
+    Disk,
+    Network,
+}
+
+#[derive(Default)]
+struct Account {
+    /// In seconds, as are the others.
+    debt: f64,
+    /// For how long most others have been waiting for it, even if that is excused.
+    lag: f64,
+    /// The time lost to each cause since the debt was last zero.
+    lost: BTreeMap<Cause, f64>,
+}
+
+#[derive(Default)]
+pub(super) struct Holdups {
+    accounts: BTreeMap<usize, Account>,
+    /// The seconds for which the team has worked without being held up.
+    worked: f64,
+}
+
+impl Member<'_> {
+    /// A heartbeat that had to be sent again is late, but not by this much.
+    fn is_silent(&self) -> bool {
+        self.silence > 3.0
+    }
+
+    /// Whether it has nothing to do until a client sends something.
+    fn is_unoccupied(&self) -> bool {
+        self.report.is_some_and(|report| report.state != State::Working && report.awaited.is_none())
+    }
+
+    /// The part of the waiting for this member that leaving it out would not remove. `usual_speed` is the most bytes
+    /// that the median member has received in a second.
+    fn excuse(&self, cause: Cause, usual_speed: f32) -> f64 {
+        let Some(report) = self.report.filter(|_| cause != Cause::Silence) else { return 0.0 };
+        let reads_source = report.phase == Phase::INGEST && cause == Cause::Program;
+        if reads_source || self.is_publisher && report.phase == Phase::PUBLISH {
+            return 1.0;
+        }
+        let effort = report.effort;
+        let computing = if cause == Cause::Program { effort.computing() } else { effort.cores };
+        // A report speaks only for the time until the next is due. The node may have been stopped since.
+        if self.silence > 1.5 { 0.0 } else { computing.max(effort.speed / usual_speed.max(1.0)).min(1.0).into() }
+    }
+}
+
+impl Holdups {
+    /// Accounts for the time that has `passed`, during which the team stood as it does now.
+    pub fn tick(&mut self, passed: Duration, team: &Team) {
+        let (passed, shares) = (passed.as_secs_f64(), shares(team));
+        let usual_speed = median(team.values().filter_map(|it| Some(it.report?.effort.best_speed.into()))) as f32;
+        let mut most_lost = 0f64;
+        self.accounts.retain(|node, _| team.contains_key(node));
+        for (&node, member) in team {
+            let (account, mut waited, mut lost) = (self.accounts.entry(node).or_default(), 0.0, 0.0);
+            for (&(_, cause), share) in shares.range((node, Cause::Silence)..=(node, Cause::Network)) {
+                let removable = share * (1.0 - member.excuse(cause, usual_speed));
+                *account.lost.entry(cause).or_default() += removable * passed;
+                (waited, lost) = (waited + share, lost + removable);
+            }
+            account.debt = (account.debt + (2.0 * lost.min(1.0) - 1.0) * passed).max(0.0);
+            account.lost.retain(|_, _| account.debt > 0.0);
+            most_lost = most_lost.max(lost.min(1.0));
+            account.lag = if waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };
+        }
+        if team.values().any(|member| member.report.is_some_and(|report| report.state == State::Working)) {
+            self.worked += (1.0 - most_lost) * passed;
+        }
+    }
+
+    /// What a new epoch would cost now, if one that repeats no work costs `least`.
+    pub fn cost_of_epoch(&self, least: Duration) -> Duration {
+        least + Duration::from_secs_f64(PART_REPEATED * self.worked)
+    }
+
+    pub fn debt(&self, node: usize) -> Duration {
+        Duration::from_secs_f64(self.accounts.get(&node).map_or(0.0, |account| account.debt))
+    }
+
+    /// The nodes of the one host whose debts are furthest above `cost`, each with what is wrong.
+    pub fn worst_debtors(&self, team: &Team, cost: Duration) -> Vec<(usize, String)> {
+        let limit = cost.as_secs_f64() + 2.0 * median(self.accounts.values().map(|account| account.debt));
+        let debtors = || self.accounts.iter().filter(|(node, account)| account.debt > limit && team.contains_key(node));
+        let Some((worst, _)) = debtors().max_by(|a, b| a.1.debt.total_cmp(&b.1.debt)) else { return Vec::new() };
+        let host = team[worst].host;
+        debtors().filter(|(node, _)| team[node].host == host).map(|(&node, it)| (node, it.complaint(host))).collect()
+    }
+
+    /// The members that most others have been waiting for long enough to tell the user, whatever the reason.
+    pub fn awaited(&self, least_cost: Duration) -> Vec<usize> {
+        let is_told = |account: &Account| account.lag > PART_TOLD * least_cost.as_secs_f64();
+        self.accounts.iter().filter(|(_, account)| is_told(account)).map(|(&node, _)| node).collect()
+    }
+}
+
+impl Account {
+    fn complaint(&self, host: &str) -> String {
+        let seconds: f64 = self.lost.values().sum();
+        let what = match self.lost.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(&cause, _)| cause) {
+            Some(Cause::Network) => format!("the network of {host} is slow"),
+            Some(Cause::Disk) => format!("the disk of {host} is slow"),
+            Some(Cause::Silence) => format!("its process or the network of {host} keeps stopping"),
+            Some(Cause::Program) | None => format!("its work stands still, perhaps on the disk of {host}"),
+        };
+        format!("{what}, which has kept the others waiting for {seconds:.1} s")
+    }
+}
+
+/// For each node and cause, the part of the other occupied members that it holds up.
+fn shares(team: &Team) -> BTreeMap<(usize, Cause), f64> {
+    let mut nodes_of = BTreeMap::<&str, Vec<usize>>::new();
+    team.iter().for_each(|(&node, member)| nodes_of.entry(member.host).or_default().push(node));
+    let occupied = Vec::from_iter(team.keys().copied().filter(|node| !team[node].is_unoccupied()));
+    let (mut held_up, mut by_itself) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+    for &start in occupied.iter().filter(|node| !team[node].is_silent()) {
+        let Some((culprits, cause)) = culprits(team, start) else { continue };
+        let culprits: BTreeSet<usize> = match cause {
+            Cause::Silence | Cause::Program => culprits.into_iter().collect(),
+            // With two hosts, a slow link could be the fault of either.
+            Cause::Network if nodes_of.len() < 3 => continue,
+            Cause::Disk if nodes_of.len() < 2 => continue,
+            // The nodes of a host share its disk and its network.
+            Cause::Disk | Cause::Network => culprits.iter().flat_map(|it| &nodes_of[team[it].host]).copied().collect(),
+        };
+        by_itself.extend(culprits.get(&start).copied());
+        culprits.into_iter().for_each(|node| *held_up.entry((node, cause)).or_default() += 1);
+    }
+    let others = |node| occupied.len() - usize::from(!team[&node].is_unoccupied() && !by_itself.contains(&node));
+    held_up.into_iter().map(|((node, cause), count)| ((node, cause), count as f64 / others(node) as f64)).collect()
+}
+
+/// Follows the waiting from one member to where it ends. It gives `None` if no particular node holds that member up.
+fn culprits(team: &Team, start: usize) -> Option<(Vec<usize>, Cause)> {
+    let mut path = vec![start];
+    loop {
+        let node = *path.last().expect("it has a start");
+        let member = team.get(&node)?;
+        let cause = match member.report.and_then(|report| report.awaited) {
+            _ if member.is_silent() => Cause::Silence,
+            Some(awaited) if awaited.node == node => return Some((vec![node], Cause::Disk)),
+            Some(awaited) if awaited.is_behind => match path.iter().position(|&it| it == awaited.node) {
+                Some(first) => return Some((path.split_off(first), Cause::Network)),
+                None => {
+                    path.push(awaited.node);
+                    continue;
+                }
+            },
+            Some(_) => Cause::Network,
+            // It has nothing left to do, so its acknowledgement, or the batch, is on its way.
+            None if member.is_unoccupied() => return Some((path.split_off(path.len() - 2), Cause::Network)),
+            None => Cause::Program,
+        };
+        return (node != start).then(|| (vec![node], cause));
+    }
+}
+
+/// The lower of the two middle values, or 0 if there are none.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+}
