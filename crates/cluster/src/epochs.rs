@@ -111,7 +111,8 @@ impl Epochs {
         };
         if let Some(Membership(team)) = &team {
             reporter.join(team, &members);
-            if let Err(cause) = self.manifest.await_job(job_update.job).await {
+            let needs_disk = !job_update.view.only_supplies(self.node_context.config.node, members.len());
+            if needs_disk && let Err(cause) = self.manifest.await_job(job_update.job).await {
                 reporter.set_state(State::Broken { accused: Vec::new(), cause });
                 return std::future::pending().await;
             }
@@ -180,7 +181,7 @@ impl Epochs {
         let node_context = self.node_context.clone();
         let program = move || {
             let context = EpochContext::new(node_context, team.clone(), job_update.view, reporter.clone());
-            // All members have now synced this job's manifest, so a later leader will not draw another job.
+            // The members that save batches have now synced this job's manifest, so a later leader will not draw another job.
             let context = context.inspect(|_| reporter.work_on(job_update.job));
             if let Err(cause) = context.and_then(|context| job::run(&context, &mut cache)) {
                 team.interrupter().interrupt(cause);

@@ -52,6 +52,8 @@ pub(crate) struct Follower {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Contact {
     answered: Option<(Route, Instant)>,
+    /// When it began to ask for that answer. If it was then stopped, the answer is older than it seems.
+    asked: Option<Instant>,
     /// The version of that answer.
     version: u64,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
@@ -100,9 +102,19 @@ struct Search {
     other: usize,
     /// Since when each node that was tried has given no answer.
     unanswered: BTreeMap<usize, Instant>,
+    /// Since when each node has refused connections, because its process has ended.
+    ended: BTreeMap<usize, Instant>,
 }
 
 impl Search {
+    /// Whether the job seems to have ended while this node was out of touch, which it has been since `asked`: most voters
+    /// have gone unseen, and have not been started again. Had they crashed, it would most likely have seen that at once.
+    fn has_missed_the_end(&self, asked: Instant) -> bool {
+        let went_unseen = |since: &Instant| *since > asked + 2 * OVERDUE && since.elapsed().as_secs() >= REMINDER_SECONDS;
+        2 * self.voters.iter().filter(|voter| self.ended.get(voter).is_some_and(went_unseen)).count() > self.voters.len()
+            && self.ended.values().all(|&since| since > asked + 2 * OVERDUE)
+    }
+
     /// Takes the word of `from` that `leader` leads.
     fn follow_hint(&mut self, from: usize, leader: usize) {
         let is_out_of_reach = self.unanswered.get(&leader).is_some_and(|since| since.elapsed() >= OVERDUE);
@@ -160,7 +172,7 @@ impl Follower {
             .filter(|it| !it.is_empty())
             .unwrap_or_else(|| seeds(&self.config.spec.peers));
         let unanswered = last.map(|route| (route.to, began)).into_iter().collect();
-        let mut search = Search { next: VecDeque::new(), voters, nodes, other: self.config.node, unanswered };
+        let mut search = Search { next: VecDeque::new(), voters, nodes, other: self.config.node, unanswered, ended: BTreeMap::new() };
 
         let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
         let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
@@ -172,14 +184,16 @@ impl Follower {
             tokio::select! {
                 biased;
                 Some((route, answer)) = calls.next() => {
-                    let is_reached = answer.as_ref().map_or_else(|error| error.kind() == ErrorKind::ConnectionRefused, |_| true);
-                    if is_reached && route.via.is_none() {
+                    let is_refused = answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+                    if route.via.is_none() && (is_refused || answer.is_ok()) {
                         search.unanswered.remove(&route.to);
+                        let since = search.ended.remove(&route.to).unwrap_or_else(Instant::now);
+                        search.ended.extend(is_refused.then_some((route.to, since)));
                     }
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, version: latest.version, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, ..Contact::default() });
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -190,7 +204,7 @@ impl Follower {
                             continue;
                         }
                         Ok(Response::NotLeader(Some(leader))) if leader < nodes => search.follow_hint(route.to, leader),
-                        Err(error) if error.kind() == ErrorKind::ConnectionRefused && last == Some(route) && route.via.is_none() => {
+                        Err(_) if is_refused && last == Some(route) && route.via.is_none() => {
                             self.contact.send_modify(|contact| contact.is_leader_gone = true);
                         }
                         Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
@@ -237,7 +251,9 @@ impl Follower {
         if let Some(place) = self.progress.report().published {
             return Err(Outcome::Published(place));
         }
-        if (seconds.is_multiple_of(REMINDER_SECONDS) || seconds >= self.leaderless_limit())
+        let asked = self.contact.borrow().asked;
+        let gives_up = seconds >= self.leaderless_limit() || asked.is_some_and(|asked| search.has_missed_the_end(asked));
+        if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
             && let Some(place) = self.find_success_in_out().await
         {
             return Err(Outcome::Published(place));
@@ -245,7 +261,7 @@ impl Follower {
         if let Some(complaint) = other_version {
             return Err(Outcome::Refused(complaint.to_owned()));
         }
-        if seconds >= self.leaderless_limit() {
+        if gives_up {
             return Err(Outcome::Failed(self.want_of_leader(search, seconds)));
         }
         if seconds.is_multiple_of(REMINDER_SECONDS) {

@@ -42,10 +42,15 @@ impl<'a> BatchWriter<'a> {
     }
 
     /// Writes the first replica here, and sends the second. Neither is synced yet.
+    ///
+    /// A supplier's own disk may be full or slow, so it only sends the batch. Its holder then makes the second replica.
     pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
         let epoch = self.context.view.epoch;
         let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false };
         self.replicate(version, batch.clone(), Durability::Write)?;
+        if self.context.view.only_supplies(self.context.config().node, self.context.members.len()) {
+ return Ok(());
+}
         let is_in_time = self.context.node.store.put(epoch, version, true, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }

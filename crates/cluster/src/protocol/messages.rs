@@ -208,6 +208,11 @@ impl View {
         6 * self.link_timeout.max(LEAST_LINK_TIMEOUT)
     }
 
+    /// Whether a node is a supplier, in a team of so many `members` that the others can keep two copies without it.
+    pub fn only_supplies(&self, node: usize, members: usize) -> bool {
+        self.suppliers.contains(&node) && members >= self.suppliers.len() + 2
+    }
+
     /// The node number of each rank of the team.
     pub fn members(&self, nodes: usize) -> Vec<usize> {
         (0..nodes).filter(|node| self.absent.binary_search(node).is_err()).collect()

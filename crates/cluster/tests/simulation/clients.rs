@@ -39,6 +39,15 @@ pub async fn submit_range(
     stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect().await
 }
 
+/// Keeps the job as busy as a client with a long stream would.
+pub async fn submit_for_ever(client: Arc<Client>, judge: Arc<Judge>, ordinals: Range<usize>) -> Result<(), ClientError> {
+    tokio::spawn(client.clone().keep_job_waiting());
+    let Input { declared, batches, .. } = &judge.workload.inputs[0];
+    let stream = client.stream(&declared.name).await?;
+    let submit = |ordinal: usize| stream.submit(ordinal as u64, &batches[ordinal]);
+    stream::iter(ordinals.cycle()).map(submit).buffer_unordered(8).try_collect().await
+}
+
 pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
     let Input { declared, batches, .. } = &judge.workload.inputs[input];
     let stream = client.stream(&declared.name).await?;

@@ -177,6 +177,12 @@ impl Script {
         self.await_exit(port).unwrap();
     }
 
+    /// Has the client send the batches that are saved over and over, until the script uses it for something else.
+    pub fn load(&mut self) {
+        let (port, saved) = (self.nodes().end, self.saved);
+        self.cluster.start_client(port, |client, judge| clients::submit_for_ever(client, judge, 0..saved));
+    }
+
     pub fn try_to_close(&mut self) -> Result<(), String> {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, judge| clients::close(client, judge, 0));
