@@ -110,8 +110,10 @@ impl Search {
     /// Whether the job seems to have ended while this node was out of touch, which it has been since `asked`: most voters
     /// have gone unseen, and have not been started again. Had they crashed, it would most likely have seen that at once.
     fn has_missed_the_end(&self, asked: Instant) -> bool {
-        let went_unseen = |since: &Instant| *since > asked + 2 * OVERDUE && since.elapsed().as_secs() >= REMINDER_SECONDS;
-        2 * self.voters.iter().filter(|voter| self.ended.get(voter).is_some_and(went_unseen)).count() > self.voters.len()
+        let went_unseen =
+            |since: &Instant| *since > asked + 2 * OVERDUE && since.elapsed().as_secs() >= REMINDER_SECONDS;
+        2 * self.voters.iter().filter(|voter| self.ended.get(voter).is_some_and(went_unseen)).count()
+            > self.voters.len()
             && self.ended.values().all(|&since| since > asked + 2 * OVERDUE)
     }
 
@@ -172,7 +174,14 @@ impl Follower {
             .filter(|it| !it.is_empty())
             .unwrap_or_else(|| seeds(&self.config.spec.peers));
         let unanswered = last.map(|route| (route.to, began)).into_iter().collect();
-        let mut search = Search { next: VecDeque::new(), voters, nodes, other: self.config.node, unanswered, ended: BTreeMap::new() };
+        let mut search = Search {
+            next: VecDeque::new(),
+            voters,
+            nodes,
+            other: self.config.node,
+            unanswered,
+            ended: BTreeMap::new(),
+        };
 
         let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
         let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
@@ -252,7 +261,8 @@ impl Follower {
             return Err(Outcome::Published(place));
         }
         let asked = self.contact.borrow().asked;
-        let gives_up = seconds >= self.leaderless_limit() || asked.is_some_and(|asked| search.has_missed_the_end(asked));
+        let gives_up =
+            seconds >= self.leaderless_limit() || asked.is_some_and(|asked| search.has_missed_the_end(asked));
         if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
             && let Some(place) = self.find_success_in_out().await
         {

@@ -49,8 +49,8 @@ impl<'a> BatchWriter<'a> {
         let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false };
         self.replicate(version, batch.clone(), Durability::Write)?;
         if self.context.view.only_supplies(self.context.config().node, self.context.members.len()) {
- return Ok(());
-}
+            return Ok(());
+        }
         let is_in_time = self.context.node.store.put(epoch, version, true, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }

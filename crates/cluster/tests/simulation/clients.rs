@@ -40,7 +40,11 @@ pub async fn submit_range(
 }
 
 /// Keeps the job as busy as a client with a long stream would.
-pub async fn submit_for_ever(client: Arc<Client>, judge: Arc<Judge>, ordinals: Range<usize>) -> Result<(), ClientError> {
+pub async fn submit_for_ever(
+    client: Arc<Client>,
+    judge: Arc<Judge>,
+    ordinals: Range<usize>,
+) -> Result<(), ClientError> {
     tokio::spawn(client.clone().keep_job_waiting());
     let Input { declared, batches, .. } = &judge.workload.inputs[0];
     let stream = client.stream(&declared.name).await?;

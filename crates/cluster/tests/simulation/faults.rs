@@ -50,6 +50,16 @@ impl Blow {
         matches!(self.kind, Kind::LostForGood | Kind::ClientsDieForGood)
     }
 
+    /// The ports that may be left out for it. A cut touches both of its sides.
+    pub fn touched(&self, nodes: usize) -> Vec<Port> {
+        use Kind::*;
+        match self.kind {
+            BrokenLink => [&self.ports[..], &[self.other]].concat(),
+            Partition | Deafness | Muteness | PartialPartition | ScatteredCuts | JumbledFrames => (0..nodes).collect(),
+            _ => self.ports.clone(),
+        }
+    }
+
     /// `backups` has an old copy of each node's disk.
     pub fn strike(&self, cluster: &mut Cluster, backups: &[Image]) {
         let (judge, is_silent) = (cluster.judge.clone(), one_in(2));

@@ -24,6 +24,8 @@ pub type Port = usize;
 const PACKET_BYTES: usize = 9000;
 /// As in Linux. It doubles each time that the same packet is lost.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The longest that a packet waits in the queue of a congested port.
+const LONGEST_QUEUE: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Network {
@@ -55,6 +57,9 @@ pub enum Trouble {
     Lossy(Vec<Port>, u32),
     /// These ports send, and receive, so many bytes a second.
     Thin(Vec<Port>, u64),
+    /// Each node's port carries so many bytes a second each way, which its connections share evenly. Once they fill it,
+    /// even a lone packet waits in a queue, and is now and then lost. This is no fault: it is what real links are like.
+    Congestible(Vec<u64>),
     /// Frames are duplicated, and overtake each other.
     Jumbled,
 }
@@ -84,6 +89,10 @@ enum Packet {
 }
 
 impl Pipe {
+    fn flying_bytes(&self) -> usize {
+        self.bytes - self.arrived.len()
+    }
+
     fn wake(&mut self) {
         [self.reader.take(), self.writer.take()].into_iter().flatten().for_each(Waker::wake);
     }
@@ -142,9 +151,32 @@ impl Network {
         !self.unpowered.contains(&from) && !self.unpowered.contains(&to) && !self.troubles.values().any(cuts)
     }
 
+    /// When a frame will have passed the ports at both ends of its pipe, behind the frames that the pipe holds already.
+    fn through_congestion(&self, index: usize, bytes: usize, rates: &[u64]) -> Duration {
+        let pipe = &self.pipes[index];
+        let (mut sending, mut queueing) = (Duration::ZERO, Duration::ZERO);
+        for end in [|pipe: &Pipe| pipe.from, |pipe: &Pipe| pipe.to] {
+            let Some(&rate) = rates.get(end(pipe)).filter(|_| pipe.from != pipe.to) else { continue };
+            let time_of = |bytes: usize| Duration::from_secs_f64(bytes as f64 / rate as f64);
+            let sharers = self.busy.iter().filter(|&&other| other != index).map(|&other| &self.pipes[other]);
+            let backlogs = Vec::from_iter(sharers.filter(|other| end(other) == end(pipe)).map(Pipe::flying_bytes));
+            sending = sending.max(time_of(bytes + backlogs.iter().map(|&backlog| backlog.min(bytes)).sum::<usize>()));
+            let queue = time_of(backlogs.iter().sum());
+            let is_dropped = queue > LONGEST_QUEUE && one_in(20);
+            queueing = queueing.max(queue.min(LONGEST_QUEUE) + RETRANSMISSION_TIMEOUT * u32::from(is_dropped));
+        }
+        pipe.flying.back().map_or(self.now, |&(due, _)| due).max(self.now + queueing) + sending
+    }
+
     fn launch(&mut self, index: usize, frame: Vec<u8>) {
+        let mut due = self.now;
+        for trouble in self.troubles.values() {
+            if let Trouble::Congestible(rates) = trouble {
+                due = self.through_congestion(index, frame.len(), rates);
+            }
+        }
         let pipe = &mut self.pipes[index];
-        let (mut due, mut copies, mut place) = (self.now, 1, pipe.flying.len());
+        let (mut copies, mut place) = (1, pipe.flying.len());
         for trouble in self.troubles.values() {
             match trouble {
                 Trouble::Slow(ports, most) if ports.contains(&pipe.from) || ports.contains(&pipe.to) => {

@@ -66,6 +66,11 @@ scenarios! {
     a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     a_broken_link_costs_one_of_its_ends_within_seconds: 12,
     a_sick_host_is_named_and_left_out_until_it_recovers: 18,
+    a_sick_host_that_holds_nobody_up_stays: 6,
+    a_host_that_falls_sick_during_the_assembly_is_left_out_once: 24,
+    links_that_the_job_itself_fills_cost_no_host: 40,
+    no_node_is_blamed_for_its_partners_beyond_a_partition: 12,
+    a_node_that_misses_the_end_gives_up_soon: 6,
     a_sick_host_stays_if_it_is_the_second_of_two: 3,
     a_job_on_two_hosts_finishes_over_a_bad_link: 8,
     hosts_that_are_all_slow_are_not_left_out: 6,
@@ -469,7 +474,10 @@ fn sicken(job: &mut Script, nodes: Vec<usize>) {
 }
 
 fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
-    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    let mut job = Script::large(8);
+    job.save_half();
+    job.load();
+    job.wait(seconds(1));
     let sick = pick(&[job.status().leader, 7]);
     sicken(&mut job, vec![sick]);
     let took = job.await_status("it is left out", |status| status.faults.iter().any(|fault| fault.node == Some(sick)));
@@ -480,6 +488,69 @@ fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
     job.heal();
     job.afflict([sick], None);
     job.await_whole_team();
+    job
+}
+
+fn a_sick_host_that_holds_nobody_up_stays() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    sicken(&mut job, vec![7]);
+    job.wait(seconds(30));
+    assert_eq!(job.status().epoch, 1);
+    job
+}
+
+/// The job is small, so most of its time goes to barriers. The host never recovers.
+fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
+    let mut job = Script::large(pick(&[4, 8, 9]));
+    let sick = pick(&[job.status().leader, 3]);
+    job.save_rest();
+    job.close();
+    job.trouble(vec![Trouble::Lossy(vec![sick], 20)]);
+    let (status, took) = job.assemble();
+    assert!(status.faults.len() <= 1 && status.faults.iter().all(|it| it.node == Some(sick)), "{:?}", status.faults);
+    assert!(took < seconds(20), "it took {took:?}");
+    job
+}
+
+/// The links differ up to twofold, as the hosts of a real cluster do.
+fn links_that_the_job_itself_fills_cost_no_host() -> Script {
+    let hosts = pick(&[3, 4, 8, 16]);
+    let mut job = Script::large(hosts);
+    let slowest = 400_000 / hosts as u64;
+    job.trouble(vec![Trouble::Congestible(Vec::from_iter((0..hosts).map(|_| fastrand::u64(slowest..=2 * slowest))))]);
+    let (status, took) = job.assemble();
+    assert!(status.faults.is_empty(), "{:?}", status.faults);
+    job.judge().count("seconds", took.as_secs() as usize);
+    job
+}
+
+fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
+    let mut job = Script::large(8);
+    job.save_half();
+    job.load();
+    let (mut far, status) = (job.others(&[job.status().leader]), job.status());
+    fastrand::shuffle(&mut far);
+    far.sort_by_key(|node| status.voters.contains(node));
+    far.truncate(4);
+    job.partition(&far);
+    job.wait(seconds(30));
+    let faults = job.status().faults;
+    assert!(faults.iter().all(|fault| fault.node.is_some_and(|node| far.contains(&node))), "{faults:?}");
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+fn a_node_that_misses_the_end_gives_up_soon() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    job.partition(&[7]);
+    job.assemble();
+    job.wait(millis(3000..=30_000));
+    job.heal();
+    let healed = job.judge().now();
+    let exit = job.await_exit(7);
+    assert!(exit.is_ok() || exit.is_err_and(|reason| reason.contains("If another host's log ends")));
+    assert!(job.judge().now() < healed + seconds(15), "it took {:?}", job.judge().now() - healed);
     job
 }
 

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use thresh_cluster::{Phase, Role, Status};
+use thresh_exchange::Routing;
 
 use crate::campaign;
 use crate::clients;
 use crate::cluster::Cluster;
 use crate::disk::{Ailment, Disk};
+use crate::entropy::pick;
 use crate::judge::Judge;
 use crate::network::{Network, Port, Trouble};
 use crate::workload::Workload;
@@ -38,7 +40,23 @@ pub struct Script {
 impl Script {
     /// A job whose nodes are on these hosts. None is started.
     pub fn new(hosts: &[usize]) -> Self {
-        let judge = Arc::new(Judge::new(Arc::new(Workload::streamed(hosts))));
+        Self::of(Workload::streamed(hosts))
+    }
+
+    /// A running job with a hundred times the usual reads, and one node on each host.
+    pub fn large(hosts: usize) -> Self {
+        let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
+        workload.enlarge(100);
+        workload.spec.routing = pick(&[Routing::Direct, Routing::TwoHop]);
+        workload.send_budget = pick(&[64 << 10, 4 << 20]);
+        let mut job = Self::of(workload);
+        job.start_all();
+        job.await_whole_team();
+        job
+    }
+
+    fn of(workload: Workload) -> Self {
+        let judge = Arc::new(Judge::new(Arc::new(workload)));
         campaign::log_if_asked(&judge);
         Self {
             cluster: Cluster::new(judge),
@@ -265,6 +283,15 @@ impl Script {
     /// How often the leader has changed, counting the first.
     pub fn leaders_seen(&self) -> usize {
         self.leaders.len()
+    }
+
+    /// Closes the stream, and gives the status with which the job ends and the time that it took from now.
+    pub fn assemble(&mut self) -> (Status, Duration) {
+        let began = self.judge().now();
+        self.save_rest();
+        self.close();
+        self.await_status("the contigs are published", |status| status.published || status.outcome.is_some());
+        (self.status(), self.judge().now() - began)
     }
 
     /// Ends the script without assembling anything, for a job that has too many nodes to simulate to its end.

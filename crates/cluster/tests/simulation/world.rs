@@ -34,6 +34,8 @@ pub struct World {
     starts: BTreeMap<Port, Duration>,
     /// The victims of a fault that is never mended.
     forsaken: BTreeSet<Port>,
+    /// The hosts that a fault has struck. No other host's nodes may be left out.
+    struck: BTreeSet<usize>,
     /// Clients that have closed their streams.
     done: BTreeSet<Port>,
     /// Processes that have given up, or been lost, for good.
@@ -58,6 +60,7 @@ impl World {
             schedule: schedule.into_iter().map(|fault| (fault, None)).collect(),
             in_force: Vec::new(),
             forsaken: BTreeSet::new(),
+            struck: BTreeSet::new(),
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
             voters: BTreeSet::new(),
@@ -153,6 +156,8 @@ impl World {
                 self.judge.grant_excuse("most voters are gone for good");
             }
         }
+        let hosts = &self.judge.workload.hosts;
+        self.struck.extend(blow.touched(hosts.len()).into_iter().filter_map(|port| hosts.get(port)));
         blow.strike(&mut self.cluster, &self.backups);
         self.last_disturbed = self.judge.now();
         self.in_force.extend(blow.until.map(|_| blow));
@@ -205,7 +210,13 @@ impl World {
         if epoch > self.epoch.0 {
             self.epoch = (epoch, now);
         }
-        self.voters.extend(self.cluster.status().map(|status| status.voters));
+        if let Some(status) = self.cluster.status() {
+            for fault in &status.faults {
+                let is_sound = fault.node.is_some_and(|node| !self.struck.contains(&self.judge.workload.hosts[node]));
+                assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
+            }
+            self.voters.insert(status.voters);
+        }
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use thresh_cluster::Role;
 
 use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, eventually};
@@ -55,14 +55,14 @@ fn is_one_named(job: &mut Job) -> bool {
 fn a_host_that_stutters_is_named_and_left_out() {
     let mut job = Setup::nodes(4).run();
     let (stream, victim) = (job.half_saved(), job.followers()[0]);
-    let pid = job.node(victim).pid();
+    let pid = Pid::from_raw(job.node(victim).id() as i32).unwrap();
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             // It gives up after a minute, so that a test that has failed can end.
             for _ in (0..30).take_while(|_| !is_over.load(Relaxed)) {
                 for (signal, millis) in [(Signal::STOP, 1800), (Signal::CONT, 200)] {
-                    rustix::process::kill_process(pid, signal).unwrap();
+                    kill_process(pid, signal).unwrap();
                     std::thread::sleep(Duration::from_millis(millis));
                 }
             }

@@ -102,7 +102,12 @@ impl Holdups {
                 *account.lost.entry(cause).or_default() += removable * passed;
                 (waited, lost) = (waited + share, lost + removable);
             }
-            account.debt = (account.debt + (2.0 * lost.min(1.0) - 1.0) * passed).max(0.0);
+            let before = account.debt;
+            account.debt = (before + (2.0 * lost.min(1.0) - 1.0) * passed).max(0.0);
+            if account.debt.floor() > before.floor() {
+                let effort = member.report.map(|report| (report.phase, report.effort));
+                tracing::debug!("node {node} has a debt of {:.0} s: {:.1?}, {effort:.2?}", account.debt, account.lost);
+            }
             account.lost.retain(|_, _| account.debt > 0.0);
             most_lost = most_lost.max(lost.min(1.0));
             account.lag = if waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };

@@ -54,6 +54,9 @@ impl Liveness {
 
     pub fn hear(&mut self, node: usize, now: Duration) {
         if let Some(before) = self.heard.insert(node, now) {
+            if now.saturating_sub(before) > self.least_timeout / 3 {
+                tracing::debug!("node {node} is heard again after {:.1?}", now - before);
+            }
             // One node that was stopped for an hour says little about the others.
             self.worst_gap = self.worst_gap.max(now.saturating_sub(before).min(self.timeout() / 2));
         }
