@@ -77,8 +77,14 @@ impl Progress {
         let own_disk = writer.map(|node| Awaited { node, is_behind: true });
         let awaited = own_disk.or_else(|| self.traffic.awaited()).or_else(in_team).filter(|_| report.waiting);
         let (bytes_sent, bytes_received) = (sent + self.gauges.sent().1, received + self.gauges.received());
-        let effort =
-            self.effort.lock().read(Reading { at: Instant::now(), processor_time, bytes_sent, bytes_received });
+        let is_assembling = report.state == State::Working && report.phase != Phase::INGEST;
+        let effort = self.effort.lock().read(Reading {
+            at: Instant::now(),
+            is_assembling,
+            processor_time,
+            bytes_sent,
+            bytes_received,
+        });
         Report { awaited, effort, ..report }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
@@ -47,9 +48,22 @@ pub(crate) struct JobState {
     pub incarnations: BTreeMap<usize, u64>,
     /// The links between live nodes that were known to be broken when the team was formed.
     pub broken_links: BTreeSet<Link>,
+    /// The nodes that had been left out alive by then.
+    pub quarantine: BTreeMap<usize, Stay>,
     /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
     pub is_stopping: bool,
     pub outcome: Option<Outcome>,
+}
+
+/// A node's stay in quarantine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stay {
+    /// How often it has been left out.
+    pub times: u32,
+    /// What is left of the stay.
+    pub length: Duration,
+    /// What was wrong with it, if it was left out for keeping the others waiting.
+    pub sickness: Option<String>,
 }
 
 /// Two node numbers, the lesser first.
@@ -91,6 +105,7 @@ pub(crate) struct ViewChange {
     pub incarnations: BTreeMap<usize, u64>,
     pub outs: BTreeMap<usize, u64>,
     pub broken_links: BTreeSet<Link>,
+    pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,
 }
 
@@ -110,6 +125,7 @@ impl JobState {
             Command::ChangeView(change) if change.view.epoch > manifest.view.epoch => {
                 (manifest.view, self.incarnations, self.broken_links) =
                     (change.view, change.incarnations, change.broken_links);
+                self.quarantine = change.quarantine;
                 Arc::make_mut(&mut manifest.arguments).outs = change.outs;
                 manifest.faults.extend(change.faults);
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));

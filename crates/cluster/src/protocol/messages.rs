@@ -79,6 +79,8 @@ pub(crate) struct Effort {
     pub speed: f32,
     /// The most bytes that it has ever received in a second.
     pub best_speed: f32,
+    /// The seconds that it has spent on the assembly in all, without the time for which it was idle.
+    pub worked: f32,
 }
 
 impl Effort {

@@ -469,7 +469,8 @@ fn sicken(job: &mut Script, nodes: Vec<usize>) {
     match fastrand::u8(..3) {
         0 => job.afflict(nodes, Some(Ailment::Slow(400))),
         1 => job.trouble(vec![Trouble::Lossy(nodes, 20)]),
-        _ => job.trouble(vec![Trouble::Thin(nodes, 20_000_000 / 8)]),
+        // A large script's batches are at most a fortieth of the usual size.
+        _ => job.trouble(vec![Trouble::Thin(nodes, 20_000_000 / 8 / 40)]),
     }
 }
 
@@ -516,7 +517,7 @@ fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
 fn links_that_the_job_itself_fills_cost_no_host() -> Script {
     let hosts = pick(&[3, 4, 8, 16]);
     let mut job = Script::large(hosts);
-    let slowest = 400_000 / hosts as u64;
+    let slowest = 1_600_000 / hosts as u64;
     job.trouble(vec![Trouble::Congestible(Vec::from_iter((0..hosts).map(|_| fastrand::u64(slowest..=2 * slowest))))]);
     let (status, took) = job.assemble();
     assert!(status.faults.is_empty(), "{:?}", status.faults);

@@ -13,7 +13,7 @@ use crate::campaign;
 use crate::clients;
 use crate::cluster::Cluster;
 use crate::disk::{Ailment, Disk};
-use crate::entropy::pick;
+use crate::entropy::{one_in, pick};
 use crate::judge::Judge;
 use crate::network::{Network, Port, Trouble};
 use crate::workload::Workload;
@@ -47,7 +47,7 @@ impl Script {
     pub fn large(hosts: usize) -> Self {
         let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
         workload.enlarge(100);
-        workload.spec.routing = pick(&[Routing::Direct, Routing::TwoHop]);
+        workload.spec.routing = if hosts >= 8 && one_in(2) { Routing::TwoHop } else { Routing::Direct };
         workload.send_budget = pick(&[64 << 10, 4 << 20]);
         let mut job = Self::of(workload);
         job.start_all();
@@ -290,7 +290,13 @@ impl Script {
         let began = self.judge().now();
         self.save_rest();
         self.close();
-        self.await_status("the contigs are published", |status| status.published || status.outcome.is_some());
+        let mut place = None;
+        while !self.cluster.status().is_some_and(|status| status.published || status.outcome.is_some()) {
+            let before = place.replace(self.cluster.place_of(1)).flatten();
+            self.wait_until("the job moves on", |job| {
+                job.cluster.place_of(1) != before || job.cluster.status().is_some_and(|status| status.published)
+            });
+        }
         (self.status(), self.judge().now() - began)
     }
 

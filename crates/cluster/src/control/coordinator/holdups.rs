@@ -10,15 +10,19 @@
 //!
 //! A node's *debt* is the time that the team has lost to it, less the time that the team has not. So it grows only
 //! while the node makes the job more than twice as slow. The node is left out when its debt exceeds what a new epoch
-//! would cost. Trouble that all hosts share raises all debts alike, and is taken off.
+//! would cost. Trouble that all hosts share raises all debts alike, and is taken off. Two hosts with the same debt show
+//! only that the connection between them is slow, so they first get a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::protocol::job_state::Link;
 use crate::protocol::messages::{Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f64 = 0.25;
+/// A debt that is this part of another is about the same.
+const ABOUT_THE_SAME: f64 = 0.8;
 /// The user is told of a node that all others have been waiting for during this part of the least cost of an epoch.
 const PART_TOLD: f64 = 0.5;
 
@@ -27,7 +31,7 @@ pub(super) struct Member<'a> {
     pub host: &'a str,
     /// What it has last said of the present epoch.
     pub report: Option<&'a Report>,
-    /// The time since its last heartbeat, in heartbeat intervals.
+    /// The time since its last heartbeat, in the usual times between heartbeats.
     pub silence: f64,
     /// Whether it gathers the contigs of all the others.
     pub is_publisher: bool,
@@ -58,8 +62,16 @@ struct Account {
 #[derive(Default)]
 pub(super) struct Holdups {
     accounts: BTreeMap<usize, Account>,
-    /// The seconds for which the team has worked without being held up.
-    worked: f64,
+    /// The pairs of nodes that have been given a new connection.
+    reconnected: BTreeSet<Link>,
+}
+
+/// What to do about a debt that exceeds the cost of an epoch.
+pub(super) enum Verdict {
+    /// Start an epoch with the same team, for this reason.
+    Reconnect(String),
+    /// These nodes of one host are sick, each in this way.
+    Sick(Vec<(usize, String)>),
 }
 
 impl Member<'_> {
@@ -93,7 +105,6 @@ impl Holdups {
     pub fn tick(&mut self, passed: Duration, team: &Team) {
         let (passed, shares) = (passed.as_secs_f64(), shares(team));
         let usual_speed = median(team.values().filter_map(|it| Some(it.report?.effort.best_speed.into()))) as f32;
-        let mut most_lost = 0f64;
         self.accounts.retain(|node, _| team.contains_key(node));
         for (&node, member) in team {
             let (account, mut waited, mut lost) = (self.accounts.entry(node).or_default(), 0.0, 0.0);
@@ -109,30 +120,39 @@ impl Holdups {
                 tracing::debug!("node {node} has a debt of {:.0} s: {:.1?}, {effort:.2?}", account.debt, account.lost);
             }
             account.lost.retain(|_, _| account.debt > 0.0);
-            most_lost = most_lost.max(lost.min(1.0));
             account.lag = if waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };
         }
-        if team.values().any(|member| member.report.is_some_and(|report| report.state == State::Working)) {
-            self.worked += (1.0 - most_lost) * passed;
-        }
-    }
-
-    /// What a new epoch would cost now, if one that repeats no work costs `least`.
-    pub fn cost_of_epoch(&self, least: Duration) -> Duration {
-        least + Duration::from_secs_f64(PART_REPEATED * self.worked)
     }
 
     pub fn debt(&self, node: usize) -> Duration {
         Duration::from_secs_f64(self.accounts.get(&node).map_or(0.0, |account| account.debt))
     }
 
-    /// The nodes of the one host whose debts are furthest above `cost`, each with what is wrong.
-    pub fn worst_debtors(&self, team: &Team, cost: Duration) -> Vec<(usize, String)> {
+    /// Finds the host whose debt is furthest above `cost`, if any is.
+    pub fn verdict(&mut self, team: &Team, cost: Duration) -> Option<Verdict> {
         let limit = cost.as_secs_f64() + 2.0 * median(self.accounts.values().map(|account| account.debt));
-        let debtors = || self.accounts.iter().filter(|(node, account)| account.debt > limit && team.contains_key(node));
-        let Some((worst, _)) = debtors().max_by(|a, b| a.1.debt.total_cmp(&b.1.debt)) else { return Vec::new() };
-        let host = team[worst].host;
-        debtors().filter(|(node, _)| team[node].host == host).map(|(&node, it)| (node, it.complaint(host))).collect()
+        let mut accounts = Vec::from_iter(self.accounts.iter().map(|(&node, it)| (node, team[&node].host, it)));
+        accounts.sort_by(|a, b| b.2.debt.total_cmp(&a.2.debt));
+        let &(worst, host, account) = accounts.first().filter(|(.., account)| account.debt > limit)?;
+        if let Some(&(second, other_host, other)) = accounts.iter().find(|&&(_, other_host, _)| other_host != host)
+            && other.debt > ABOUT_THE_SAME * account.debt
+            && self.reconnected.insert((worst.min(second), worst.max(second)))
+        {
+            let seconds: f64 = account.lost.values().sum();
+            let what = format!(
+                "the connection between {host} and {other_host} has kept the others waiting for {seconds:.1} s"
+            );
+            // If one of the two is at fault after all, its debt will now outgrow the other's.
+            self.accounts.values_mut().for_each(|account| account.debt /= 2.0);
+            return Some(Verdict::Reconnect(what));
+        }
+        let sick = accounts.iter().filter(|&&(_, its_host, account)| its_host == host && account.debt > limit);
+        Some(Verdict::Sick(sick.map(|&(node, _, account)| (node, account.complaint(host))).collect()))
+    }
+
+    /// The sick have been left out. Their partners may have run up debts with them.
+    pub fn forgive_all(&mut self) {
+        self.accounts.clear();
     }
 
     /// The members that most others have been waiting for long enough to tell the user, whatever the reason.
@@ -140,6 +160,12 @@ impl Holdups {
         let is_told = |account: &Account| account.lag > PART_TOLD * least_cost.as_secs_f64();
         self.accounts.iter().filter(|(_, account)| is_told(account)).map(|(&node, _)| node).collect()
     }
+}
+
+/// What a new epoch would cost now, if one that repeats no work costs `least`.
+pub(super) fn cost_of_epoch(team: &Team, least: Duration) -> Duration {
+    let worked = median(team.values().filter_map(|member| Some(member.report?.effort.worked.into())));
+    least + Duration::from_secs_f64(PART_REPEATED * worked)
 }
 
 impl Account {

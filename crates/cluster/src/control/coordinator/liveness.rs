@@ -3,7 +3,8 @@
 //! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be alive,
 //! so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against anyone.
 //! And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get longer.
-//! So does a node that nobody is waiting for, since its silence costs nothing yet.
+//! So does a node that nobody is waiting for, since its silence costs nothing yet. One that the team is waiting for
+//! gets less.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -83,18 +84,29 @@ impl Liveness {
         Duration::ZERO
     }
 
-    /// The time since a node was last heard, in heartbeat intervals.
-    pub fn missed_heartbeats(&self, node: usize, now: Duration) -> f64 {
-        self.heard.get(&node).map_or(0.0, |&heard| now.saturating_sub(heard).div_duration_f64(self.heartbeat_interval))
+    pub fn silence(&self, node: usize, now: Duration) -> Duration {
+        self.heard.get(&node).map_or(Duration::ZERO, |&heard| now.saturating_sub(heard))
     }
 
-    /// The nodes that have been silent for too long, each with that time.
-    pub fn silent(&self, now: Duration, is_missed: impl Fn(usize) -> bool) -> Vec<(usize, Duration)> {
-        let silences = || self.heard.iter().map(|(&node, &heard)| (node, now.saturating_sub(heard)));
-        let timeout = self.timeout();
+    /// The time between a node's heartbeats, which is longer than planned if the network or the leader is busy.
+    pub fn usual_gap(&self, now: Duration) -> Duration {
+        let silences: Duration = self.heard.keys().map(|&node| self.silence(node, now)).sum();
+        let longest = self.heard.keys().map(|&node| self.silence(node, now)).max().unwrap_or_default();
+        self.heartbeat_interval.max(2 * (silences - longest) / self.heard.len().max(1) as u32)
+    }
+
+    /// The nodes that have been silent for too long, each with that time. `debt` gives the time that a node has cost
+    /// the team, if it is a member and the team is at work.
+    pub fn silent(&self, now: Duration, debt: impl Fn(usize) -> Option<Duration>) -> Vec<(usize, Duration)> {
+        let (silences, timeout) = (|| self.heard.keys().map(|&node| (node, self.silence(node, now))), self.timeout());
         let are_many = silences().filter(|&(_, silence)| silence > timeout / 2).count() > (self.heard.len() / 4).max(1);
-        let limit = |node| timeout * if are_many || !is_missed(node) { TIMEOUTS_IN_DOUBT } else { 1 };
-        silences().filter(|&(node, silence)| silence > timeout && silence > limit(node)).collect()
+        let limit = |node| match debt(node) {
+            None if !are_many => timeout,
+            Some(debt) if !are_many && debt > timeout / 4 => self.least_timeout.max(timeout * 2 / 3),
+            // Its heartbeats may be lost in a crowded network while it does its part.
+            _ => timeout * TIMEOUTS_IN_DOUBT,
+        };
+        silences().filter(|&(node, silence)| silence > limit(node)).collect()
     }
 }
 
@@ -109,7 +121,7 @@ mod tests {
         let mut liveness = Liveness::new(Duration::ZERO, 8);
         (0..400).filter(|&time| leader_runs(time)).find(|&time| {
             liveness.tick(time * HEARTBEAT);
-            let evicts = !liveness.silent(time * HEARTBEAT, |_| true).is_empty();
+            let evicts = !liveness.silent(time * HEARTBEAT, |_| None).is_empty();
             (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * HEARTBEAT));
             evicts
         })

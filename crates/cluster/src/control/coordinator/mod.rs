@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::deadline::Deadline;
-use self::holdups::{Holdups, Member};
+use self::holdups::{Holdups, Member, Verdict};
 use self::links::Links;
 use self::liveness::Liveness;
 use self::view_change::Quarantine;
@@ -155,7 +155,7 @@ impl Coordinator {
             deadline: Deadline::default(),
             holdups: Holdups::default(),
             named: BTreeSet::new(),
-            quarantine: Quarantine::default(),
+            quarantine: Quarantine::resume(now, &state.quarantine),
             breakdown: None,
             failure: None,
             pause: None,
@@ -195,11 +195,9 @@ impl Coordinator {
 
     fn tick(&mut self, now: Duration) {
         let passed = self.liveness.tick(now);
-        let timeout = self.liveness.timeout();
         let is_at_work = self.is_at_work();
-        // A member whose heartbeats are lost in a crowded network may be doing its part all the same.
-        let is_missed = |node| !is_at_work || !self.members.contains(&node) || self.holdups.debt(node) > timeout / 4;
-        for (node, silence) in self.liveness.silent(now, is_missed) {
+        let debt = |node| (is_at_work && self.members.contains(&node)).then(|| self.holdups.debt(node));
+        for (node, silence) in self.liveness.silent(now, debt) {
             self.lose(node, &format!("it was silent for {silence:.1?}"));
         }
         if self.state.outcome.is_none() {
@@ -222,16 +220,22 @@ impl Coordinator {
             return;
         }
         let (view, publisher) = (&self.state.manifest.view, self.members.first().filter(|_| !self.config.spec.parts));
+        let usual_gap = self.liveness.usual_gap(now);
         let member = |&node| {
             let follower = self.followers.get(&node)?;
             let report = Some(&follower.report).filter(|report| report.epoch == view.epoch);
-            let (host, silence) = (&*follower.hello.location.host, self.liveness.missed_heartbeats(node, now));
+            let (host, silence) =
+                (&*follower.hello.location.host, self.liveness.silence(node, now).div_duration_f64(usual_gap));
             Some((node, Member { host, report, silence, is_publisher: publisher == Some(&node) }))
         };
         let team: holdups::Team = self.members.iter().filter_map(member).collect();
         self.holdups.tick(passed, &team);
-        let cost = self.deadline.stretch(self.holdups.cost_of_epoch(view.link_timeout));
-        let mut sick = self.holdups.worst_debtors(&team, cost);
+        let cost = self.deadline.stretch(holdups::cost_of_epoch(&team, view.link_timeout));
+        let mut sick = match self.holdups.verdict(&team, cost) {
+            Some(Verdict::Reconnect(what)) => return self.breakdown = Some(what),
+            Some(Verdict::Sick(sick)) => sick,
+            None => Vec::new(),
+        };
         for (node, complaint) in sick.iter().filter(|(node, _)| self.named.insert(*node)) {
             self.effects.push(Effect::Warn(format!("node {node} is sick: {complaint}")));
         }
@@ -250,6 +254,7 @@ impl Coordinator {
         let hosts = BTreeSet::from_iter(rest.iter().map(|(_, member)| member.host));
         if !sick.is_empty() && rest.len() >= 2 && hosts.len() > usize::from(view.spans_hosts) {
             self.deadline.note_retry();
+            self.holdups.forgive_all();
             sick.into_iter().for_each(|(node, complaint)| self.evict_sick(now, node, complaint, cost));
         }
     }

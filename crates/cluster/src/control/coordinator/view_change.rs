@@ -23,35 +23,39 @@ const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 /// for this many times that cost.
 const COSTS_IN_QUARANTINE: u32 = 10;
 
-/// The nodes that have been left out while they were alive.
+/// The nodes that have been left out while they were alive, each with the time at which its stay began.
 #[derive(Default)]
-pub(super) struct Quarantine(BTreeMap<usize, Stay>);
-
-struct Stay {
-    times: u32,
-    since: Duration,
-    length: Duration,
-    /// What was wrong with it, if it was left out for keeping the others waiting.
-    sickness: Option<String>,
-}
+pub(super) struct Quarantine(BTreeMap<usize, (Duration, Stay)>);
 
 impl Quarantine {
+    /// Takes over from an earlier leader.
+    pub fn resume(now: Duration, stays: &BTreeMap<usize, Stay>) -> Self {
+        Self(stays.iter().map(|(&node, stay)| (node, (now, stay.clone()))).collect())
+    }
+
+    /// What a later leader needs to know.
+    fn stays(&self, now: Duration) -> BTreeMap<usize, Stay> {
+        let rest =
+            |(since, stay): &(_, Stay)| Stay { length: stay.length.saturating_sub(now - *since), ..stay.clone() };
+        self.0.iter().map(|(&node, stay)| (node, rest(stay))).collect()
+    }
+
     pub fn times(&self, node: usize) -> u32 {
-        self.0.get(&node).map_or(0, |stay| stay.times)
+        self.0.get(&node).map_or(0, |(_, stay)| stay.times)
     }
 
     pub fn sickness(&self, node: usize) -> Option<&str> {
-        self.0.get(&node)?.sickness.as_deref()
+        self.0.get(&node)?.1.sickness.as_deref()
     }
 
     fn begin(&mut self, now: Duration, node: usize, first_length: Duration, sickness: Option<String>) {
         let length = first_length.saturating_mul(2u32.saturating_pow(self.times(node)));
-        self.0.insert(node, Stay { times: self.times(node) + 1, since: now, length, sickness });
+        self.0.insert(node, (now, Stay { times: self.times(node) + 1, length, sickness }));
     }
 
     fn holds(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
         let length = |stay: &Stay| if is_job_paused { FIRST_QUARANTINE / 5 } else { stay.length };
-        self.0.get(&node).is_some_and(|stay| now - stay.since < length(stay))
+        self.0.get(&node).is_some_and(|(since, stay)| now - *since < length(stay))
     }
 }
 
@@ -193,7 +197,14 @@ impl Coordinator {
             if kept == 0 && self.is_cold_start() { BTreeMap::new() } else { self.manifest().arguments.outs.clone() };
         outs.extend(team.keys().filter_map(|&node| Some((node, self.followers.get(&node)?.hello.out))));
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(now, kept));
-        Some(ViewChange { view, incarnations: team, outs, broken_links, faults })
+        Some(ViewChange {
+            view,
+            incarnations: team,
+            outs,
+            broken_links,
+            quarantine: self.quarantine.stays(now),
+            faults,
+        })
     }
 
     /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
