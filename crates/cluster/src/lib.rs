@@ -23,6 +23,7 @@ mod duplicates;
 mod epochs;
 mod job;
 mod node;
+mod open_calls;
 mod out;
 mod platform;
 mod protocol;

@@ -189,7 +189,7 @@ impl Node {
             }
             Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
             Request::Status => self.leader.status(),
-            Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
+            Request::StillSubmitting(awaited) => self.leader.tell(Event::ClientSeen(awaited)),
             Request::Stop => self.leader.stop().await,
             Request::Close { source, checksum } => self.leader.close(source, checksum).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,

@@ -11,12 +11,12 @@ use futures_util::future::join_all;
 use thresh_reads::Batch;
 
 use super::{Client, ClientError};
+use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchDigests, BatchId, Source};
 
 /// The first time limit on saving a batch, which waits for two disks.
 const SAVING_LIMIT: Duration = Duration::from_secs(4);
-const REMINDER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One stream of a job. A batch may be submitted any number of times, by any number of clients.
 pub struct Submission<'a> {
@@ -25,13 +25,13 @@ pub struct Submission<'a> {
 }
 
 impl Client {
-    /// Tells the leader every second that a client is still there, so that the job waits for its open streams however
-    /// long the reads take to come.
+    /// Tells the leader again and again that a client is still there, so that the job waits for its open streams
+    /// however long the reads take to come. It also says which node's acknowledgement it is waiting for.
     pub async fn keep_job_waiting(self: Arc<Self>) -> Infallible {
         loop {
             // If the job is gone, the next batch will show it.
-            let _ = self.tell(&Request::StillSubmitting).await;
-            tokio::time::sleep(REMINDER_INTERVAL).await;
+            let _ = self.tell(&Request::StillSubmitting(self.submissions.awaited())).await;
+            tokio::time::sleep(heartbeat_interval(self.nodes)).await;
         }
     }
 
@@ -63,7 +63,9 @@ impl Submission<'_> {
         loop {
             let members = job_update.view.members(client.nodes);
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
-            match client.routes.call(retries.limit(SAVING_LIMIT), members[primary(id, members.len())], &request).await {
+            let node = members[primary(id, members.len())];
+            let _open = client.submissions.open(node, members.len());
+            match client.routes.call(retries.limit(SAVING_LIMIT), node, &request).await {
                 Ok(Response::Done) => return Ok(()),
                 answer => retries.after(answer).await?,
             }

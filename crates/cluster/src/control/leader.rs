@@ -240,7 +240,9 @@ impl Leader {
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
     pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
-        if !matches!(self.tell(Event::ClientSeen), Response::Done) || !self.commit(Command::Close(id, checksum)).await {
+        if !matches!(self.tell(Event::ClientSeen(None)), Response::Done)
+            || !self.commit(Command::Close(id, checksum)).await
+        {
             return self.not_leader();
         }
         let verdict = |term: &mut Term| match term.coordinator.state().manifest.source(id) {

@@ -75,7 +75,7 @@ impl Progress {
             Some(Awaited { node: members[awaited.peer], is_behind: awaited.is_behind })
         };
         let own_disk = writer.map(|node| Awaited { node, is_behind: true });
-        let awaited = own_disk.or_else(|| self.traffic.awaited()).or_else(in_team).filter(|_| report.waiting);
+        let awaited = own_disk.or_else(|| self.traffic.calls.awaited()).or_else(in_team).filter(|_| report.waiting);
         let (bytes_sent, bytes_received) = (sent + self.gauges.sent().1, received + self.gauges.received());
         let is_assembling = report.state == State::Working && report.phase != Phase::INGEST;
         let effort = self.effort.lock().read(Reading {

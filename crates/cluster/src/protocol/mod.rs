@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
-use self::messages::{Heartbeat, JobUpdate};
+use self::messages::{Awaited, Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
@@ -64,8 +64,8 @@ pub(crate) enum Request {
     Heartbeat(Box<Heartbeat>),
     /// To the leader.
     Status,
-    /// To the leader, from a client that has more reads to come.
-    StillSubmitting,
+    /// To the leader, from a client that has more reads to come, and may be waiting for an acknowledgement.
+    StillSubmitting(Option<Awaited>),
     /// To the leader: a stream has no more batches.
     Close { source: SourceId, checksum: SourceChecksum },
     /// To the leader: end the job.

@@ -1,6 +1,6 @@
 //! Chooses the members that hold this node's second replicas, and sends those replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,7 +11,7 @@ use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
 use crate::config::Location;
-use crate::protocol::messages::Awaited;
+use crate::open_calls::OpenCalls;
 use crate::protocol::{Durability, Request, Response};
 use crate::rpc::RpcClient;
 use crate::source::{BatchVersion, SourceId};
@@ -63,12 +63,8 @@ impl Turns {
 pub(crate) struct Traffic {
     sent: AtomicU64,
     received: AtomicU64,
-    /// The node of each open call, oldest first, and the number of nodes among which its caller chooses.
-    calls: Mutex<Vec<(usize, usize)>>,
+    pub calls: OpenCalls,
 }
-
-/// Is listed in a [`Traffic`] until it is dropped.
-struct OpenCall<'a>(&'a Traffic, (usize, usize));
 
 impl Traffic {
     pub fn count_received(&self, bytes: usize) {
@@ -78,26 +74,6 @@ impl Traffic {
     /// Those sent, and those received.
     pub fn bytes(&self) -> (u64, u64) {
         (self.sent.load(Relaxed), self.received.load(Relaxed))
-    }
-
-    /// The member that has owed an answer for the longest time.
-    pub fn awaited(&self) -> Option<Awaited> {
-        let calls = self.calls.lock();
-        let (&(node, partners), owing) = (calls.first()?, BTreeSet::from_iter(calls.iter().map(|&(node, _)| node)));
-        Some(Awaited { node, is_behind: owing.len() <= (partners / 2).max(1) })
-    }
-
-    fn open_call(&self, node: usize, partners: usize) -> OpenCall<'_> {
-        self.calls.lock().push((node, partners));
-        OpenCall(self, (node, partners))
-    }
-}
-
-impl Drop for OpenCall<'_> {
-    fn drop(&mut self) {
-        let mut calls = self.0.calls.lock();
-        let place = calls.iter().position(|&call| call == self.1).expect("it is listed");
-        calls.remove(place);
     }
 }
 
@@ -151,7 +127,7 @@ impl Replicator {
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
     /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let _open = self.traffic.open_call(node, self.partners.len());
+        let _open = self.traffic.calls.open(node, self.partners.len());
         let pings = async {
             loop {
                 tokio::time::sleep(self.link_timeout / 4).await;

@@ -59,6 +59,7 @@ pub enum Trouble {
     Thin(Vec<Port>, u64),
     /// Each node's port carries so many bytes a second each way, which its connections share evenly. Once they fill it,
     /// even a lone packet waits in a queue, and is now and then lost. This is no fault: it is what real links are like.
+    /// It cannot be combined with other troubles.
     Congestible(Vec<u64>),
     /// Frames are duplicated, and overtake each other.
     Jumbled,
@@ -75,6 +76,8 @@ struct Pipe {
     arrived: VecDeque<u8>,
     /// Flying or arrived.
     bytes: usize,
+    /// The bytes that congestible ports would still let through.
+    allowance: f64,
     has_greeted: bool,
     is_writer_gone: bool,
     has_ended: bool,
@@ -151,32 +154,43 @@ impl Network {
         !self.unpowered.contains(&from) && !self.unpowered.contains(&to) && !self.troubles.values().any(cuts)
     }
 
-    /// When a frame will have passed the ports at both ends of its pipe, behind the frames that the pipe holds already.
-    fn through_congestion(&self, index: usize, bytes: usize, rates: &[u64]) -> Duration {
-        let pipe = &self.pipes[index];
-        let (mut sending, mut queueing) = (Duration::ZERO, Duration::ZERO);
-        for end in [|pipe: &Pipe| pipe.from, |pipe: &Pipe| pipe.to] {
-            let Some(&rate) = rates.get(end(pipe)).filter(|_| pipe.from != pipe.to) else { continue };
-            let time_of = |bytes: usize| Duration::from_secs_f64(bytes as f64 / rate as f64);
-            let sharers = self.busy.iter().filter(|&&other| other != index).map(|&other| &self.pipes[other]);
-            let backlogs = Vec::from_iter(sharers.filter(|other| end(other) == end(pipe)).map(Pipe::flying_bytes));
-            sending = sending.max(time_of(bytes + backlogs.iter().map(|&backlog| backlog.min(bytes)).sum::<usize>()));
-            let queue = time_of(backlogs.iter().sum());
-            let is_dropped = queue > LONGEST_QUEUE && one_in(20);
-            queueing = queueing.max(queue.min(LONGEST_QUEUE) + RETRANSMISSION_TIMEOUT * u32::from(is_dropped));
+    /// How long a new packet waits behind those of other connections, at the fuller end of its pipe.
+    fn queueing(&self, index: usize, rates: &[u64]) -> Duration {
+        let queue_at = |end: fn(&Pipe) -> Port| {
+            let others = self.busy.iter().filter(|&&other| other != index).map(|&other| &self.pipes[other]);
+            let sharers = others.filter(|other| other.from != other.to && end(other) == end(&self.pipes[index]));
+            let rate = rates.get(end(&self.pipes[index])).map_or(f64::INFINITY, |&rate| rate as f64);
+            Duration::from_secs_f64(sharers.map(Pipe::flying_bytes).sum::<usize>() as f64 / rate)
+        };
+        let queue = queue_at(|pipe| pipe.from).max(queue_at(|pipe| pipe.to));
+        queue.min(LONGEST_QUEUE) + RETRANSMISSION_TIMEOUT * u32::from(queue > LONGEST_QUEUE && one_in(20))
+    }
+
+    /// Shares out what the ports could carry in the time that has `passed`, evenly among the pipes that have a packet due.
+    fn share_ports(&mut self, passed: Duration) {
+        let Some(Trouble::Congestible(rates)) = self.troubles.values().next() else { return };
+        let is_due = |&index: &usize| self.pipes[index].flying.front().is_some_and(|&(due, _)| due <= self.now);
+        let (due, mut sharers) = (Vec::from_iter(self.busy.iter().copied().filter(is_due)), BTreeMap::<_, f64>::new());
+        let ends = |pipe: &Pipe| [(pipe.from, true), (pipe.to, false)];
+        due.iter().flat_map(|&index| ends(&self.pipes[index])).for_each(|end| *sharers.entry(end).or_default() += 1.0);
+        for pipe in due {
+            let pipe = &mut self.pipes[pipe];
+            let [out, into] = ends(pipe).map(|end| rates.get(end.0).map_or(f64::MAX, |&it| it as f64 / sharers[&end]));
+            pipe.allowance += out.min(into) * passed.as_secs_f64();
         }
-        pipe.flying.back().map_or(self.now, |&(due, _)| due).max(self.now + queueing) + sending
     }
 
     fn launch(&mut self, index: usize, frame: Vec<u8>) {
-        let mut due = self.now;
-        for trouble in self.troubles.values() {
-            if let Trouble::Congestible(rates) = trouble {
-                due = self.through_congestion(index, frame.len(), rates);
-            }
+        if let Some(Trouble::Congestible(rates)) = self.troubles.values().next() {
+            // A large frame trickles in, as it would over TCP.
+            let (due, pipe) = (self.now + self.queueing(index, rates), &mut self.pipes[index]);
+            pipe.bytes += frame.len();
+            pipe.flying.extend(frame.chunks(PACKET_BYTES / 6).map(|packet| (due, Packet::Frame(packet.to_vec()))));
+            self.busy.insert(index);
+            return;
         }
         let pipe = &mut self.pipes[index];
-        let (mut copies, mut place) = (1, pipe.flying.len());
+        let (mut due, mut copies, mut place) = (self.now, 1, pipe.flying.len());
         for trouble in self.troubles.values() {
             match trouble {
                 Trouble::Slow(ports, most) if ports.contains(&pipe.from) || ports.contains(&pipe.to) => {
@@ -210,7 +224,8 @@ impl Network {
     /// Delivers all that is due.
     pub fn advance(shared: &Arc<Mutex<Self>>, now: Duration) {
         let mut network = shared.lock();
-        network.now = now;
+        let passed = now - std::mem::replace(&mut network.now, now);
+        network.share_ports(passed);
         for index in std::mem::take(&mut network.busy) {
             network.deliver(index);
             if !network.pipes[index].flying.is_empty() {
@@ -251,12 +266,17 @@ impl Network {
             }
             return;
         }
+        let is_limited = from != to && matches!(self.troubles.values().next(), Some(Trouble::Congestible(_)));
         let pipe = &mut self.pipes[index];
-        while let Some((_, packet)) = pipe.flying.pop_front_if(|(due, _)| *due <= now) {
+        while !is_limited || pipe.allowance > 0.0 {
+            let Some((_, packet)) = pipe.flying.pop_front_if(|(due, _)| *due <= now) else {
+                return pipe.allowance = 0.0;
+            };
             match packet {
                 Packet::Frame(frame) => {
                     self.digest =
                         xxh3_64_with_seed(&frame, self.digest ^ index as u64 ^ (now.as_millis() as u64) << 32);
+                    pipe.allowance -= frame.len() as f64;
                     pipe.arrived.extend(frame);
                     pipe.has_greeted = true;
                 }

@@ -469,7 +469,7 @@ fn sicken(job: &mut Script, nodes: Vec<usize>) {
     match fastrand::u8(..3) {
         0 => job.afflict(nodes, Some(Ailment::Slow(400))),
         1 => job.trouble(vec![Trouble::Lossy(nodes, 20)]),
-        // A large script's batches are at most a fortieth of the usual size.
+        // A large script's batches are under a fortieth of the usual size.
         _ => job.trouble(vec![Trouble::Thin(nodes, 20_000_000 / 8 / 40)]),
     }
 }
@@ -483,6 +483,7 @@ fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
     sicken(&mut job, vec![sick]);
     let took = job.await_status("it is left out", |status| status.faults.iter().any(|fault| fault.node == Some(sick)));
     assert!(took < seconds(10), "it took {took:?}");
+    job.end_load();
     job.wait(seconds(30));
     let status = job.status();
     assert!(status.faults.iter().all(|fault| fault.node == Some(sick)) && status.leader != sick, "{status:?}");
@@ -505,10 +506,15 @@ fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
     let mut job = Script::large(pick(&[4, 8, 9]));
     let sick = pick(&[job.status().leader, 3]);
     job.save_rest();
+    job.load();
+    job.wait(seconds(1));
+    job.end_load();
     job.close();
     job.trouble(vec![Trouble::Lossy(vec![sick], 20)]);
     let (status, took) = job.assemble();
-    assert!(status.faults.len() <= 1 && status.faults.iter().all(|it| it.node == Some(sick)), "{:?}", status.faults);
+    // One epoch may go to a new connection, if only one partner has had to wait for it.
+    let left_out = Vec::from_iter(status.faults.iter().filter_map(|fault| fault.node));
+    assert!(status.faults.len() <= 2 && (left_out.is_empty() || left_out == [sick]), "{:?}", status.faults);
     assert!(took < seconds(20), "it took {took:?}");
     job
 }
@@ -534,7 +540,9 @@ fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
     far.sort_by_key(|node| status.voters.contains(node));
     far.truncate(4);
     job.partition(&far);
-    job.wait(seconds(30));
+    job.wait(seconds(12));
+    job.end_load();
+    job.wait(seconds(18));
     let faults = job.status().faults;
     assert!(faults.iter().all(|fault| fault.node.is_some_and(|node| far.contains(&node))), "{faults:?}");
     job.heal();

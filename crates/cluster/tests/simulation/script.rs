@@ -195,10 +195,16 @@ impl Script {
         self.await_exit(port).unwrap();
     }
 
-    /// Has the client send the batches that are saved over and over, until the script uses it for something else.
+    /// Has the client send the batches that are saved over and over.
     pub fn load(&mut self) {
         let (port, saved) = (self.nodes().end, self.saved);
         self.cluster.start_client(port, |client, judge| clients::submit_for_ever(client, judge, 0..saved));
+        // Messages must be as quick as on a real network, or a sick host would hardly be slower than a sound one.
+        self.cluster.hurry_busy_turns();
+    }
+
+    pub fn end_load(&mut self) {
+        self.cluster.kill(self.nodes().end);
     }
 
     pub fn try_to_close(&mut self) -> Result<(), String> {
@@ -288,14 +294,13 @@ impl Script {
     /// Closes the stream, and gives the status with which the job ends and the time that it took from now.
     pub fn assemble(&mut self) -> (Status, Duration) {
         let began = self.judge().now();
-        self.save_rest();
-        self.close();
-        let mut place = None;
+        if !self.is_closed {
+            self.save_rest();
+            self.close();
+        }
         while !self.cluster.status().is_some_and(|status| status.published || status.outcome.is_some()) {
-            let before = place.replace(self.cluster.place_of(1)).flatten();
-            self.wait_until("the job moves on", |job| {
-                job.cluster.place_of(1) != before || job.cluster.status().is_some_and(|status| status.published)
-            });
+            assert!(self.judge().now() < began + 10 * PATIENCE, "it does not end: {:?}", self.cluster.status());
+            self.turn();
         }
         (self.status(), self.judge().now() - began)
     }

@@ -85,7 +85,9 @@ impl Coordinator {
                 Some(Outcome::Failed(format!("no progress in a new epoch either; {}; {remedy}", complaint())));
         } else if can_spare && stillness > limit {
             for node in busy {
-                self.evict(now, node, "it held up all the others");
+                let host = &self.followers[&node].hello.location.host;
+                let why = format!("it held up all the others, and may hang on a file or on the disk of {host}");
+                self.evict(now, node, &why);
             }
             // Finding a hung node for the first time is progress, so it does not count against the pause limit.
             self.troubled_since.take_if(|_| has_new_suspect);

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::protocol::job_state::Link;
-use crate::protocol::messages::{Phase, Report, State};
+use crate::protocol::messages::{Effort, Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f64 = 0.25;
@@ -93,17 +93,19 @@ impl Member<'_> {
         if reads_source || self.is_publisher && report.phase == Phase::PUBLISH {
             return 1.0;
         }
-        let effort = report.effort;
-        let computing = if cause == Cause::Program { effort.computing() } else { effort.cores };
         // A report speaks only for the time until the next is due. The node may have been stopped since.
-        if self.silence > 1.5 { 0.0 } else { computing.max(effort.speed / usual_speed.max(1.0)).min(1.0).into() }
+        let effort = if self.silence > 1.5 { Effort::default() } else { report.effort };
+        let computing = if cause == Cause::Program { effort.computing() } else { effort.cores };
+        // Half of the full effort excuses half of the waiting, which keeps the debt from growing. Less excuses little.
+        (2.0 * f64::from(computing.max(effort.speed / usual_speed.max(1.0))).powi(2)).min(1.0)
     }
 }
 
 impl Holdups {
     /// Accounts for the time that has `passed`, during which the team stood as it does now.
-    pub fn tick(&mut self, passed: Duration, team: &Team) {
-        let (passed, shares) = (passed.as_secs_f64(), shares(team));
+    /// `by_client` is the member whose acknowledgement a client is waiting for.
+    pub fn tick(&mut self, passed: Duration, team: &Team, by_client: Option<usize>) {
+        let (passed, shares) = (passed.as_secs_f64(), shares(team, by_client));
         let usual_speed = median(team.values().filter_map(|it| Some(it.report?.effort.best_speed.into()))) as f32;
         self.accounts.retain(|node, _| team.contains_key(node));
         for (&node, member) in team {
@@ -181,27 +183,40 @@ impl Account {
     }
 }
 
-/// For each node and cause, the part of the other occupied members that it holds up.
-fn shares(team: &Team) -> BTreeMap<(usize, Cause), f64> {
+/// For each node and cause, the part of the other occupied members that it holds up. One that holds up a client holds
+/// up the whole job.
+fn shares(team: &Team, by_client: Option<usize>) -> BTreeMap<(usize, Cause), f64> {
     let mut nodes_of = BTreeMap::<&str, Vec<usize>>::new();
     team.iter().for_each(|(&node, member)| nodes_of.entry(member.host).or_default().push(node));
-    let occupied = Vec::from_iter(team.keys().copied().filter(|node| !team[node].is_unoccupied()));
-    let (mut held_up, mut by_itself) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
-    for &start in occupied.iter().filter(|node| !team[node].is_silent()) {
-        let Some((culprits, cause)) = culprits(team, start) else { continue };
-        let culprits: BTreeSet<usize> = match cause {
-            Cause::Silence | Cause::Program => culprits.into_iter().collect(),
+    let with_hosts = |(culprits, cause): (Vec<usize>, Cause)| -> BTreeSet<(usize, Cause)> {
+        let nodes = match cause {
+            Cause::Silence | Cause::Program => culprits,
             // With two hosts, a slow link could be the fault of either.
-            Cause::Network if nodes_of.len() < 3 => continue,
-            Cause::Disk if nodes_of.len() < 2 => continue,
+            Cause::Network if nodes_of.len() < 3 => Vec::new(),
+            Cause::Disk if nodes_of.len() < 2 => Vec::new(),
             // The nodes of a host share its disk and its network.
             Cause::Disk | Cause::Network => culprits.iter().flat_map(|it| &nodes_of[team[it].host]).copied().collect(),
         };
-        by_itself.extend(culprits.get(&start).copied());
-        culprits.into_iter().for_each(|node| *held_up.entry((node, cause)).or_default() += 1);
+        nodes.into_iter().map(|node| (node, cause)).collect()
+    };
+    let occupied = Vec::from_iter(team.keys().copied().filter(|node| !team[node].is_unoccupied()));
+    let (mut shares, mut held_by_itself) = (BTreeMap::new(), BTreeSet::new());
+    for &start in &occupied {
+        for (node, cause) in culprits(team, start).map(with_hosts).unwrap_or_default() {
+            *shares.entry((node, cause)).or_default() += 1.0;
+            held_by_itself.extend((node == start).then_some(node));
+        }
     }
-    let others = |node| occupied.len() - usize::from(!team[&node].is_unoccupied() && !by_itself.contains(&node));
-    held_up.into_iter().map(|((node, cause), count)| ((node, cause), count as f64 / others(node) as f64)).collect()
+    for ((node, _), share) in &mut shares {
+        *share /= (occupied.len() - usize::from(!team[node].is_unoccupied() && !held_by_itself.contains(node))) as f64;
+    }
+    if let Some(primary) = by_client.filter(|node| team.contains_key(node)) {
+        let own_cause = if team[&primary].is_silent() { Cause::Silence } else { Cause::Network };
+        let blamed = with_hosts(culprits(team, primary).unwrap_or((vec![primary], own_cause)));
+        shares.retain(|&(node, _), _| blamed.iter().all(|&(other, _)| other != node));
+        shares.extend(blamed.into_iter().map(|culprit| (culprit, 1.0)));
+    }
+    shares
 }
 
 /// Follows the waiting from one member to where it ends. It gives `None` if no particular node holds that member up.
@@ -222,7 +237,9 @@ fn culprits(team: &Team, start: usize) -> Option<(Vec<usize>, Cause)> {
             },
             Some(_) => Cause::Network,
             // It has nothing left to do, so its acknowledgement, or the batch, is on its way.
-            None if member.is_unoccupied() => return Some((path.split_off(path.len() - 2), Cause::Network)),
+            None if member.is_unoccupied() && node != start => {
+                return Some((path.split_off(path.len() - 2), Cause::Network));
+            }
             None => Cause::Program,
         };
         return (node != start).then(|| (vec![node], cause));

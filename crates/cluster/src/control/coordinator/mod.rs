@@ -35,7 +35,7 @@ use self::liveness::Liveness;
 use self::view_change::Quarantine;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobManifest, JobState, Outcome};
-use crate::protocol::messages::{Hello, Phase, Report, State};
+use crate::protocol::messages::{Awaited, Hello, Phase, Report, State};
 
 pub(crate) enum Event {
     Tick,
@@ -54,8 +54,8 @@ pub(crate) enum Event {
     Committed(Arc<JobState>),
     /// The last proposal has been committed or refused.
     Answered,
-    /// A client has more reads to come.
-    ClientSeen,
+    /// A client has more reads to come, and may be waiting for this member.
+    ClientSeen(Option<Awaited>),
     /// A client wants the job to end without its contigs.
     Stop,
 }
@@ -131,6 +131,7 @@ pub(crate) struct Coordinator {
     epoch_began: Duration,
     last_arrival: Duration,
     client_seen: Duration,
+    awaited_by_client: Option<Awaited>,
     is_proposing: bool,
     /// What the user is told once the view change that has been proposed is committed.
     unannounced: Vec<String>,
@@ -165,6 +166,7 @@ impl Coordinator {
             epoch_began: now,
             last_arrival: now,
             client_seen: now,
+            awaited_by_client: None,
             is_proposing: false,
             unannounced: Vec::new(),
             effects: Vec::new(),
@@ -186,7 +188,7 @@ impl Coordinator {
             Event::LinkChecked { from, to, works } => self.take_link_check(from, to, works),
             Event::Committed(state) => self.take_state(now, state),
             Event::Answered => self.is_proposing = false,
-            Event::ClientSeen => self.client_seen = now,
+            Event::ClientSeen(awaited) => (self.client_seen, self.awaited_by_client) = (now, awaited),
             Event::Stop => self.failure = Some(Outcome::Refused("stopped by a client".to_owned())),
         }
         self.decide(now);
@@ -229,7 +231,8 @@ impl Coordinator {
             Some((node, Member { host, report, silence, is_publisher: publisher == Some(&node) }))
         };
         let team: holdups::Team = self.members.iter().filter_map(member).collect();
-        self.holdups.tick(passed, &team);
+        let by_client = self.awaited_by_client.filter(|it| it.is_behind && now < self.client_seen + 4 * usual_gap);
+        self.holdups.tick(passed, &team, by_client.map(|awaited| awaited.node));
         let cost = self.deadline.stretch(holdups::cost_of_epoch(&team, view.link_timeout));
         let mut sick = match self.holdups.verdict(&team, cost) {
             Some(Verdict::Reconnect(what)) => return self.breakdown = Some(what),

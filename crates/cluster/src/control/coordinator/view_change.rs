@@ -13,7 +13,7 @@ use thresh_report::Fault;
 
 use super::{Coordinator, Effect};
 use crate::config::host_part;
-use crate::protocol::job_state::{JobState, ViewChange};
+use crate::protocol::job_state::{JobState, Stay, ViewChange};
 use crate::protocol::messages::{State, View, next_epoch};
 
 /// A node's first quarantine. Each further one is twice as long, so that any job has the time to finish in the end.
