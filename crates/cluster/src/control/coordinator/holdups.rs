@@ -1,8 +1,8 @@
 //! Finds the host without which the job would end sooner.
 //!
 //! Each member reports which other member it is waiting for. Following those reports from a member leads to whoever
-//! holds it up: a node that is silent, that waits for nobody, that waits for its own disk or for most of its peers, or
-//! nodes that wait for each other, whose frames must then be on their way.
+//! holds it up: a node that is silent, that waits for nobody, or that waits for its own disk. Or it leads to
+//! frames that are on their way, and then both ends of their link are blamed. A sick host is at one end every time.
 //!
 //! Waiting counts against a node only as far as leaving that node out would remove it. So it does not count while the
 //! node computes, or moves data as fast as a usual member can. A hot shard would be as hot elsewhere, and a host at half
@@ -132,9 +132,9 @@ impl Holdups {
 
     /// Finds the host whose debt is furthest above `cost`, if any is.
     pub fn verdict(&mut self, team: &Team, cost: Duration) -> Option<Verdict> {
-        let limit = cost.as_secs_f64() + 2.0 * median(self.accounts.values().map(|account| account.debt));
         let mut accounts = Vec::from_iter(self.accounts.iter().map(|(&node, it)| (node, team[&node].host, it)));
         accounts.sort_by(|a, b| b.2.debt.total_cmp(&a.2.debt));
+        let limit = cost.as_secs_f64() + 2.0 * accounts.get(accounts.len() * 2 / 3)?.2.debt;
         let &(worst, host, account) = accounts.first().filter(|(.., account)| account.debt > limit)?;
         if let Some(&(second, other_host, other)) = accounts.iter().find(|&&(_, other_host, _)| other_host != host)
             && other.debt > ABOUT_THE_SAME * account.debt
@@ -235,14 +235,13 @@ fn culprits(team: &Team, start: usize) -> Option<(Vec<usize>, Cause)> {
                     continue;
                 }
             },
+            // It waits for most of its peers, or has nothing left to do. So what is missing is on its way between the two.
             Some(_) => Cause::Network,
-            // It has nothing left to do, so its acknowledgement, or the batch, is on its way.
-            None if member.is_unoccupied() && node != start => {
-                return Some((path.split_off(path.len() - 2), Cause::Network));
-            }
+            None if member.is_unoccupied() => Cause::Network,
             None => Cause::Program,
         };
-        return (node != start).then(|| (vec![node], cause));
+        let ends = if cause == Cause::Network { 2 } else { 1 };
+        return (node != start).then(|| (path.split_off(path.len() - ends), cause));
     }
 }
 
