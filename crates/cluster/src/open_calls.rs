@@ -30,7 +30,7 @@ impl OpenCalls {
     pub fn awaited(&self) -> Option<Awaited> {
         let calls = self.0.lock();
         let (oldest, owing) = (calls.first()?, BTreeSet::from_iter(calls.iter().map(|call| call.node)));
-        Some(Awaited { node: oldest.node, is_behind: owing.len() <= (oldest.among / 2).max(1) })
+        Some(Awaited { node: oldest.node, is_behind: owing.len() <= (oldest.among / 2).max(1), step: 0 })
     }
 }
 

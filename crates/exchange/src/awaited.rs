@@ -17,6 +17,8 @@ pub struct Awaited {
     /// Whether it is behind the rest: at least half of the peers that this step needs have done their part, or it is
     /// the only one.
     pub is_behind: bool,
+    /// The number of the step.
+    pub step: u32,
 }
 
 /// The steps whose last frame on one link is needed, and has come.
@@ -43,12 +45,16 @@ pub(crate) fn awaited(ports: &[Port], step: u32) -> Option<Awaited> {
     let is_backed_up = |port: &Port| longest_queue > 0 && 2 * port.unwritten() >= longest_queue;
     let missing_on = |hop| {
         let needed = ports.iter().filter(|port| port.hop == hop && port.last_frame.needed.load(Relaxed) == step);
-        first_late(needed, |port| port.last_frame.arrived.load(Relaxed) < step)
+        first_late(step, needed, |port| port.last_frame.arrived.load(Relaxed) < step)
     };
-    first_late(ports.iter(), is_backed_up).or_else(|| missing_on(Hop::First)).or_else(|| missing_on(Hop::Second))
+    first_late(step, ports.iter(), is_backed_up).or_else(|| missing_on(Hop::First)).or_else(|| missing_on(Hop::Second))
 }
 
-fn first_late<'a>(ports: impl Iterator<Item = &'a Port>, is_late: impl Fn(&Port) -> bool) -> Option<Awaited> {
+fn first_late<'a>(
+    step: u32,
+    ports: impl Iterator<Item = &'a Port>,
+    is_late: impl Fn(&Port) -> bool,
+) -> Option<Awaited> {
     let (late, prompt): (Vec<_>, Vec<_>) = ports.partition(|port| is_late(port));
-    Some(Awaited { peer: late.first()?.peer, is_behind: late.len() <= prompt.len().max(1) })
+    Some(Awaited { peer: late.first()?.peer, is_behind: late.len() <= prompt.len().max(1), step })
 }

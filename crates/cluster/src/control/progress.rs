@@ -72,9 +72,9 @@ impl Progress {
         let in_team = || {
             let (team, members) = &*self.team.lock();
             let awaited = team.upgrade()?.awaited()?;
-            Some(Awaited { node: members[awaited.peer], is_behind: awaited.is_behind })
+            Some(Awaited { node: members[awaited.peer], is_behind: awaited.is_behind, step: awaited.step })
         };
-        let own_disk = writer.map(|node| Awaited { node, is_behind: true });
+        let own_disk = writer.map(|node| Awaited { node, is_behind: true, step: 0 });
         let awaited = own_disk.or_else(|| self.traffic.calls.awaited()).or_else(in_team).filter(|_| report.waiting);
         let (bytes_sent, bytes_received) = (sent + self.gauges.sent().1, received + self.gauges.received());
         let is_assembling = report.state == State::Working && report.phase != Phase::INGEST;

@@ -68,6 +68,8 @@ pub(crate) struct Awaited {
     pub node: usize,
     /// Whether it is behind the rest. If not, the node that waits is waiting for most of its peers.
     pub is_behind: bool,
+    /// The team's step in which it is awaited, or 0 if it owes the answer to a call.
+    pub step: u32,
 }
 
 /// How hard a node has worked since its last heartbeat.

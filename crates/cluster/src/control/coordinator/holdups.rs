@@ -229,7 +229,7 @@ fn culprits(team: &Team, start: usize) -> Option<(Vec<usize>, Cause)> {
             _ if member.is_silent() => Cause::Silence,
             Some(awaited) if awaited.node == node => return Some((vec![node], Cause::Disk)),
             Some(awaited) if awaited.is_behind => match path.iter().position(|&it| it == awaited.node) {
-                Some(first) => return Some((path.split_off(first), Cause::Network)),
+                Some(first) => return Some((slow_links(team, &path[first..]), Cause::Network)),
                 None => {
                     path.push(awaited.node);
                     continue;
@@ -243,6 +243,14 @@ fn culprits(team: &Team, start: usize) -> Option<(Vec<usize>, Cause)> {
         let ends = if cause == Cause::Network { 2 } else { 1 };
         return (node != start).then(|| (path.split_off(path.len() - ends), cause));
     }
+}
+
+/// The ends of those links, in a circle of members that wait for each other, on which something must be on its way.
+/// A member that is a step ahead of another may simply be waiting for it to catch up.
+fn slow_links(team: &Team, circle: &[usize]) -> Vec<usize> {
+    let waits = || circle.iter().filter_map(|&node| Some((node, team[&node].report?.awaited?)));
+    let earliest = waits().map(|(_, awaited)| awaited.step).min();
+    waits().filter(|(_, awaited)| Some(awaited.step) == earliest).flat_map(|(node, it)| [node, it.node]).collect()
 }
 
 /// The lower of the two middle values, or 0 if there are none.
