@@ -42,6 +42,9 @@ pub struct IdRanges {
     rank: usize,
     /// The first id in each bucket of the team, followed by the number of ids.
     starts: Arc<[u64]>,
+    /// The bucket of every id that is a multiple of 2 to the power of `step_bits`. Most buckets hold one or two of those.
+    guide: Arc<[BucketId]>,
+    step_bits: u32,
 }
 
 impl IdRanges {
@@ -52,7 +55,11 @@ impl IdRanges {
         for count in team.all_gather(counts)?.into_iter().flatten() {
             starts.push(starts[starts.len() - 1] + count);
         }
-        Ok(Self { layout, rank: team.rank(), starts: starts.into() })
+        let total = starts[starts.len() - 1];
+        let step_bits = (total / starts.len() as u64).max(1).ilog2();
+        let bucket_of = |id| (starts.partition_point(|&start| start <= id) - 1) as BucketId;
+        let guide = (0..total).step_by(1 << step_bits).map(bucket_of).collect();
+        Ok(Self { layout, rank: team.rank(), starts: starts.into(), guide, step_bits })
     }
 
     /// The number of ids on all nodes together.
@@ -66,11 +73,22 @@ impl IdRanges {
         self.layout.with_volume(team, words)
     }
 
-    /// The bucket that holds an id. This is a binary search.
+    /// The bucket that holds an id.
     #[inline]
     pub fn bucket_of(&self, id: u64) -> BucketId {
         assert!(id < self.total(), "there is no id {id}");
-        (self.starts.partition_point(|&start| start <= id) - 1) as BucketId
+        let mut bucket = self.guide[(id >> self.step_bits) as usize];
+        bucket += BucketId::from(self.starts[bucket as usize + 1] <= id);
+        while self.starts[bucket as usize + 1] <= id {
+            bucket += 1;
+        }
+        bucket
+    }
+
+    /// The position of the bucket that holds one of this node's ids, among the node's buckets.
+    #[inline]
+    pub fn local_bucket_of(&self, id: u64) -> usize {
+        (self.bucket_of(id) - self.local_bucket_id(0)) as usize
     }
 
     /// The rank of the node that holds an id, and the position of the id among those of that node.

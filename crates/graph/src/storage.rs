@@ -87,7 +87,7 @@ impl RecordBuckets {
     }
 
     /// Says that nothing more will be appended.
-    pub(crate) fn seal(&self) {
+    pub fn seal(&self) {
         self.0.seal();
     }
 

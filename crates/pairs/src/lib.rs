@@ -5,10 +5,10 @@
 //! | Stage | Step | Who does the work | What travels |
 //! |---|---|---|---|
 //! | `placing` | [`survey`] | Every node, for its own unitigs | Histograms of depth |
-//! | | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 16 bytes for every second k-mer near an end of an anchor |
-//! | | `PlacedReads::place` | The same owners | 16 bytes there and back, for two k-mers of each read |
+//! | | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 14 bytes for every fifth k-mer near an end of an anchor |
+//! | | `PlacedReads::place` | The same owners | 5 bytes there and up to 8 back, for one or two k-mers of each read |
 //! | `evidence` | `Recruits::gather` | The node that holds each batch | About one read for each pair, to its anchor's owner |
-//! | | `Evidence::extend` | The owner of each anchor | About every 14th k-mer of each extension, to be looked up |
+//! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
 //! | | `Layout::spell` | The owner of each chain | Each anchor once |
@@ -22,8 +22,10 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod bits;
 mod evidence;
 mod layout;
+mod packed;
 mod placing;
 mod setting;
 mod totals;
@@ -93,8 +95,8 @@ pub fn contigs<const W: usize>(
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
-    let index = AnchorIndex::<W>::build(team, graph, rules, totals)?;
-    let (placed, inserts) = PlacedReads::place(team, &index, rules, batches, &memo.placements, totals)?;
+    let index = AnchorIndex::build::<W>(team, graph, rules, totals)?;
+    let (placed, inserts) = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
     let library = match inserts.library() {
         Ok(library) => library,
         Err(unusable) => return Ok(Err(unusable)),
@@ -105,12 +107,12 @@ pub fn contigs<const W: usize>(
     let recruits = Recruits::gather(team, setting, placed, batches)?;
 
     announce(Step::Extend);
-    let mut evidence = Evidence::extend(team, setting, &index, &recruits, &memo.first_extensions)?;
+    let mut evidence = Evidence::extend::<W>(team, setting, &index, &recruits, &memo.first_extensions)?;
     let mut layout = Layout::of(team, &evidence)?;
     let mut open_ends = layout.open_ends(team)?;
     for memo in &memo.later_extensions {
         let requests = layout.requests_of_open_ends(team)?;
-        evidence.extend_again(team, &index, &recruits, requests, memo)?;
+        evidence.extend_again::<W>(team, &index, &recruits, requests, memo)?;
         layout = Layout::of(team, &evidence)?;
         let open_before = std::mem::replace(&mut open_ends, layout.open_ends(team)?);
         if !is_worth_extending_again(open_before, open_ends) {

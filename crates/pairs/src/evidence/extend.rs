@@ -13,7 +13,7 @@ use super::consensus::Extender;
 use super::memo::ExtensionMemo;
 use super::read::Read;
 use super::recruit::Recruits;
-use crate::placing::{AnchorIndex, Answers, indexed_kmers};
+use crate::placing::{AnchorIndex, Question, Syncmers};
 use crate::setting::Setting;
 
 /// The extensions of this node's anchors, and their paths.
@@ -67,7 +67,7 @@ impl<'a> Evidence<'a> {
     pub fn extend<const W: usize>(
         team: &Team,
         setting: Setting<'a>,
-        index: &AnchorIndex<W>,
+        index: &AnchorIndex,
         recruits: &Recruits,
         memo: &ExtensionMemo,
     ) -> Result<Self> {
@@ -87,7 +87,7 @@ impl<'a> Evidence<'a> {
         })?;
         let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
         let mut evidence = Self { setting, buckets };
-        evidence.find_paths(team, index, &extended)?;
+        evidence.find_paths::<W>(team, index, &extended)?;
         Ok(evidence)
     }
 
@@ -96,7 +96,7 @@ impl<'a> Evidence<'a> {
     pub fn extend_again<const W: usize>(
         &mut self,
         team: &Team,
-        index: &AnchorIndex<W>,
+        index: &AnchorIndex,
         recruits: &Recruits,
         requests: Vec<RecordList>,
         memo: &ExtensionMemo,
@@ -137,43 +137,41 @@ impl<'a> Evidence<'a> {
             memo.remember(team, &new)?;
             Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, known.into_iter().chain(new)))?, team.pool())?)
         })?;
-        self.find_paths(team, index, &extended)
+        self.find_paths::<W>(team, index, &extended)
     }
 
     /// Looks up the extensions of some ends of each bucket, and notes their paths.
-    fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex<W>, ends: &[RecordList]) -> Result<()> {
+    fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex, ends: &[RecordList]) -> Result<()> {
         let Setting { graph, rules, .. } = self.setting;
-        let (k, questions) = (rules.k, 20 * ends.iter().map(RecordList::words).sum::<usize>());
-        let found = index.look_up(
-            team,
-            (ends.len(), questions),
-            |bucket, questions| {
-                let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
-                // For each end, the number of its probes and then the probes themselves.
-                let mut notes: Vec<i16> = Vec::new();
-                for end in UnitigEnd::read_all(&ends[bucket].read()?) {
-                    let anchor = unitigs.get(end.unitig()).towards(end);
-                    let extension = anchors.end(end).extension.bases.sequence();
-                    let mut whole = anchor.part(anchor.len() - (k - 1)..anchor.len());
-                    whole.append(extension, 0..extension.len());
-                    let probes = rules.probes(indexed_kmers(whole.sequence(), k).map(|at| at as i32 + 1 - k as i32));
-                    notes.push(probes.len() as i16);
-                    for at in probes {
-                        questions.ask(Some(whole.sequence().kmer((at + k as i32 - 1) as usize, k)))?;
-                        notes.push(at as i16);
-                    }
+        let (k, questions) = (rules.k, 16 * ends.iter().map(RecordList::words).sum::<usize>());
+        let (notes, replies) = index.look_up(team, graph.buckets(), questions, |bucket, questions| {
+            let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
+            // For each end, the number of its probes and then the probes themselves.
+            let (mut notes, mut starts): (Vec<i16>, _) = Default::default();
+            for end in UnitigEnd::read_all(&ends[bucket].read()?) {
+                let anchor = unitigs.get(end.unitig()).towards(end);
+                let extension = anchors.end(end).extension.bases.sequence();
+                let mut whole = anchor.part(anchor.len() - (k - 1)..anchor.len());
+                whole.append(extension, 0..extension.len());
+                Syncmers::get().find(whole.sequence(), k, &mut starts);
+                let count = notes.len();
+                notes.push(0);
+                for at in rules.probes(starts.drain(..).map(|at| at as i32 + 1 - k as i32)) {
+                    questions.ask(Question::about(whole.sequence().kmer::<W>((at + k as i32 - 1) as usize, k), k));
+                    notes.push(at as i16);
+                    notes[count] += 1;
                 }
-                Ok(SpillCell::new(notes, team.pool())?)
-            },
-            |notes, Answers(words)| Ok((notes, SpillCell::new(words, team.pool())?)),
-        )?;
-        team.map(self.buckets.iter_mut().zip(ends).zip(found).collect(), |((anchors, ends), (notes, words))| {
-            let (mut notes, words) = (notes.into_inner()?.into_iter(), words.into_inner()?);
-            let (mut found, ends) = (Answers::positions(&words), ends.read()?);
+            }
+            Ok(SpillCell::new(notes, team.pool())?)
+        })?;
+        team.map(self.buckets.iter_mut().zip(notes).enumerate().collect(), |(bucket, (anchors, notes))| {
+            let (mut notes, mut answers) = (notes.into_inner()?.into_iter(), replies.take(bucket)?);
+            let (ends, mut probes) = (ends[bucket].read()?, Vec::new());
             Ok(anchors.update(|anchors| {
                 for end in UnitigEnd::read_all(&ends) {
                     let count = notes.next().expect("each end has its number of probes") as usize;
-                    let probes: Vec<_> = notes.by_ref().take(count).map(i32::from).zip(&mut found).collect();
+                    probes.clear();
+                    probes.extend(notes.by_ref().take(count).map(|at| (i32::from(at), answers.take())));
                     anchors.end_mut(end).path = rules.path(&probes);
                 }
             })?)

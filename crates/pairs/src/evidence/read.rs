@@ -6,10 +6,17 @@ use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, Word};
 use thresh_rules::pairs::{LONGEST_READ, Library};
 
+use crate::bits::{BitReader, BitWriter};
+
 /// A bucket holds fewer ends than this many bits can number, so the low bits of an end's number identify it.
 pub(super) const END_BITS: u32 = 24;
 /// The start of an insert is negative. It is stored with this added, and zero stands for an overhang.
 const START_BIAS: i32 = 1 << 12;
+
+/// The bits that the length of a read takes on the network.
+const LEN_BITS: u32 = LONGEST_READ.ilog2() + 1;
+/// The same for the start of an insert, which lies less than the longest insert before the end.
+const START_BITS: u32 = 11;
 
 /// Everything about a recruited read but its bases. From the highest bit, it holds the end, the read's signature, where
 /// its insert starts, and its length. Headers therefore sort as the rules order reads, grouped by end.
@@ -52,6 +59,15 @@ impl Header {
     pub fn len(self) -> usize {
         self.0 as usize & 0xfff
     }
+
+    /// Packs all but the end. [`Read::unpack`] reads it back.
+    #[inline]
+    pub fn pack(self, bits: &mut BitWriter) {
+        let (distance, is_mate) = self.insert_start().map_or((0, false), |start| (-start as u64, true));
+        assert!(distance >> START_BITS == 0, "an insert is too long");
+        let fixed = (self.len() as u64) << 17 | u64::from(self.signature()) << 1 | u64::from(is_mate);
+        bits.put(distance << (17 + LEN_BITS) | fixed, 17 + LEN_BITS + START_BITS * u32::from(is_mate));
+    }
 }
 
 /// A read on the strand that runs out through its end. Its bases are packed, with zeros after the last.
@@ -62,6 +78,16 @@ pub(crate) struct Read<'a> {
 }
 
 impl Read<'_> {
+    /// Appends the record of a read for this end, given its [packed header](Header::pack) and then its bases.
+    #[inline]
+    pub fn unpack(end: UnitigEnd, bits: &mut BitReader, out: &mut Vec<Word>) {
+        let fixed = bits.take(17 + LEN_BITS);
+        let (len, signature, is_mate) = ((fixed >> 17) as usize, (fixed >> 1) as u16, fixed & 1 == 1);
+        let distance = bits.take(START_BITS * u32::from(is_mate)) as i32;
+        Header::new(end, signature, is_mate.then_some(-distance), len).0.write(out);
+        out.extend((0..len).step_by(32).map(|done| bits.take(2 * (len - done).min(32) as u32).to_le_bytes()));
+    }
+
     #[inline]
     pub fn base(&self, at: usize) -> u8 {
         self.words.as_flattened()[at / 4] >> (at % 4 * 2) & 3

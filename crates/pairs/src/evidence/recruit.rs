@@ -3,13 +3,19 @@
 //! This is a second pass over each node's own batches. The inserts have been measured by then, so it sends only the
 //! reads that can reach beyond an end.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, Word, all_to_all};
+use thresh_graph::shuffle::{Record, RecordBuckets, Word};
+use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::Priority;
-use thresh_rules::pairs::{LONGEST_READ, Recruit, Signature};
+use thresh_rules::pairs::{Recruit, Signature};
 
 use super::read::{Header, Read};
-use crate::placing::{Batches, PlacedPair, PlacedReads};
+use crate::bits::{BitReader, width_of};
+use crate::packed::{Streams, all_to_all_packed};
+use crate::placing::{Batches, PlacedBatch, PlacedRead, PlacedReads};
 use crate::setting::Setting;
 
 /// The memory that a task may take for recruited reads when the pool has none to give.
@@ -18,29 +24,36 @@ const UNRESERVED_BYTES: usize = 4 << 20;
 /// The reads that the ends of this node's anchors have recruited.
 pub(crate) struct Recruits {
     /// For each bucket of the graph, the records of its reads in no particular order.
-    inbox: Inbox,
+    buckets: Arc<RecordBuckets>,
 }
 
 impl Recruits {
     /// Sends each read to the ends that recruit it.
     pub fn gather(team: &Team, setting: Setting, placed: PlacedReads, batches: &Batches) -> Result<Self> {
-        let layout = setting.graph.ids().layout(team, 8 * batches.all_pairs);
-        let (_, inbox) = all_to_all(team, layout, placed.batches, |(number, placed), outbox| {
+        let send = |(number, placed): (usize, Arc<PlacedBatch>), streams: &mut Streams| {
             let mut sent = Sent::default();
             placed.for_each_pair(&(batches.get)(number)?, |[first, second]| {
-                send_recruits(setting, [first, second], outbox, &mut sent)?;
-                send_recruits(setting, [second, first], outbox, &mut sent)
+                send_recruits(setting, &first, &second, streams, &mut sent)?;
+                send_recruits(setting, &second, &first, streams, &mut sent)
             })?;
             setting.totals.recruited_reads.went_in(sent.reads);
             setting.totals.recruited_bases.went_in(sent.bases);
             Ok(())
-        })?;
-        Ok(Self { inbox })
+        };
+        let (ids, own) = (setting.graph.ids().clone(), setting.graph.ids().local());
+        let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
+            let end = UnitigEnd::from_number(2 * own.start + bits.take(end_bits(&own)));
+            Read::unpack(end, bits, out);
+            ids.local_bucket_of(end.unitig())
+        };
+        Ok(Self {
+            buckets: all_to_all_packed(team, placed.batches, send, setting.graph.ids().local_buckets(), unpack)?,
+        })
     }
 
     /// Visits the reads of one bucket, in as many parts as memory demands. All reads of an end are in the same part.
     pub(super) fn for_each_part(&self, team: &Team, bucket: usize, mut visit: impl FnMut(Vec<Read>)) -> Result<()> {
-        let words = self.inbox.buckets().words_in(bucket);
+        let words = self.buckets.words_in(bucket);
         // The list of the reads takes about as much as their records.
         let bytes = 2 * words * size_of::<Word>();
         let reservation = team.pool().try_reserve(bytes, Priority::Working);
@@ -48,7 +61,7 @@ impl Recruits {
         let mut records = Vec::with_capacity(words / parts.max(1) as usize);
         for part in 0..parts {
             records.clear();
-            self.inbox.buckets().scan(bucket, |all| match parts {
+            self.buckets.scan(bucket, |all| match parts {
                 1 => records.extend_from_slice(all),
                 _ => Read::read_all(all)
                     .filter(|read| read.header.end_bits() % parts == part)
@@ -61,7 +74,7 @@ impl Recruits {
 
     /// Visits the reads of one bucket one by one.
     pub(super) fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
-        Ok(self.inbox.buckets().scan(bucket, |records| Read::read_all(records).for_each(&mut visit))?)
+        Ok(self.buckets.scan(bucket, |records| Read::read_all(records).for_each(&mut visit))?)
     }
 }
 
@@ -71,15 +84,24 @@ struct Sent {
     bases: usize,
 }
 
-/// Sends what the first read of a pair recruits.
+/// On the network, an end is numbered among those of its node, which holds these ids.
 #[inline]
-fn send_recruits(setting: Setting, pair: PlacedPair, outbox: &mut Outbox, totals: &mut Sent) -> Result<()> {
-    let (Setting { rules, library, .. }, [(read, found), (mate, _)]) = (setting, pair);
-    if found == [None; 2] {
-        return Ok(());
-    }
-    for placement in rules.placements(found, read.outermost_indexed(rules.k).map(Option::unwrap_or_default)) {
-        for recruit in rules.recruits(library, placement, read.len()) {
+fn end_bits(ids: &Range<UnitigId>) -> u32 {
+    width_of(2 * (ids.end - ids.start))
+}
+
+/// Sends what one read of a pair recruits.
+#[inline]
+fn send_recruits(
+    setting: Setting,
+    own: &PlacedRead,
+    other: &PlacedRead,
+    streams: &mut Streams,
+    totals: &mut Sent,
+) -> Result<()> {
+    let (Setting { graph, rules, library, .. }, read, mate) = (setting, &own.read, &other.read);
+    for placement in rules.placements(own.found, own.starts) {
+        for recruit in rules.recruits(library, placement, read.len(), other.found) {
             let (end, [sent, other], range, is_reversed, insert_start) = match recruit {
                 Recruit::Ahead { end, bases } => (end, [read, mate], read.len() - bases..read.len(), false, None),
                 Recruit::Behind { end, bases } => (end, [read, mate], 0..bases, true, None),
@@ -88,13 +110,13 @@ fn send_recruits(setting: Setting, pair: PlacedPair, outbox: &mut Outbox, totals
             let signature = Signature::new(sent.first_bases(), other.first_bases());
             if signature.is_kept_by(&placement) {
                 (totals.reads, totals.bases) = (totals.reads + 1, totals.bases + range.len());
-                let mut words = [Word::default(); LONGEST_READ.div_ceil(32)];
-                let header = Header::new(end, signature.short(), insert_start, range.len());
-                setting.send(
-                    outbox,
-                    end.unitig(),
-                    &Read { header, words: sent.pack(range, is_reversed, &mut words) },
-                )?;
+                let (rank, _) = graph.ids().locate(end.unitig());
+                let ids = graph.ids().of_node(rank);
+                streams.send(rank, |bits| {
+                    bits.put(end.number() - 2 * ids.start, end_bits(&ids));
+                    Header::new(end, signature.short(), insert_start, range.len()).pack(bits);
+                    sent.pack(range, is_reversed, bits);
+                })?;
             }
         }
     }

@@ -1,220 +1,164 @@
-//! A distributed hash table from half of the k-mers of the anchors to their positions.
+//! A distributed hash table from a fifth of the k-mers of the anchors to their positions.
 //!
-//! The key is a k-mer's [`fingerprint`], whose high bits choose the bucket and so the node. Each bucket is a table with
-//! open addressing, small enough for the cache. Lookups are batched: one shuffle takes the questions to the buckets, and
-//! a second takes the answers back to the task that asked.
+//! The key is a k-mer's [`fingerprint`], whose high bits choose the node, and there one of several [`Table`]s. Lookups are
+//! batched: one shuffle takes the [questions](super::questions) to the nodes, and a second takes the answers back to the
+//! task that asked. A node whose tables do not fit in memory together answers in several passes, each with some of them.
 
-use thresh_dna::Kmer;
-use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{
-    Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total,
-};
-use thresh_graph::{Sequence, Unitig, UnitigGraph};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Result, Shares, Team};
+use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, total};
+use thresh_graph::{Unitig, UnitigGraph};
 use thresh_pool::SpillCell;
-use thresh_rules::pairs::{PairRules, Position, fingerprint};
+use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position, fingerprint};
 
+use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
+use super::syncmers::Syncmers;
+use super::table::{Bins, Entry, Table};
+use crate::bits::{BitReader, BitWriter};
+use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
-/// Stands for no position, in a slot of a table and in an answer.
-const ABSENT: u64 = u64::MAX;
-/// A task remembers this many of its recent questions. A satellite repeat can fill a large share of the reads, and
-/// all questions about one of its k-mers would otherwise go to one node.
-const RECENT_QUESTIONS: usize = 1 << 10;
+/// The number of questions whose entries are fetched from memory together.
+const QUESTIONS_AT_ONCE: usize = 64;
 
-/// One node's buckets of the index.
-pub(crate) struct AnchorIndex<const W: usize> {
-    k: usize,
-    layout: BucketLayout,
-    tables: Tables,
+/// One node's part of the index.
+pub(crate) struct AnchorIndex {
+    shares: Arc<Shares>,
+    position_bits: u32,
+    tables: Vec<SpillCell<Table>>,
+    /// The number of passes in which questions are answered. It is the same on all nodes.
+    passes: usize,
 }
 
-enum Tables {
-    /// One for each bucket. Each slot is a fingerprint and the word of its position.
-    Built(Vec<SpillCell<Vec<[u64; 2]>>>),
-    /// The tables would not fit in memory, so the entries stay in the buckets where they arrived, and a table is built
-    /// whenever it is needed. That costs less than writing the tables, which are half as large again, to disk.
-    Entries(Inbox),
-}
-
-impl<const W: usize> AnchorIndex<W> {
+impl AnchorIndex {
     /// Indexes the k-mers of the anchors on all nodes.
-    pub fn build(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
+    pub fn build<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
         assert!(graph.ids().total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        let k = rules.k;
+        let (k, shares, position_bits) = (rules.k, team.shares(), Position::bits(graph.ids().total()));
         let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.corrected(rules));
         let entries = team.map(graph.buckets(), |bucket| {
             let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(k).kmers) as usize;
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
         })?;
-        let layout = BucketLayout::for_words(team, total(team, entries.iter().sum())?);
+        let bytes = Table::ENTRY_BYTES * total(team, entries.iter().sum())? / team.size() as u64;
+        let table_bytes = Table::USUAL_BYTES.min(team.pool().limit() / 8 + 1);
+        let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
-        let (_, inbox) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
-            let mut sent = 0;
+        let send_entries = |bucket, streams: &mut Streams| {
+            let (mut starts, mut sent) = (Vec::new(), 0);
             for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
                 let coverage = anchor.corrected(rules);
                 let depth = rules.depth(coverage);
-                for at in indexed_kmers(anchor.sequence, k) {
+                Syncmers::get().find(anchor.sequence, k, &mut starts);
+                for at in starts.drain(..) {
                     let Some(position) = Position::new(anchor.id, depth, at as u64, coverage.kmers) else { continue };
                     let kmer = anchor.sequence.kmer::<W>(at, k);
                     let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
-                    outbox.send_by_hash(key, &[key, position.reversed_if(!is_lesser).to_word()])?;
+                    streams.send(shares.rank_of(key), |bits| {
+                        bits.put(key >> (64 - FINGERPRINT_BITS), FINGERPRINT_BITS);
+                        bits.put(position.reversed_if(!is_lesser).to_word(), position_bits);
+                    })?;
                     sent += 1;
                 }
             }
             totals.indexed_kmers.went_in(sent);
             Ok(())
-        })?;
-        totals.indexed_kmers.came_out(inbox.words() / 2);
-        if 4 * (inbox.words() * size_of::<Word>()) as u64 > team.pool().limit() {
-            return Ok(Self { k, layout, tables: Tables::Entries(inbox) });
-        }
-        let tables = Tables::Built(team.map(inbox.indices(), |bucket| {
-            let table = table_of(inbox.buckets(), bucket)?;
-            drop(inbox.take(bucket)?);
-            Ok(SpillCell::new(table, team.pool())?)
-        })?);
-        Ok(Self { k, layout, tables })
+        };
+        let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
+            let key = bits.take(FINGERPRINT_BITS) << (64 - FINGERPRINT_BITS);
+            Entry { key, position: bits.take(position_bits) }.write(out);
+            owners.locate(key, tables).1 as usize
+        };
+        let entries = all_to_all_packed(team, graph.buckets(), send_entries, tables as usize, unpack)?;
+
+        let own_entries = entries.words() / 2;
+        totals.indexed_kmers.came_out(own_entries);
+        let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(team.pool().limit() / 3 + 1);
+        let passes = team.all_reduce(passes.clamp(1, tables.into()) as usize, usize::max)?;
+        let table = |table| Ok(SpillCell::new(Table::of(&entries, table)?, team.pool())?);
+        Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
     }
 
-    /// Runs `tasks` tasks on this node. Each asks about some k-mers in `ask`, and is later given their positions, in
-    /// the same order, in `answered`, together with whatever `ask` has returned. `questions` is about the number that this node asks in all.
-    pub fn look_up<N: Send, T: Send>(
+    /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
+    /// replies. `questions` is about the number that this node asks in all.
+    pub fn look_up<I: Send, N: Send>(
         &self,
         team: &Team,
-        (tasks, questions): (usize, usize),
-        ask: impl Fn(usize, &mut Questions<W>) -> Result<N> + Sync,
-        answered: impl Fn(N, Answers) -> Result<T> + Sync,
-    ) -> Result<Vec<T>> {
-        let (most_tasks, words) = team.all_reduce((tasks, 2 * questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
+        items: Vec<I>,
+        questions: usize,
+        ask: impl Fn(I, &mut Questions) -> Result<N> + Sync,
+    ) -> Result<(Vec<N>, Replies)> {
+        // A question or an answer takes about a word.
+        let (most_tasks, words) = team.all_reduce((items.len(), questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
+        let owners = BucketLayout::for_words(team, words);
         let (asked, inbox) =
-            all_to_all(team, self.layout.with_volume(team, words), (0..tasks).collect(), |task, outbox| {
-                let (reply_to, recent) = (askers.bucket_id(team.rank(), task), vec![(0, u32::MAX); RECENT_QUESTIONS]);
-                let mut questions = Questions { k: self.k, outbox, reply_to, recent, asked: Asked::default() };
-                let notes = ask(task, &mut questions)?;
-                Ok((questions.asked, notes))
+            all_to_all(team, owners, items.into_iter().enumerate().collect(), |(task, item), outbox| {
+                let mut questions = Questions::default();
+                let notes = ask(item, &mut questions)?;
+                // Any bucket of the right node will do, since a node answers from all of its tables at once.
+                let bucket = (team.rank() * most_tasks + task) % owners.buckets_per_node;
+                let asked = questions.send(team, &self.shares, askers.bucket_id(team.rank(), task), |rank, run| {
+                    outbox.send(owners.bucket_id(rank, bucket), &run)
+                })?;
+                Ok((notes, Mutex::new(Some(asked))))
             })?;
-        let (_, replies) =
-            all_to_all(team, askers, inbox.non_empty(), |bucket, outbox| self.answer(&inbox.take(bucket)?, outbox))?;
+        let (notes, asked) = asked.into_iter().unzip();
 
-        team.map(asked.into_iter().enumerate().collect(), |(task, (Asked { count, repeated }, notes))| {
-            let mut words = vec![ABSENT; count as usize];
-            replies.take(task)?.records().for_each(|[number, position]: [u64; 2]| words[number as usize] = position);
-            for (number, first) in repeated {
-                let is_other_strand = (number ^ first) & 1 == 1;
-                let position = position_of(words[first as usize / 2]);
-                words[number as usize / 2] = position.map_or(ABSENT, |it| it.reversed_if(is_other_strand).to_word());
-            }
-            answered(notes, Answers(words))
-        })
+        let mut inboxes = Vec::new();
+        for pass in 0..self.passes {
+            let [first, end] = [pass, pass + 1].map(|pass| pass * self.tables.len() / self.passes);
+            let loaded = team.map(self.tables[first..end].iter().collect(), |table| Ok(table.read()?))?;
+            let mut tables = vec![Bins::EMPTY; self.tables.len()];
+            tables[first..end].iter_mut().zip(&loaded).for_each(|(bins, table)| *bins = table.bins());
+            let (_, replies) = all_to_all(team, askers, inbox.non_empty(), |bucket, outbox| {
+                let answer = |runs: &[Word]| self.answer(runs, &tables, outbox);
+                if pass + 1 == self.passes {
+                    return inbox.buckets().drain(bucket, answer);
+                }
+                let (mut runs, mut answer) = (Vec::new(), answer);
+                inbox.buckets().scan(bucket, |more| runs.extend_from_slice(more))?;
+                answer(&runs)
+            })?;
+            inboxes.push(replies);
+        }
+        Ok((notes, Replies { position_bits: self.position_bits, asked, inboxes }))
     }
 
-    /// Replies to the questions that have an answer.
-    fn answer(&self, questions: &Bucket, outbox: &mut Outbox) -> Result<()> {
-        let table: &[[u64; 2]] = match &self.tables {
-            Tables::Built(tables) => &tables[questions.index].read()?,
-            Tables::Entries(inbox) => &table_of(inbox.buckets(), questions.index)?,
-        };
-        for [key, tag] in questions.records::<[u64; 2]>() {
-            if let Some(position) = position_of(table[slot_of(table, key)][1]) {
-                let (reply_to, number) = ((tag >> 32) as BucketId, tag as u32);
-                outbox.send(reply_to, &[u64::from(number / 2), position.reversed_if(number % 2 == 1).to_word()])?;
+    /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
+    fn answer(&self, runs: &[Word], tables: &[Bins], outbox: &mut Outbox) -> Result<()> {
+        let (mut reply, mut lookups) = (BitWriter::default(), Vec::with_capacity(QUESTIONS_AT_ONCE));
+        let candidates = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].candidates(key);
+        for run in QuestionRun::read_all(runs) {
+            let mut keys = run.keys();
+            while keys.len() > 0 {
+                lookups.clear();
+                lookups.extend(keys.by_ref().take(QUESTIONS_AT_ONCE).map(candidates));
+                std::hint::black_box(lookups.iter().fold(0, |touched, lookup| touched ^ lookup.touch()));
+                lookups.iter().for_each(|lookup| ReplyRun::put(&mut reply, lookup.position(), self.position_bits));
             }
+            outbox.send(run.reply_to, &run.reply(reply.words()))?;
+            reply.clear();
         }
         Ok(())
     }
 }
 
-/// Applies [`is_indexed`](thresh_rules::pairs::is_indexed) to up to 32 consecutive k-mers at once, given a word of their
-/// first bases and one of their last. Bit `2 * i` of the result is set if k-mer `i` is indexed.
-#[inline]
-pub(crate) fn indexed_bits(first_bases: u64, last_bases: u64, kmers: usize) -> u64 {
-    (first_bases ^ last_bases) & 0x5555_5555_5555_5555 >> (64 - 2 * kmers.min(32))
+/// The replies to one node's tasks.
+pub(crate) struct Replies {
+    position_bits: u32,
+    asked: Vec<Mutex<Option<Asked>>>,
+    /// One for each pass, with a bucket for each task.
+    inboxes: Vec<Inbox>,
 }
 
-/// Where the indexed k-mers of a sequence start.
-pub(crate) fn indexed_kmers(sequence: Sequence, k: usize) -> impl Iterator<Item = usize> {
-    let kmers = (sequence.len() + 1).saturating_sub(k);
-    (0..kmers).step_by(32).flat_map(move |start| {
-        let [first, last] = [start, start + k - 1].map(|at| sequence.window(at as isize));
-        let bits = std::iter::successors(Some(indexed_bits(first, last, kmers - start)), |&bits| {
-            Some(bits & bits.wrapping_sub(1))
-        });
-        bits.take_while(|&bits| bits != 0).map(move |bits| start + bits.trailing_zeros() as usize / 2)
-    })
-}
-
-fn table_of(entries: &RecordBuckets, bucket: usize) -> Result<Vec<[u64; 2]>> {
-    // An entry is two words, so the table is two thirds full.
-    let mut table = vec![[0, ABSENT]; entries.words_in(bucket) * 3 / 4 + 1];
-    entries.scan(bucket, |records| {
-        for [key, position] in <[u64; 2]>::read_all(records) {
-            let slot = slot_of(&table, key);
-            table[slot] = [key, position.min(table[slot][1])];
-        }
-    })?;
-    Ok(table)
-}
-
-/// The slot that holds a key, or else the empty one where it belongs.
-#[inline]
-fn slot_of(table: &[[u64; 2]], key: u64) -> usize {
-    let mut slot = ((u64::from(key as u32) * table.len() as u64) >> 32) as usize;
-    while table[slot][0] != key && table[slot][1] != ABSENT {
-        slot = if slot + 1 == table.len() { 0 } else { slot + 1 };
-    }
-    slot
-}
-
-#[inline]
-fn position_of(word: u64) -> Option<Position> {
-    (word != ABSENT).then(|| Position::from_word(word))
-}
-
-/// Collects the questions of one task.
-///
-/// A question is numbered with twice its place among them, plus one if its k-mer is not the lesser strand.
-pub(crate) struct Questions<'a, 'b, const W: usize> {
-    k: usize,
-    outbox: &'a mut Outbox<'b>,
-    reply_to: BucketId,
-    /// The fingerprints and the numbers of some questions that have been sent.
-    recent: Vec<(u64, u32)>,
-    asked: Asked,
-}
-
-#[derive(Default)]
-struct Asked {
-    count: u32,
-    /// The number of each question that was not sent, with that of an earlier one about the same k-mer.
-    repeated: Vec<(u32, u32)>,
-}
-
-impl<const W: usize> Questions<'_, '_, W> {
-    /// Asks where a k-mer lies. `None` takes a place among the questions, and gets no answer.
-    #[inline]
-    pub fn ask(&mut self, kmer: Option<Kmer<W>>) -> Result<()> {
-        self.asked.count += 1;
-        let Some(kmer) = kmer else { return Ok(()) };
-        let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(self.k));
-        let number = 2 * (self.asked.count - 1) + u32::from(!is_lesser);
-        let recent = &mut self.recent[key as usize % RECENT_QUESTIONS];
-        if recent.0 == key && recent.1 != u32::MAX {
-            self.asked.repeated.push((number, recent.1));
-            return Ok(());
-        }
-        *recent = (key, number);
-        self.outbox.send_by_hash(key, &[key, u64::from(self.reply_to) << 32 | u64::from(number)])
-    }
-}
-
-/// The answers to one task's questions, as a word for each.
-pub(crate) struct Answers(pub Vec<u64>);
-
-impl Answers {
-    /// The positions that some of these words stand for.
-    #[inline]
-    pub fn positions(words: &[u64]) -> impl Iterator<Item = Option<Position>> {
-        words.iter().copied().map(position_of)
+impl Replies {
+    /// Takes out the answers to the task with this number.
+    pub fn take(&self, task: usize) -> Result<Answers> {
+        let asked = self.asked[task].lock().take().expect("the answers of a task are taken once");
+        let buckets = self.inboxes.iter().map(|inbox| inbox.take(task)).collect::<Result<Vec<_>>>()?;
+        asked.answers(buckets.iter().flat_map(|bucket| bucket.records()), self.position_bits)
     }
 }

@@ -5,16 +5,21 @@
 //! that lie within one anchor give the sizes of the inserts.
 
 mod index;
+mod questions;
 mod reads;
+mod syncmers;
+mod table;
 mod usable;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigGraph;
 use thresh_rules::pairs::DepthSurvey;
 
-pub(crate) use self::index::{AnchorIndex, Answers, indexed_kmers};
+pub(crate) use self::index::AnchorIndex;
+pub(crate) use self::questions::Question;
 pub use self::reads::Batches;
-pub(crate) use self::reads::{PlacedPair, PlacedReads, PlacementMemo};
+pub(crate) use self::reads::{PlacedBatch, PlacedRead, PlacedReads, PlacementMemo};
+pub(crate) use self::syncmers::Syncmers;
 
 /// Surveys the depths of the unitigs on all nodes.
 pub fn survey(team: &Team, graph: &UnitigGraph) -> Result<DepthSurvey> {

@@ -1,4 +1,7 @@
 //! Looks up the pairs of this node's batches, and keeps their positions.
+//!
+//! The first k-mer of every read is looked up in one round. A second round looks up the last k-mer of the reads for which
+//! that still says anything, which are about half of them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,14 +11,18 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
-use thresh_rules::pairs::{InsertSample, PairRules, Position};
+use thresh_rules::pairs::{InsertSample, PairRules, Position, needs_last_kmer};
 
-use super::index::{AnchorIndex, Answers};
+use super::index::AnchorIndex;
+use super::questions::{Answers, Question, Questions};
+use super::syncmers::Syncmers;
 use super::usable::Usable;
 use crate::totals::Totals;
 
-/// The questions for one pair: the first and the last indexed k-mer of one mate, and then those of the other.
-const QUESTIONS_PER_PAIR: usize = 4;
+/// A task should have this many questions for each node, since each run of them has a header.
+const QUESTIONS_PER_RUN: usize = 512;
+/// A thread should have this many tasks all the same, so that all threads finish together.
+const TASKS_PER_THREAD: usize = 8;
 
 /// This node's share of the reads. Each batch is in the share of exactly one node.
 pub struct Batches<'a> {
@@ -44,7 +51,9 @@ pub(crate) struct PlacedReads {
 
 /// Where the pairs of one batch lie in the anchors.
 pub(crate) struct PlacedBatch {
-    /// The answers to the questions of its pairs.
+    /// For each read, where those of its two k-mers start that were found.
+    starts: SpillCell<Vec<Starts>>,
+    /// The words of their positions, in the same order.
     positions: SpillCell<Vec<u64>>,
     pairs: usize,
     /// The inserts of its pairs that lie within one anchor.
@@ -55,53 +64,85 @@ pub(crate) struct PlacedBatch {
 #[derive(Default)]
 pub(crate) struct PlacementMemo(Mutex<BTreeMap<usize, Arc<PlacedBatch>>>);
 
-/// The two mates of a pair, each with the positions of its first and its last indexed k-mer.
-pub(crate) type PlacedPair<'a> = [(Usable<'a>, [Option<Position>; 2]); 2];
+/// At which bases the first and the last indexed k-mer of a read start, as far as they are still of interest.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+struct Starts([u16; 2]);
+
+impl Starts {
+    const NONE: u16 = u16::MAX;
+
+    #[inline]
+    fn new(starts: [Option<usize>; 2]) -> Self {
+        Self(starts.map(|start| start.map_or(Self::NONE, |at| at as u16)))
+    }
+
+    #[inline]
+    fn has(self, kmer: usize) -> bool {
+        self.0[kmer] != Self::NONE
+    }
+
+    #[inline]
+    fn keep_if(&mut self, kmer: usize, keep: bool) {
+        self.0[kmer] = if keep { self.0[kmer] } else { Self::NONE };
+    }
+
+    /// The starts. One that is missing has an arbitrary value.
+    #[inline]
+    fn both(self) -> [usize; 2] {
+        self.0.map(usize::from)
+    }
+}
+
+/// A read, with the positions of its first and its last indexed k-mer, and with the bases at which they start.
+#[derive(Clone, Copy)]
+pub(crate) struct PlacedRead<'a> {
+    pub read: Usable<'a>,
+    pub found: [Option<Position>; 2],
+    pub starts: [usize; 2],
+}
+
+/// A batch between two rounds. `T` is what it keeps of some of its k-mers.
+struct Pending<T> {
+    number: usize,
+    starts: SpillCell<Vec<Starts>>,
+    kmers: SpillCell<Vec<T>>,
+}
 
 impl PlacedReads {
     /// Looks up the reads that are not in the memo yet. Also gives the inserts of all pairs that lie within one anchor.
     pub fn place<const W: usize>(
         team: &Team,
-        index: &AnchorIndex<W>,
+        index: &AnchorIndex,
         rules: &PairRules,
         batches: &Batches,
         PlacementMemo(memo): &PlacementMemo,
         totals: &Totals,
     ) -> Result<(Self, InsertSample)> {
-        let k = rules.k;
         let mut new = batches.numbers.to_vec();
         new.retain(|number| !memo.lock().contains_key(number));
-        index.look_up(
-            team,
-            (new.len(), QUESTIONS_PER_PAIR * batches.pairs_in(new.len())),
-            |task, questions| {
-                let mut starts = Vec::new();
-                for read in (batches.get)(new[task])?.pairs().flatten().map(Usable::of) {
-                    for start in read.outermost_indexed(k) {
-                        questions.ask(start.map(|at| read.kmer(at, k)))?;
-                        starts.push(start.unwrap_or_default() as u16);
-                    }
-                }
-                Ok((new[task], SpillCell::new(starts, team.pool())?))
-            },
-            |(number, starts), Answers(words)| {
-                let (mut inserts, starts) = (InsertSample::default(), starts.into_inner()?);
-                for (pair, starts) in
-                    words.chunks_exact(QUESTIONS_PER_PAIR).zip(starts.chunks_exact(QUESTIONS_PER_PAIR))
-                {
-                    let [a, b, c, d] = positions(pair);
-                    let place =
-                        |found, at: usize| rules.placements(found, [starts[at].into(), starts[at + 1].into()]).next();
-                    if let (Some(first), Some(second)) = (place([a, b], 0), place([c, d], 2)) {
-                        inserts.add([first, second]);
-                    }
-                }
-                let pairs = words.len() / QUESTIONS_PER_PAIR;
-                let positions = SpillCell::with_priority(words, Priority::Low, team.pool())?;
-                memo.lock().insert(number, Arc::new(PlacedBatch { positions, pairs, inserts }));
-                Ok(())
-            },
-        )?;
+        let (reads, wanted) = (2 * batches.pairs_in(new.len()), QUESTIONS_PER_RUN * team.size());
+        let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
+
+        let (tasks, replies) =
+            index.look_up(team, new.chunks(per_task.max(1)).collect(), reads, |numbers, questions| {
+                let ask = |&number| ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions);
+                numbers.iter().map(ask).collect::<Result<Vec<_>>>()
+            })?;
+        let tasks = tasks.into_iter().enumerate().collect();
+        let (tasks, replies) = index.look_up(team, tasks, reads / 2, |(task, pending), questions| {
+            let mut answers = replies.take(task)?;
+            pending.into_iter().map(|batch| ask_last(team, batch, &mut answers, questions)).collect::<Result<Vec<_>>>()
+        })?;
+        team.map(tasks.into_iter().enumerate().collect(), |(task, pending)| {
+            let mut answers = replies.take(task)?;
+            for batch in pending {
+                let (number, placed) = (batch.number, PlacedBatch::new(team, rules, batch, &mut answers)?);
+                memo.lock().insert(number, Arc::new(placed));
+            }
+            Ok(())
+        })?;
+
         let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
         totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
@@ -110,19 +151,92 @@ impl PlacedReads {
     }
 }
 
-impl PlacedBatch {
-    /// Visits the pairs of the batch whose positions these are.
-    pub fn for_each_pair(&self, batch: &Batch, mut visit: impl FnMut(PlacedPair) -> Result<()>) -> Result<()> {
-        for (pair, words) in batch.pairs().zip(self.positions.read()?.chunks_exact(QUESTIONS_PER_PAIR)) {
-            let ([first, second], [a, b, c, d]) = (pair.map(Usable::of), positions(words));
-            visit([(first, [a, b]), (second, [c, d])])?;
-        }
-        Ok(())
+/// Asks about the first k-mer of each read. It keeps the question about the last, so that the batch is read only once.
+fn ask_first<const W: usize>(
+    team: &Team,
+    k: usize,
+    number: usize,
+    batch: &Batch,
+    questions: &mut Questions,
+) -> Result<Pending<Question>> {
+    let (syncmers, reads) = (Syncmers::get(), if batch.is_paired() { batch.read_count() as usize } else { 0 });
+    let (mut starts, mut last_kmers) = (Vec::with_capacity(reads), Vec::with_capacity(reads));
+    for read in batch.packed_reads().take(reads).map(Usable::of) {
+        let [first, last] = read.outermost_indexed(k, syncmers);
+        starts.push(Starts::new([first, last]));
+        first.inspect(|&at| questions.ask(Question::about(read.kmer::<W>(at, k), k)));
+        last.inspect(|&at| last_kmers.push(Question::about(read.kmer::<W>(at, k), k)));
+    }
+    Pending::new(team, number, starts, last_kmers)
+}
+
+/// Takes the answers about the first k-mers, and asks about those last ones that are needed. It keeps the positions.
+fn ask_last(
+    team: &Team,
+    batch: Pending<Question>,
+    answers: &mut Answers,
+    questions: &mut Questions,
+) -> Result<Pending<u64>> {
+    let (mut starts, mut last_kmers) = (batch.starts.into_inner()?, batch.kmers.into_inner()?.into_iter());
+    let mut positions = Vec::with_capacity(starts.len());
+    for read in &mut starts {
+        let first = read.has(0).then(|| answers.take()).flatten();
+        let last = read.has(1).then(|| last_kmers.next().expect("its question was kept"));
+        let last = last.filter(|_| needs_last_kmer(first, read.both()));
+        read.keep_if(0, first.is_some());
+        read.keep_if(1, last.is_some());
+        first.inspect(|position| positions.push(position.to_word()));
+        last.inspect(|&question| questions.ask(question));
+    }
+    Pending::new(team, batch.number, starts, positions)
+}
+
+impl<T: bytemuck::Pod + Send + Sync> Pending<T> {
+    fn new(team: &Team, number: usize, starts: Vec<Starts>, kmers: Vec<T>) -> Result<Self> {
+        Ok(Self { number, starts: keep(team, starts)?, kmers: keep(team, kmers)? })
     }
 }
 
-#[inline]
-fn positions(words: &[u64]) -> [Option<Position>; QUESTIONS_PER_PAIR] {
-    let mut positions = Answers::positions(words);
-    std::array::from_fn(|_| positions.next().flatten())
+/// Keeps a list that is read once, and may as well go to disk before the index does.
+fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Vec<T>>> {
+    SpillCell::with_priority(list, Priority::Low, team.pool())
+}
+
+impl PlacedBatch {
+    /// Takes the answers about the last k-mers, and measures the inserts.
+    fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
+        let (mut starts, mut firsts) = (batch.starts.into_inner()?, batch.kmers.into_inner()?.into_iter());
+        let (mut positions, mut inserts) = (Vec::with_capacity(2 * starts.len()), InsertSample::default());
+        for pair in starts.as_chunks_mut::<2>().0 {
+            let placed = pair.each_mut().map(|read| {
+                let first = read.has(0).then(|| Position::from_word(firsts.next().expect("its position was kept")));
+                let last = read.has(1).then(|| answers.take()).flatten();
+                read.keep_if(1, last.is_some());
+                positions.extend([first, last].into_iter().flatten().map(Position::to_word));
+                rules.placements([first, last], read.both()).next()
+            });
+            if let [Some(first), Some(second)] = placed {
+                inserts.add([first, second]);
+            }
+        }
+        // A copy of the exact size, because the memo keeps it.
+        let positions = keep(team, positions.clone())?;
+        Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
+    }
+
+    /// Visits the pairs of the batch whose positions these are, except those of which nothing was found.
+    #[inline]
+    pub fn for_each_pair(&self, batch: &Batch, mut visit: impl FnMut([PlacedRead; 2]) -> Result<()>) -> Result<()> {
+        let (starts, positions) = (self.starts.read()?, self.positions.read()?);
+        let mut positions = positions.iter().copied().map(Position::from_word);
+        for (pair, starts) in batch.pairs().zip(starts.as_chunks::<2>().0) {
+            if starts.iter().any(|read| read.has(0) || read.has(1)) {
+                visit([0, 1].map(|mate| {
+                    let found = [0, 1].map(|kmer| starts[mate].has(kmer).then(|| positions.next()).flatten());
+                    PlacedRead { read: Usable::of(pair[mate]), found, starts: starts[mate].both() }
+                }))?;
+            }
+        }
+        Ok(())
+    }
 }

@@ -3,11 +3,15 @@
 use std::ops::Range;
 
 use thresh_dna::{Kmer, reverse_complement_word};
-use thresh_graph::shuffle::Word;
 use thresh_reads::PackedRead;
-use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SIGNATURE_BASES};
+use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SIGNATURE_BASES, middle_start};
 
-use super::index::indexed_bits;
+use super::syncmers::Syncmers;
+use crate::bits::BitWriter;
+
+/// The number of k-mers at one end of a read that are tested together. One of them is nearly always indexed.
+const KMERS_AT_ONCE: usize = 8;
+const _: () = assert!(SEARCHED_KMERS.is_multiple_of(KMERS_AT_ONCE));
 
 /// The part of a read that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
 #[derive(Clone, Copy)]
@@ -43,14 +47,22 @@ impl<'a> Usable<'a> {
 
     /// Where the two k-mers that are looked up start.
     #[inline]
-    pub fn outermost_indexed(self, k: usize) -> [Option<usize>; 2] {
-        let Some(last_kmer) = self.len().checked_sub(k) else { return [None; 2] };
-        let (kmers, last_start) = (SEARCHED_KMERS.min(last_kmer + 1), (last_kmer + 1).saturating_sub(SEARCHED_KMERS));
-        let [first, last] = [0, last_start].map(|at| indexed_bits(self.word(at, 32), self.word(at + k - 1, 32), kmers));
-        [
-            (first != 0).then(|| first.trailing_zeros() as usize / 2),
-            last.checked_ilog2().map(|bit| last_start + bit as usize / 2),
-        ]
+    pub fn outermost_indexed(self, k: usize, syncmers: Syncmers) -> [Option<usize>; 2] {
+        let kmers = (self.len() + 1).saturating_sub(k);
+        let indexed = |group: Range<usize>| {
+            let bases = self.word(group.start + middle_start(k), 32);
+            syncmers.among::<KMERS_AT_ONCE>(bases) & ((1 << group.len()) - 1)
+        };
+        let searched = (0..kmers.min(SEARCHED_KMERS)).step_by(KMERS_AT_ONCE);
+        let first = searched.clone().find_map(|start| {
+            let found = indexed(start..kmers.min(start + KMERS_AT_ONCE));
+            (found != 0).then(|| start + found.trailing_zeros() as usize)
+        });
+        let last = searched.map(|passed| kmers - passed).find_map(|end| {
+            let start = end.saturating_sub(KMERS_AT_ONCE);
+            Some(start + indexed(start..end).checked_ilog2()? as usize)
+        });
+        [first, last]
     }
 
     #[inline]
@@ -58,18 +70,16 @@ impl<'a> Usable<'a> {
         Kmer(std::array::from_fn(|word| self.word(at + 32 * word, 32))).prefix(k)
     }
 
-    /// Packs some of the bases, or their reverse complement, and gives the words that this fills.
+    /// Packs some of the bases, or their reverse complement.
     #[inline]
-    pub fn pack(self, range: Range<usize>, is_reversed: bool, words: &mut [Word]) -> &[Word] {
-        let words = &mut words[..range.len().div_ceil(32)];
-        for (index, word) in words.iter_mut().enumerate() {
-            let count = (range.len() - 32 * index).min(32);
+    pub fn pack(self, range: Range<usize>, is_reversed: bool, bits: &mut BitWriter) {
+        for done in (0..range.len()).step_by(32) {
+            let count = (range.len() - done).min(32);
             let bases = match is_reversed {
-                false => self.word(range.start + 32 * index, count),
-                true => reverse_complement_word(self.word(range.end - 32 * index - count, 32)) >> (64 - 2 * count),
+                false => self.word(range.start + done, count),
+                true => reverse_complement_word(self.word(range.end - done - count, 32)) >> (64 - 2 * count),
             };
-            *word = bases.to_le_bytes();
+            bits.put(bases, 2 * count as u32);
         }
-        words
     }
 }

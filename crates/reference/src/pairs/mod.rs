@@ -9,14 +9,14 @@ use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::{
-    DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_indexed,
+    DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable,
     is_worth_extending_again,
 };
 use thresh_rules::{Coverage, Options};
 
 use self::consensus::Extension;
 use self::joins::Layout;
-use self::recruit::{AnchorIndex, Recruited};
+use self::recruit::{AnchorIndex, Recruited, has_indexed_kmer};
 use crate::contigs::Sequences;
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
@@ -128,8 +128,8 @@ impl<const W: usize> Extender<'_, W> {
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
         let kmer_at = |at: i32| &with_tail[(at + rules.k as i32 - 1) as usize..][..rules.k];
         let starts = (0..extension.bases.len() as i32).map(|last_base| last_base + 1 - rules.k as i32);
-        let probes = rules.probes(starts.filter(|&at| is_indexed(kmer_at(at)[0], kmer_at(at)[rules.k - 1])));
-        let found: Vec<_> = probes.into_iter().map(|at| (at, self.index.find(kmer_at(at)))).collect();
+        let probes = rules.probes(starts.filter(|&at| has_indexed_kmer(kmer_at(at), rules.k)));
+        let found: Vec<_> = probes.map(|at| (at, self.index.find(kmer_at(at)))).collect();
         Extended { path: rules.path(&found), extension }
     }
 

@@ -7,8 +7,8 @@ use thresh_dna::Kmer;
 use thresh_reads::PackedRead;
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::{
-    InsertSample, LONGEST_READ, Library, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature,
-    fingerprint, is_indexed,
+    InsertSample, LONGEST_READ, Library, MIDDLE_BASES, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES,
+    Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
 };
 
 use super::consensus::Read;
@@ -35,7 +35,7 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
             let coverage = anchors.coverage(id);
             let indexed = (0..)
                 .zip(unitigs[id].kmers::<W>(k))
-                .filter(move |(_, kmer)| is_indexed(kmer.base(0), kmer.base(k - 1)));
+                .filter(move |&(at, _)| has_indexed_kmer(&unitigs[id].bases[at as usize..], k));
             indexed.filter_map(move |(at, kmer)| {
                 let position = Position::new(id as u64, anchors.rules.depth(coverage), at, coverage.kmers)?;
                 let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
@@ -59,12 +59,21 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
         Some(Position::from_word(self.kmers[found].1).reversed_if(!is_lesser))
     }
 
+    /// What is found for the two k-mers of a read, and where in the read they start.
+    fn look_up(&self, read: &[u8]) -> ([Option<Position>; 2], [usize; 2]) {
+        let k = self.anchors.rules.k;
+        let (all, is_wanted) = (0..(read.len() + 1).saturating_sub(k), |&at: &usize| has_indexed_kmer(&read[at..], k));
+        let [first, last] =
+            [all.clone().take(SEARCHED_KMERS).find(is_wanted), all.rev().take(SEARCHED_KMERS).find(is_wanted)];
+        let starts = [first, last].map(Option::unwrap_or_default);
+        let first = first.and_then(|at| self.find(&read[at..]));
+        let last = last.filter(|_| needs_last_kmer(first, starts)).and_then(|at| self.find(&read[at..]));
+        ([first, last], starts)
+    }
+
     fn placements(&self, read: &[u8]) -> impl Iterator<Item = Placement> + use<W> {
-        let rules = &self.anchors.rules;
-        let (all, is_wanted) =
-            (0..(read.len() + 1).saturating_sub(rules.k), |&at: &usize| is_indexed(read[at], read[at + rules.k - 1]));
-        let starts = [all.clone().take(SEARCHED_KMERS).find(is_wanted), all.rev().take(SEARCHED_KMERS).find(is_wanted)];
-        rules.placements(starts.map(|at| self.find(&read[at?..])), starts.map(Option::unwrap_or_default))
+        let (found, starts) = self.look_up(read);
+        self.anchors.rules.placements(found, starts)
     }
 
     pub fn sample_inserts(&self, reads: &Reads) -> InsertSample {
@@ -95,7 +104,7 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
         let [own_start, other_start] = [&own, &other].map(|bases| pack(&bases[..bases.len().min(SIGNATURE_BASES)]));
         let mut recruits = Vec::new();
         for placement in self.placements(&own) {
-            for role in rules.recruits(library, placement, own.len()) {
+            for role in rules.recruits(library, placement, own.len(), self.look_up(&other).0) {
                 let (end, read, signature) = match role {
                     Recruit::Ahead { end, .. } | Recruit::Behind { end, .. } => {
                         (end, read, Signature::new(own_start, other_start))
@@ -129,6 +138,11 @@ impl Recruited<'_> {
             }
         }
     }
+}
+
+/// Whether the first k-mer of some bases is one of those that are indexed.
+pub(super) fn has_indexed_kmer(bases: &[u8], k: usize) -> bool {
+    is_indexed(pack(&bases[middle_start(k)..][..MIDDLE_BASES]) as u32)
 }
 
 fn pairs(reads: &Reads) -> impl ParallelIterator<Item = [PackedRead<'_>; 2]> {

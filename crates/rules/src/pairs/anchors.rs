@@ -1,14 +1,14 @@
 //! Which unitigs are anchors, and how the place of a k-mer in one is described.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Kmer, Spectrum};
+use thresh_dna::Spectrum;
 
 use super::gc_bias::GcSurvey;
 use super::{Haplotypes, PairRules};
 use crate::{Coverage, Options, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
-const LEAST_ANCHOR_KMERS: u64 = 20;
+pub(super) const LEAST_ANCHOR_KMERS: u64 = 20;
 /// A unitig that is deeper than one copy is still an anchor if it has this many k-mers. It may be an organelle's, or
 /// lie where coverage happens to be high. If it is a repeat, it has enough reads for their disagreement to show.
 const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
@@ -168,26 +168,6 @@ impl PairRules {
     }
 }
 
-/// Whether a k-mer with this first and last base is one of those that are indexed and looked up.
-///
-/// That is half of all k-mers, and the same ones on both strands. The index is then half the size, and a
-/// read still has such a k-mer within a base or two of each of its ends.
-#[inline]
-pub fn is_indexed(first_base: u8, last_base: u8) -> bool {
-    (first_base ^ last_base) % 2 == 1
-}
-
-/// Stands for a k-mer and its reverse complement in the index of the anchors. Also says whether `forward` is the lesser
-/// of the two.
-///
-/// Among billions of k-mers, a few pairs share a fingerprint. The index then keeps the least [`Position::to_word`],
-/// taken on the lesser strand. A read that is misplaced in this way casts one stray vote.
-#[inline]
-pub fn fingerprint<const W: usize>(forward: Kmer<W>, reverse: Kmer<W>) -> (u64, bool) {
-    let is_lesser = forward < reverse;
-    (reverse.replaced_if(is_lesser, forward).digest(), is_lesser)
-}
-
 /// Where a k-mer lies in an anchor, which is read on the k-mer's strand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
@@ -218,7 +198,12 @@ impl Position {
 
     /// About how many of the `kmers` of an anchor are in the index.
     pub fn indexed(kmers: u64) -> u64 {
-        kmers.min(2 * INDEXED_KMERS) / 2
+        kmers.min(2 * INDEXED_KMERS) / 5
+    }
+
+    /// The number of bits that [`Position::to_word`] can fill in a graph of so many unitigs.
+    pub fn bits(unitigs: u64) -> u32 {
+        30 + u64::BITS - (2 * unitigs).leading_zeros()
     }
 
     /// Gives the position of the k-mer's reverse complement if `reverse` is set, and otherwise this one.

@@ -43,6 +43,7 @@ mod anchors;
 mod connections;
 pub mod consensus;
 mod gc_bias;
+mod index;
 mod library;
 mod paths;
 mod recruit;
@@ -51,12 +52,15 @@ mod written;
 use serde::{Deserialize, Serialize};
 
 pub use self::alleles::Bubble;
-pub use self::anchors::{Depth, DepthSurvey, Position, fingerprint, is_indexed};
+pub use self::anchors::{Depth, DepthSurvey, Position};
 pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
 pub use self::gc_bias::GcBias;
+pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
 pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
 pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, is_worth_extending_again};
-pub use self::recruit::{LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature};
+pub use self::recruit::{
+    LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature, needs_last_kmer,
+};
 
 /// What to do with the two alleles of a heterozygous site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

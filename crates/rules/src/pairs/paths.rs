@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::anchors::LEAST_ANCHOR_KMERS;
 use super::connections::LONGEST_SMALL_INDEL;
 use super::{PairRules, Position};
 use crate::UnitigEnd;
@@ -22,9 +23,6 @@ pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
     8 * open_now < 7 * open_before
 }
 
-/// The least distance between two k-mers of an extension that are looked up, unless one is the last. Hardly any anchor
-/// is short enough to lie between two of them.
-const STRIDE: i32 = 13;
 /// An extension that has the other allele of a site misses the k-mers that hold it. In a heterozygous sample it runs
 /// through an anchor if this percentage of its probes there are found.
 const LEAST_PERCENT_FOUND: usize = 40;
@@ -52,14 +50,19 @@ pub struct Hit {
 impl PairRules {
     /// Chooses the k-mers of an extension that are looked up, among those that are [indexed](super::is_indexed). Each is
     /// given by where it starts, counted from the first base of the extension, so the first ones begin in the anchor.
-    pub fn probes(&self, indexed: impl Iterator<Item = i32>) -> Vec<i32> {
-        let (mut probes, mut passed_over) = (Vec::new(), None);
-        for at in indexed {
-            passed_over = probes.last().is_some_and(|&before| at - before < STRIDE).then_some(at);
-            probes.extend(passed_over.is_none().then_some(at));
-        }
-        probes.extend(passed_over);
-        probes
+    ///
+    /// They are the first, the last, and as few between those as leave no room for an anchor to be missed.
+    pub fn probes(&self, indexed: impl Iterator<Item = i32>) -> impl Iterator<Item = i32> {
+        let (mut indexed, mut last_probe) = (indexed.peekable(), None);
+        std::iter::from_fn(move || {
+            let mut probe = indexed.next()?;
+            let reach = last_probe.map_or(probe, |last| last + LEAST_ANCHOR_KMERS as i32);
+            while let Some(further) = indexed.next_if(|&next| next <= reach) {
+                probe = further;
+            }
+            last_probe = Some(probe);
+            last_probe
+        })
     }
 
     /// The anchors that an extension runs through, given each of its probes with what was found for it.

@@ -2,7 +2,7 @@
 //!
 //! Here a *read* is the longest run of ACGT among its letters (the first, if several are equally long), cut to
 //! [`LONGEST_READ`] bases. The first [indexed](super::is_indexed) k-mer among its first [`SEARCHED_KMERS`] is looked up,
-//! and so is the last among its last. Each that is found gives a [`Placement`], and two equal placements count as one.
+//! and so is the last among its last [if that may lie elsewhere](needs_last_kmer). Each that is found gives a [`Placement`], and two equal placements count as one.
 //! Single reads are not placed.
 
 use thresh_dna::mix;
@@ -42,6 +42,13 @@ impl Signature {
     pub fn is_kept_by(self, placement: &Placement) -> bool {
         (self.0 >> 16).trailing_zeros() >= placement.halvings
     }
+}
+
+/// Whether the last k-mer of a read is looked up, given what was found for its first, and at which bases the two start.
+/// It is not if the anchor of the first reaches that far, because no other unitig can follow before the anchor ends.
+#[inline]
+pub fn needs_last_kmer(first: Option<Position>, [first_start, last_start]: [usize; 2]) -> bool {
+    first.is_none_or(|position| first_start + usize::from(position.after) < last_start)
 }
 
 /// How a whole read lies in an anchor, which is read on the read's strand.
@@ -108,15 +115,24 @@ impl PairRules {
         }
     }
 
-    /// What a placed read of `len` bases sends to the ends of its anchor.
+    /// What a placed read of `len` bases sends to the ends of its anchor, given what was found for its mate's k-mers.
+    ///
+    /// A mate that faces the read in the same anchor is not sent. If it hangs over the end, its own placement sends that part.
     #[inline]
-    pub fn recruits(&self, library: &Library, placement: Placement, len: usize) -> impl Iterator<Item = Recruit> {
+    pub fn recruits(
+        &self,
+        library: &Library,
+        placement: Placement,
+        len: usize,
+        mate: [Option<Position>; 2],
+    ) -> impl Iterator<Item = Recruit> {
         let Placement { end, from_end, from_start, .. } = placement;
         let overhang = from_end + len as i32;
+        let has_mate = mate.iter().flatten().any(|position| position.end == end.opposite());
         let recruits = [
             (overhang > 0).then_some(Recruit::Ahead { end, bases: overhang as usize }),
             (from_start < 0).then_some(Recruit::Behind { end: end.opposite(), bases: -from_start as usize }),
-            (from_end + library.longest > 0).then_some(Recruit::Mate { end, insert_start: from_end }),
+            (from_end + library.longest > 0 && !has_mate).then_some(Recruit::Mate { end, insert_start: from_end }),
         ];
         recruits.into_iter().flatten()
     }

@@ -1,0 +1,220 @@
+//! The form in which questions to the index travel, and their answers.
+//!
+//! A task sorts its questions by node, and sends each node one *run* of bare fingerprints, without the high bits that they
+//! share. The reply has a bit for each of them in the same order, and a position after each bit that is set. So no question
+//! or answer carries an address: the task remembers the order instead.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use thresh_dna::Kmer;
+use thresh_exchange::{Result, Shares, Team};
+use thresh_graph::shuffle::{BucketId, Record, Word};
+use thresh_pool::SpillCell;
+use thresh_rules::pairs::{FINGERPRINT_BITS, Position, fingerprint};
+
+use super::table::ABSENT;
+use crate::bits::{BitReader, BitWriter, width_of};
+
+/// A task does not send a question again that is among about this many of its latest. A satellite repeat can fill a large
+/// share of the reads, and all questions about one of its k-mers go to one node. In this way, no k-mer makes up more than
+/// about one in so many of the questions that are sent.
+const RECENT_QUESTIONS: usize = 1 << 13;
+/// The number of low bits that are zero in every fingerprint.
+const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
+
+/// A k-mer as it is asked about: its fingerprint, with the lowest bit set if the k-mer is not the lesser strand.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+pub(crate) struct Question(u64);
+
+impl Question {
+    #[inline]
+    pub fn about<const W: usize>(kmer: Kmer<W>, k: usize) -> Self {
+        let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+        Self(key | u64::from(!is_lesser))
+    }
+
+    #[inline]
+    fn key(self) -> u64 {
+        self.0 & !1
+    }
+
+    /// Its place among a task's questions, doubled, with the bit of its strand.
+    #[inline]
+    fn numbered(self, place: usize) -> u32 {
+        2 * place as u32 + (self.0 & 1) as u32
+    }
+}
+
+/// Collects the questions of one task.
+#[derive(Default)]
+pub(crate) struct Questions(Vec<Question>);
+
+/// What a task remembers until its answers have come.
+pub(super) struct Asked {
+    count: usize,
+    /// The [numbers](Question::numbered) of the questions that were sent, in the order of the runs.
+    sent: SpillCell<Vec<u32>>,
+    /// The number of each question that was not sent, with that of an earlier one about the same k-mer.
+    repeated: SpillCell<Vec<[u32; 2]>>,
+}
+
+impl Questions {
+    /// Asks where a k-mer lies.
+    #[inline]
+    pub fn ask(&mut self, question: Question) {
+        self.0.push(question);
+    }
+
+    /// Gives `send` one run for each node that is asked anything.
+    pub(super) fn send(
+        self,
+        team: &Team,
+        shares: &Shares,
+        reply_to: BucketId,
+        mut send: impl FnMut(usize, QuestionRun) -> Result<()>,
+    ) -> Result<Asked> {
+        let (all, mut repeated) = (self.0, Vec::new());
+        assert!(all.len() < 1 << 31, "a task asks too many questions");
+        // This is a counting sort by node. Each place first counts questions, and then says where the next goes.
+        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; team.size()]);
+        let mut ranks = Vec::with_capacity(all.len());
+        for (place, &question) in all.iter().enumerate() {
+            let slot = &mut recent[(question.key() >> SPARE_BITS) as usize % RECENT_QUESTIONS];
+            if let Some(earlier) = all.get(*slot as usize).filter(|earlier| earlier.key() == question.key()) {
+                repeated.push([question.numbered(place), earlier.numbered(*slot as usize)]);
+                continue;
+            }
+            let rank = shares.rank_of(question.key());
+            (*slot, places[rank]) = (place as u32, places[rank] + 1);
+            ranks.push((rank as u32, place as u32));
+        }
+        let mut next = 0;
+        places.iter_mut().for_each(|place| next += std::mem::replace(place, next));
+        let (mut sent, mut keys) = (vec![0; ranks.len()], vec![0; ranks.len()]);
+        for (rank, place) in ranks {
+            let (at, question) = (&mut places[rank as usize], all[place as usize]);
+            (sent[*at], keys[*at]) = (question.numbered(place as usize), question.key() >> SPARE_BITS);
+            *at += 1;
+        }
+
+        let (mut first, mut bits) = (0, BitWriter::default());
+        for (rank, end) in places.into_iter().enumerate() {
+            let keys = &keys[first..end];
+            if let (Some(&least), Some(&greatest)) = (keys.iter().min(), keys.iter().max()) {
+                let width = width_of(greatest - least);
+                keys.iter().for_each(|key| bits.put(key - least, width));
+                send(
+                    rank,
+                    QuestionRun { reply_to, places: first as u32..end as u32, least, width, bits: bits.words() },
+                )?;
+                bits.clear();
+            }
+            first = end;
+        }
+        let pool = team.pool();
+        Ok(Asked { count: all.len(), sent: SpillCell::new(sent, pool)?, repeated: SpillCell::new(repeated, pool)? })
+    }
+}
+
+impl Asked {
+    /// Puts the replies back in the order of the questions.
+    pub fn answers<'a>(self, replies: impl Iterator<Item = ReplyRun<'a>>, position_bits: u32) -> Result<Answers> {
+        let (mut words, sent) = (vec![ABSENT; self.count], self.sent.into_inner()?);
+        for ReplyRun { places, bits } in replies {
+            let mut bits = BitReader::new(bits);
+            for &number in &sent[places.start as usize..places.end as usize] {
+                let is_found = bits.take(1) == 1;
+                let position = Position::from_word(bits.take(position_bits * u32::from(is_found)));
+                let word = &mut words[number as usize / 2];
+                *word = select_unpredictable(is_found, position.reversed_if(number % 2 == 1).to_word(), *word);
+            }
+        }
+        for [number, earlier] in self.repeated.into_inner()? {
+            let (position, is_other_strand) = (position_of(words[earlier as usize / 2]), (number ^ earlier) % 2 == 1);
+            words[number as usize / 2] = position.map_or(ABSENT, |it| it.reversed_if(is_other_strand).to_word());
+        }
+        Ok(Answers(words.into_iter()))
+    }
+}
+
+/// The questions of one task to one node.
+pub(super) struct QuestionRun<'a> {
+    pub reply_to: BucketId,
+    /// Where they are among all that the task has sent.
+    places: Range<u32>,
+    /// The least of their keys, without its spare bits.
+    least: u64,
+    /// The number of bits in which each key is given, as its distance from the least.
+    width: u32,
+    bits: &'a [Word],
+}
+
+impl<'a> QuestionRun<'a> {
+    #[inline]
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = u64> {
+        let mut bits = BitReader::new(self.bits);
+        self.places.clone().map(move |_| (self.least + bits.take(self.width)) << SPARE_BITS)
+    }
+
+    /// The reply that has these bits.
+    pub fn reply<'b>(&self, bits: &'b [Word]) -> ReplyRun<'b> {
+        ReplyRun { places: self.places.clone(), bits }
+    }
+}
+
+impl<'a> Record<'a> for QuestionRun<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        let (asker, keys) = (u64::from(self.reply_to), self.least << SPARE_BITS | u64::from(self.width));
+        (asker, keys, self.reply(self.bits)).write(out);
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (asker, keys, ReplyRun { places, bits }): (u64, u64, _) = Record::take(words);
+        Self { reply_to: asker as BucketId, places, least: keys >> SPARE_BITS, width: u32::from(keys as u8), bits }
+    }
+}
+
+/// The answers to one [`QuestionRun`].
+pub(super) struct ReplyRun<'a> {
+    places: Range<u32>,
+    bits: &'a [Word],
+}
+
+impl ReplyRun<'_> {
+    /// Packs the answer to the next question, which is the word of a position or [`ABSENT`].
+    #[inline]
+    pub fn put(bits: &mut BitWriter, position: u64, position_bits: u32) {
+        let is_found = position != ABSENT;
+        bits.put(is_found.into(), 1);
+        bits.put(select_unpredictable(is_found, position, 0), position_bits * u32::from(is_found));
+    }
+}
+
+impl<'a> Record<'a> for ReplyRun<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        (u64::from(self.places.start) << 32 | u64::from(self.places.end), self.bits).write(out);
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (places, bits): (u64, _) = Record::take(words);
+        Self { places: (places >> 32) as u32..places as u32, bits }
+    }
+}
+
+/// The answers to one task's questions, in the order in which they were asked.
+pub(crate) struct Answers(std::vec::IntoIter<u64>);
+
+impl Answers {
+    /// Takes the answer to the next question.
+    #[inline]
+    pub fn take(&mut self) -> Option<Position> {
+        position_of(self.0.next().expect("every question has its answer"))
+    }
+}
+
+#[inline]
+fn position_of(word: u64) -> Option<Position> {
+    (word != ABSENT).then(|| Position::from_word(word))
+}
