@@ -1,4 +1,4 @@
-//! A distributed hash table from a fifth of the k-mers of the anchors to their positions.
+//! A distributed hash table from a third of the k-mers of the anchors to their positions.
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the node, and there one of several [`Table`]s. Lookups are
 //! batched: one shuffle takes the [questions](super::questions) to the nodes, and a second takes the answers back to the

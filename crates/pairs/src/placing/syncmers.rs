@@ -9,7 +9,7 @@ const MIDDLES: usize = 1 << (2 * MIDDLE_BASES);
 /// The number of consecutive k-mers whose middles one word of bases holds.
 pub(super) const KMERS_PER_WORD: usize = 33 - MIDDLE_BASES;
 
-/// The table. It takes 32 KiB, and so stays in the cache.
+/// The table. It takes 2 KiB, and so stays in the cache.
 #[derive(Clone, Copy)]
 pub(crate) struct Syncmers(&'static [u32; MIDDLES / 32]);
 

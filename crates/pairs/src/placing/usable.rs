@@ -9,8 +9,8 @@ use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SIGNATURE_BASES, middle_
 use super::syncmers::Syncmers;
 use crate::bits::BitWriter;
 
-/// The number of k-mers at one end of a read that are tested together. One of them is nearly always indexed.
-const KMERS_AT_ONCE: usize = 8;
+/// The number of k-mers at one end of a read that are tested together. One of them is usually indexed.
+const KMERS_AT_ONCE: usize = 4;
 const _: () = assert!(SEARCHED_KMERS.is_multiple_of(KMERS_AT_ONCE));
 
 /// The part of a read that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.

@@ -198,7 +198,7 @@ impl Position {
 
     /// About how many of the `kmers` of an anchor are in the index.
     pub fn indexed(kmers: u64) -> u64 {
-        kmers.min(2 * INDEXED_KMERS) / 5
+        kmers.min(2 * INDEXED_KMERS) / 3
     }
 
     /// The number of bits that [`Position::to_word`] can fill in a graph of so many unitigs.
