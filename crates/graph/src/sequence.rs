@@ -164,6 +164,12 @@ pub struct SequenceBuf {
 }
 
 impl SequenceBuf {
+    /// Packs bases that take a byte each.
+    pub fn from_bases(bases: &[u8]) -> Self {
+        let pack = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base)).to_le_bytes();
+        Self { words: bases.chunks(32).map(pack).collect(), len: bases.len() }
+    }
+
     /// Replaces the contents with the bases of a k-mer.
     #[inline]
     pub fn restart<const W: usize>(&mut self, kmer: Kmer<W>, k: usize) {

@@ -74,6 +74,11 @@ impl<'a> BitReader<'a> {
         number
     }
 
+    /// Passes over so many bits.
+    pub fn skip(&mut self, bits: usize) {
+        self.position += bits;
+    }
+
     /// The number of bits that have been taken.
     #[inline]
     pub fn position(&self) -> usize {

@@ -9,7 +9,7 @@ use thresh_rules::Coverage;
 use thresh_rules::pairs::Hit;
 use thresh_rules::pairs::consensus::Stop;
 
-use super::read::END_BITS;
+use super::read::{END_BITS, Header};
 use crate::setting::Setting;
 
 /// The unitigs of one bucket, whose ids are consecutive.
@@ -65,9 +65,26 @@ impl AnchorBucket {
         self.first_id..self.first_id + self.unitigs.len() as u64
     }
 
-    /// The first end of the first unitig.
-    pub(super) fn first_end(&self) -> UnitigEnd {
-        UnitigEnd::both(self.first_id)[0]
+    /// The number of ends that those unitigs have.
+    pub(super) fn ends(&self) -> usize {
+        2 * self.unitigs.len()
+    }
+
+    /// The place of an end among those.
+    #[inline]
+    pub(super) fn place(&self, end: UnitigEnd) -> usize {
+        (end.number() - 2 * self.first_id) as usize
+    }
+
+    /// The place of the end that has recruited a read.
+    #[inline]
+    pub(super) fn place_of(&self, read: Header) -> usize {
+        (read.end_bits().wrapping_sub(2 * self.first_id) % (1 << END_BITS)) as usize
+    }
+
+    /// The end that has this place.
+    pub(super) fn end_at(&self, place: usize) -> UnitigEnd {
+        UnitigEnd::from_number(2 * self.first_id + place as u64)
     }
 
     fn unitig(&self, id: UnitigId) -> &Extended {

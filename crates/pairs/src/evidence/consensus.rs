@@ -1,12 +1,12 @@
 //! Extends one end by the consensus of its reads. [`thresh_rules::pairs::consensus`] has the rules.
 //!
-//! The votes for each position are four counters in one word. A read adds all of its votes when it is placed, four
-//! positions at a time, so a position at which the reads agree costs only a look at that word and one probe of the table
-//! of seeds. The reads themselves are visited only where one of them disagrees.
+//! Nearly everywhere, all reads that cover a position agree. So votes are not counted in advance. When a read is placed,
+//! it only notes in a [`Pileup`] which bits its bases have, 32 bases at a time. A position at which the reads agree then
+//! costs a look at those words and one probe of the table of seeds. The reads themselves are visited only at the others.
 //!
 //! The reference has the plain twin of this, which counts the votes afresh at each position.
 
-use thresh_graph::Sequence;
+use thresh_graph::{Sequence, SequenceBuf};
 use thresh_rules::pairs::consensus::{
     CONTEXT, Call, Caller, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place,
 };
@@ -18,25 +18,18 @@ use super::read::Read;
 const SLOT_BITS: u32 = 13;
 const NO_SEED: u16 = u16::MAX;
 
-/// The votes of the four bases in each byte of a packed read.
-const VOTES_OF_BYTE: [[u32; 4]; 256] = {
-    let mut table = [[0; 4]; 256];
-    let mut at = 0;
-    while at < 4 * 256 {
-        table[at / 4][at % 4] = 1 << (8 * ((at / 4) >> (at % 4 * 2) & 3));
-        at += 1;
-    }
-    table
-};
+/// The lower bit of every base in a word.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
 
 /// One thread's memory for extending ends.
 pub(crate) struct Extender {
     consensus: Vec<u8>,
-    votes: Votes,
+    pileup: Pileup,
     voters: Vec<Voter>,
     /// For each hash of a seed, the first of a list in `seeds`.
     slots: Box<[u16; 1 << SLOT_BITS]>,
     seeds: Vec<Seed>,
+    is_placed: [bool; MOST_READS + 1],
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +43,7 @@ struct Seed {
     next: u16,
 }
 
-/// A read whose place is known, and whose votes have been added.
+/// A read whose place is known, and which votes.
 struct Voter {
     read: u8,
     /// The position of its first base in the consensus.
@@ -58,71 +51,87 @@ struct Voter {
     mismatches: usize,
 }
 
-/// A byte for the votes of each base, at each position. No more than 255 reads vote, so no byte overflows. A mate may
-/// begin before the consensus does, so position 0 is stored at [`LONGEST_READ`].
-struct Votes(Vec<u32>);
+/// What the voters have at each 32 positions. A mate may begin before the consensus does, so the first words are spare.
+#[derive(Default)]
+struct Pileup(Vec<Column>);
 
-impl Votes {
-    /// Adds the votes of a read if `sign` is 1, and takes them back if it is `u32::MAX`.
-    #[inline(always)]
-    fn add(&mut self, read: &Read, start: i32, sign: u32) {
-        let len = read.header.len();
-        let votes = &mut self.0[(start + LONGEST_READ as i32) as usize..][..len];
-        let (fours, rest) = votes.as_chunks_mut::<4>();
-        for (four, &byte) in fours.iter_mut().zip(read.words.as_flattened()) {
-            let more = VOTES_OF_BYTE[usize::from(byte)];
-            *four = std::array::from_fn(|at| four[at].wrapping_add(more[at].wrapping_mul(sign)));
-        }
-        for (at, votes) in (len / 4 * 4..).zip(rest) {
-            *votes = votes.wrapping_add(sign << (8 * read.base(at)));
-        }
+/// Two bits for each of 32 positions.
+#[derive(Clone, Copy, Default)]
+struct Column {
+    /// The bits that are set in some voter's base.
+    ones: u64,
+    /// Those that are clear in some voter's base.
+    zeros: u64,
+    /// Both bits are set where there are at least two voters.
+    twice: u64,
+}
+
+impl Pileup {
+    const SPARE_POSITIONS: usize = LONGEST_READ.next_multiple_of(32);
+
+    /// Forgets all voters, and makes room for those that begin before this position.
+    fn clear(&mut self, positions: usize) {
+        self.0.clear();
+        self.0.resize((2 * Self::SPARE_POSITIONS + positions) / 32 + 2, Column::default());
     }
 
     #[inline]
-    fn at(&self, position: usize) -> u32 {
-        self.0[position + LONGEST_READ]
+    fn add(&mut self, read: &Read, start: i32) {
+        let start = (start + Self::SPARE_POSITIONS as i32) as usize;
+        let (shift, mut carried, mut left) = (2 * (start % 32), [0; 2], 2 * read.header.len());
+        let words = read.words.iter().copied().map(u64::from_le_bytes).chain([0]);
+        for (word, column) in words.zip(&mut self.0[start / 32..]) {
+            let both = [word, !u64::MAX.unbounded_shl(left as u32)].map(|bits| u128::from(bits) << shift);
+            let [bases, covered] = [0, 1].map(|which| both[which] as u64 | carried[which]);
+            (carried, left) = (both.map(|bits| (bits >> 64) as u64), left.saturating_sub(64));
+            column.twice |= (column.ones | column.zeros) & covered;
+            column.ones |= bases;
+            column.zeros |= !bases & covered;
+        }
+    }
+
+    /// The base at a position, if at least two voters have it and none has another.
+    #[inline]
+    fn unanimous(&self, position: usize) -> Option<u8> {
+        let Column { ones, zeros, twice } = self.0[(position + Self::SPARE_POSITIONS) / 32];
+        let (agreed, shift) = (twice & (ones ^ zeros), 2 * (position % 32));
+        ((agreed & agreed >> 1 & LOW_BITS) >> shift & 1 == 1).then_some((ones >> shift) as u8 & 3)
     }
 }
 
 impl Extender {
     pub fn new() -> Self {
         let slots = Box::new([NO_SEED; _]);
-        Self { consensus: Vec::new(), votes: Votes(Vec::new()), voters: Vec::new(), slots, seeds: Vec::new() }
+        let (consensus, pileup, voters, seeds) = Default::default();
+        Self { consensus, pileup, voters, slots, seeds, is_placed: [false; _] }
     }
 
-    /// Extends an anchor that is given on the strand that runs out through the end. `reads` are in order, and no two
-    /// have the same signature.
-    pub fn extend(&mut self, anchor: Sequence, reads: &[Read], library: &Library, caller: Caller) -> Extension {
+    /// Extends an anchor that is given on the strand that runs out through the end.
+    pub fn extend(&mut self, anchor: Sequence, mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
+        reads.sort_unstable_by(Read::compare);
+        reads.dedup_by_key(|read| read.header.signature());
         let reads = &reads[..reads.len().min(MOST_READS)];
         let end = self.begin(anchor, reads, library);
-        let (mut is_placed, mut first_contested, mut stop) = ([false; 256], None, Stop::OutOfReads);
+        let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
         let mut confirmed = end;
         let mut seed = self.consensus[..SEED - 1].iter().fold(0, |seed, &base| with_base(seed, base));
+        let mut last_base = self.consensus[SEED - 1];
 
         for position in SEED..end + library.longest as usize {
-            seed = with_base(seed, self.consensus[position - 1]);
-            let mut next = self.slots[slot_of(seed)];
-            while next != NO_SEED {
-                let found = self.seeds[usize::from(next)];
-                self.seeds[usize::from(next)].is_tried |= found.bases == seed;
-                if found.bases == seed && !found.is_tried && !is_placed[usize::from(found.read)] {
-                    let start = position as i32 - i32::from(found.end);
-                    is_placed[usize::from(found.read)] = self.try_to_place(reads, found.read, start, end, library);
-                }
-                next = found.next;
+            seed = with_base(seed, last_base);
+            if self.slots[slot_of(seed)] != NO_SEED {
+                self.try_seed(reads, seed, position, end, library);
             }
             if position < end {
+                last_base = self.consensus[position];
                 continue;
             }
-
-            let votes = self.votes.at(position);
-            let first_base = votes.trailing_zeros() / 8 % 4;
-            if (2..=255).contains(&(votes >> (8 * first_base))) {
-                self.consensus.push(first_base as u8);
-                confirmed = position + 1;
+            if let Some(base) = self.pileup.unanimous(position) {
+                self.consensus.push(base);
+                (last_base, confirmed) = (base, position + 1);
                 continue;
             }
-            let call = caller.call(votes.to_le_bytes(), &self.consensus, position - confirmed);
+            let call = caller.call(self.votes(reads), &self.consensus, position - confirmed);
             let (base, penalty) = match call {
                 Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
                 Call::Allele(base) => (base, MOST_MISMATCHES),
@@ -139,44 +148,70 @@ impl Extender {
             }
             self.penalise_dissent(reads, base, penalty);
             self.consensus.push(base);
+            last_base = base;
         }
         let uncontested = first_contested.unwrap_or(confirmed) - end;
-        Extension { bases: self.consensus[end..confirmed].iter().copied().collect(), uncontested, stop }
+        Extension { bases: SequenceBuf::from_bases(&self.consensus[end..confirmed]), uncontested, stop }
     }
 
     /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates. Gives
     /// the position at which the extension begins.
     fn begin(&mut self, anchor: Sequence, reads: &[Read], library: &Library) -> usize {
         self.consensus.clear();
-        self.consensus.extend(anchor.part(anchor.len().saturating_sub(CONTEXT)..anchor.len()).sequence().bases());
-        let end = self.consensus.len();
-        self.votes.0.clear();
-        self.votes.0.resize(2 * LONGEST_READ + end + library.longest as usize, 0);
+        let end = anchor.len().min(CONTEXT);
+        for at in (anchor.len() - end..anchor.len()).step_by(32) {
+            let word = anchor.window(at as isize);
+            self.consensus.extend_from_slice(&std::array::from_fn::<_, 32, _>(|base| (word >> (2 * base)) as u8 & 3));
+        }
+        self.consensus.truncate(end);
+        self.pileup.clear(end + library.longest as usize);
+        self.is_placed.fill(false);
         self.voters.clear();
         self.seeds.drain(..).for_each(|seed| self.slots[slot_of(seed.bases)] = NO_SEED);
 
         for (number, read) in (0..=u8::MAX).zip(reads) {
             if read.header.insert_start().is_none() {
-                self.votes.add(read, end as i32, 1);
+                self.pileup.add(read, end as i32);
                 self.voters.push(Voter { read: number, start: end as i32, mismatches: 0 });
                 continue;
             }
             // A list is read from the seed that was added last, and the first seed of a mate must be tried first.
             let seeds = &read.words.as_flattened().as_chunks::<{ SEED / 4 }>().0[..read.header.len() / SEED];
             for (index, bases) in seeds.iter().copied().map(u32::from_le_bytes).enumerate().rev() {
-                if !is_periodic(bases) {
-                    let next = std::mem::replace(&mut self.slots[slot_of(bases)], self.seeds.len() as u16);
-                    self.seeds.push(Seed {
-                        bases,
-                        read: number,
-                        end: ((index + 1) * SEED) as u16,
-                        is_tried: false,
-                        next,
-                    });
-                }
+                let next = std::mem::replace(&mut self.slots[slot_of(bases)], self.seeds.len() as u16);
+                self.seeds.push(Seed { bases, read: number, end: ((index + 1) * SEED) as u16, is_tried: false, next });
             }
         }
         end
+    }
+
+    /// Tries to place the mates that have the seed with which the consensus ends before this position.
+    #[inline(never)]
+    fn try_seed(&mut self, reads: &[Read], seed: u32, position: usize, end: usize, library: &Library) {
+        let mut next = if is_periodic(seed) { NO_SEED } else { self.slots[slot_of(seed)] };
+        while next != NO_SEED {
+            let found = self.seeds[usize::from(next)];
+            self.seeds[usize::from(next)].is_tried |= found.bases == seed;
+            if found.bases == seed
+                && !found.is_tried
+                && !self.is_placed[usize::from(found.read)]
+                && self.try_to_place(reads, found.read, position as i32 - i32::from(found.end), end, library)
+            {
+                self.is_placed[usize::from(found.read)] = true;
+                self.unlist_later_seeds(usize::from(next));
+            }
+            next = found.next;
+        }
+    }
+
+    /// Takes those seeds of a placed mate out of the table that come after this one in the mate, and that are first in their
+    /// lists. Most of them would soon be found, each at the cost of a branch that the processor has not foreseen.
+    fn unlist_later_seeds(&mut self, index: usize) {
+        let read = self.seeds[index].read;
+        for (index, seed) in self.seeds[..index].iter().enumerate().rev().take_while(|(_, seed)| seed.read == read) {
+            let first = &mut self.slots[slot_of(seed.bases)];
+            *first = std::hint::select_unpredictable(usize::from(*first) == index, seed.next, *first);
+        }
     }
 
     /// Places a mate with its first base at `start`, if the insert and the mismatches allow it.
@@ -192,27 +227,35 @@ impl Extender {
         let mismatches = ((-start).max(0)..before_end).filter(differs).count();
         let is_placed = may_place(mismatches, before_end as usize);
         if is_placed && mismatches < MOST_MISMATCHES && before_end < len {
-            self.votes.add(read, start, 1);
+            self.pileup.add(read, start);
             self.voters.push(Voter { read: number, start, mismatches });
         }
         is_placed
     }
 
-    /// Charges the reads that do not have `base` at the next position, and drops those that have ended or have had
-    /// too many mismatches.
+    /// Counts the votes for the next position, and drops the voters that have ended.
+    fn votes(&mut self, reads: &[Read]) -> [u8; 4] {
+        let (position, mut votes) = (self.consensus.len() as i32, 0_u32);
+        self.voters.retain(|voter| position - voter.start < reads[usize::from(voter.read)].header.len() as i32);
+        for voter in &self.voters {
+            votes += 1 << (8 * reads[usize::from(voter.read)].base((position - voter.start) as usize));
+        }
+        // No more than 255 reads vote, so no byte overflows.
+        votes.to_le_bytes()
+    }
+
+    /// Charges the voters that do not have `base` at the next position, and drops those with too many mismatches.
     fn penalise_dissent(&mut self, reads: &[Read], base: u8, penalty: usize) {
-        let position = self.consensus.len() as i32;
+        let (position, voters) = (self.consensus.len() as i32, self.voters.len());
         self.voters.retain_mut(|voter| {
-            let (read, at) = (&reads[usize::from(voter.read)], (position - voter.start) as usize);
-            if at >= read.header.len() {
-                return false;
-            }
-            voter.mismatches += if read.base(at) == base { 0 } else { penalty };
-            if voter.mismatches >= MOST_MISMATCHES {
-                self.votes.add(read, voter.start, u32::MAX);
-            }
+            let dissents = reads[usize::from(voter.read)].base((position - voter.start) as usize) != base;
+            voter.mismatches += penalty * usize::from(dissents);
             voter.mismatches < MOST_MISMATCHES
         });
+        if self.voters.len() < voters {
+            self.pileup.0.fill(Column::default());
+            self.voters.iter().for_each(|voter| self.pileup.add(&reads[usize::from(voter.read)], voter.start));
+        }
     }
 }
 

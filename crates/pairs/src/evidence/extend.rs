@@ -1,10 +1,8 @@
 //! Extends the ends of the anchors on the nodes that own them, and finds the paths of the extensions.
 
-use std::collections::BTreeMap;
-
 use thresh_exchange::{Result, Team};
+use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
-use thresh_graph::{UnitigBucket, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 
@@ -75,12 +73,22 @@ impl<'a> Evidence<'a> {
         let extended = team.map(graph.buckets(), |bucket| {
             let unitigs = graph.bucket(bucket)?;
             let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
-            let (known, mut new) = (recalled.take(bucket)?, Vec::new());
-            recruits.for_each_part(team, bucket, |reads| {
-                setting.totals.recruited_reads.came_out(reads.len());
-                setting.totals.recruited_bases.came_out(reads.iter().map(|read| read.header.len()).sum());
-                new.extend(extend_ends(setting, &unitigs, &anchors, reads, None, &known))
+            let (known, mut new, mut extender) = (recalled.take(bucket)?, Vec::new(), Extender::new());
+            let (mut received, mut bases) = (0, 0);
+            recruits.for_each_end(team, bucket, &anchors, |end, records| {
+                let reads: Vec<_> = Read::read_all(records).collect();
+                (received, bases) =
+                    (received + reads.len(), bases + reads.iter().map(|it| it.header.len()).sum::<usize>());
+                if !is_among(&known, end) {
+                    let caller = setting.rules.caller(anchors.coverage(end.unitig()));
+                    new.push((
+                        end,
+                        extender.extend(unitigs.get(end.unitig()).towards(end), reads, setting.library, caller),
+                    ));
+                }
             })?;
+            setting.totals.recruited_reads.came_out(received);
+            setting.totals.recruited_bases.came_out(bases);
             memo.remember(team, &new)?;
             let extended = adopt(&mut anchors, known.into_iter().chain(new));
             Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
@@ -107,12 +115,15 @@ impl<'a> Evidence<'a> {
             let ((bucket, anchors), requests) = task;
             let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
             requests.sort_unstable_by_key(|request| request.behind);
+            // The requests for the reads of an end begin at the index that is noted in its place, and end at the next.
+            let firsts: Vec<_> = (0..=anchors.ends())
+                .map(|place| requests.partition_point(|request| anchors.place(request.behind) < place) as u32)
+                .collect();
             let mut moved = vec![Vec::new(); requests.len()];
             recruits.for_each(bucket, |read| {
-                let end = read.header.end(anchors.first_end());
-                let first = requests.partition_point(|request| request.behind < end);
-                for (request, out) in requests.iter().zip(&mut moved).skip(first).take_while(|(it, _)| it.behind == end)
-                {
+                let place = anchors.place_of(read.header);
+                let own = firsts[place] as usize..firsts[place + 1] as usize;
+                for (request, out) in requests[own.clone()].iter().zip(&mut moved[own]) {
                     read.write_moved(request.open, request.distance, setting.library, out);
                 }
             })?;
@@ -128,12 +139,21 @@ impl<'a> Evidence<'a> {
         let recalled = memo.recall(team, setting)?;
         let extended = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, anchors)| {
             let (unitigs, known, bucket) = (setting.graph.bucket(bucket)?, recalled.take(bucket)?, inbox.take(bucket)?);
-            let (mut reads, mut coverages) = (Vec::new(), BTreeMap::<UnitigEnd, Coverage>::new());
-            for supplied in bucket.records::<Supplied>() {
-                *coverages.entry(supplied.open).or_default() += supplied.coverage;
-                reads.extend(Read::read_all(supplied.reads));
+            let mut supplied: Vec<Supplied> =
+                bucket.records().filter(|it: &Supplied| !is_among(&known, it.open)).collect();
+            supplied.sort_unstable_by_key(|supplied| supplied.open);
+            let (mut new, mut extender) = (Vec::new(), Extender::new());
+            for supplied in supplied.chunk_by(|a, b| a.open == b.open) {
+                let (end, reads) =
+                    (supplied[0].open, Vec::from_iter(supplied.iter().flat_map(|it| Read::read_all(it.reads))));
+                let caller = setting.rules.caller(supplied.iter().map(|it| it.coverage).sum()).for_later_extension();
+                if !reads.is_empty() {
+                    new.push((
+                        end,
+                        extender.extend(unitigs.get(end.unitig()).towards(end), reads, setting.library, caller),
+                    ));
+                }
             }
-            let new = extend_ends(setting, &unitigs, &*anchors.read()?, reads, Some(&coverages), &known);
             memo.remember(team, &new)?;
             Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, known.into_iter().chain(new)))?, team.pool())?)
         })?;
@@ -180,38 +200,9 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// Extends the ends of one bucket that have reads, except those whose extension is `known`. For a later extension,
-/// `coverages` has the coverage of all the anchors together that recruited the reads of each end.
-fn extend_ends(
-    setting: Setting,
-    unitigs: &UnitigBucket,
-    anchors: &AnchorBucket,
-    mut reads: Vec<Read>,
-    coverages: Option<&BTreeMap<UnitigEnd, Coverage>>,
-    known: &[(UnitigEnd, Extension)],
-) -> Vec<(UnitigEnd, Extension)> {
-    let first_end = anchors.first_end();
-    let end_of = |read: &Read| read.header.end(first_end);
-    if !known.is_empty() {
-        let place = |end: UnitigEnd| (end.number() - first_end.number()) as usize;
-        let mut is_known = vec![false; 2 * anchors.ids().count()];
-        known.iter().for_each(|(end, _)| is_known[place(*end)] = true);
-        reads.retain(|read| !is_known[place(end_of(read))]);
-    }
-    reads.sort_unstable_by(Read::compare);
-    reads.dedup_by_key(|read| (end_of(read), read.header.signature()));
-
-    let (mut extender, mut extended) = (Extender::new(), Vec::new());
-    for reads in reads.chunk_by(|a, b| end_of(a) == end_of(b)) {
-        let end = end_of(&reads[0]);
-        let caller = match coverages {
-            None => setting.rules.caller(anchors.coverage(end.unitig())),
-            Some(together) => setting.rules.caller(together[&end]).for_later_extension(),
-        };
-        let anchor = unitigs.get(end.unitig()).towards(end);
-        extended.push((end, extender.extend(anchor, reads, setting.library, caller)));
-    }
-    extended
+/// Whether an end has one of some extensions, which are in the order of their ends.
+fn is_among(extensions: &[(UnitigEnd, Extension)], end: UnitigEnd) -> bool {
+    extensions.binary_search_by_key(&end, |&(end, _)| end).is_ok()
 }
 
 /// Gives each end its new extension, unless the one that it has is better. Returns the records of the ends
@@ -221,7 +212,7 @@ fn adopt(anchors: &mut AnchorBucket, extensions: impl Iterator<Item = (UnitigEnd
     for (end, new) in extensions {
         let earlier = &mut anchors.end_mut(end).extension;
         if new.stop.replaces(new.len(), earlier.len()) {
-            if !new.bases.sequence().bases().eq(earlier.bases.sequence().bases()) {
+            if new.len() != earlier.len() || !new.bases.sequence().words().eq(earlier.bases.sequence().words()) {
                 end.write(&mut extended);
             }
             *earlier = new;

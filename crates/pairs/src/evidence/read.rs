@@ -32,14 +32,7 @@ impl Header {
         Self(end.number() << (64 - END_BITS) | u64::from(signature) << 24 | start << 12 | len as u64)
     }
 
-    /// The end that recruited the read, given the first end of its bucket.
-    #[inline]
-    pub fn end(self, first_end: UnitigEnd) -> UnitigEnd {
-        let first = first_end.number();
-        UnitigEnd::from_number(first + (self.end_bits().wrapping_sub(first) & ((1 << END_BITS) - 1)))
-    }
-
-    /// The low bits of that end's number.
+    /// The low bits of the number of the end that recruited the read.
     #[inline]
     pub fn end_bits(self) -> u64 {
         self.0 >> (64 - END_BITS)
@@ -85,12 +78,20 @@ impl Read<'_> {
         let (len, signature, is_mate) = ((fixed >> 17) as usize, (fixed >> 1) as u16, fixed & 1 == 1);
         let distance = bits.take(START_BITS * u32::from(is_mate)) as i32;
         Header::new(end, signature, is_mate.then_some(-distance), len).0.write(out);
-        out.extend((0..len).step_by(32).map(|done| bits.take(2 * (len - done).min(32) as u32).to_le_bytes()));
+        take_bases(bits, len, out);
     }
 
     #[inline]
     pub fn base(&self, at: usize) -> u8 {
         self.words.as_flattened()[at / 4] >> (at % 4 * 2) & 3
+    }
+
+    /// Writes its record at the start of `out`, and gives the number of its words.
+    #[inline]
+    pub fn write_over(&self, out: &mut [Word]) -> usize {
+        out[0] = self.header.0.to_le_bytes();
+        out[1..=self.words.len()].copy_from_slice(self.words);
+        1 + self.words.len()
     }
 
     /// Orders reads by their headers, and then by their bases.
@@ -108,13 +109,22 @@ impl Read<'_> {
                 Read { header: Header::new(end, signature, Some(start), len), words: self.words }.write(out);
             }
             None if len > distance as usize => {
-                let left: Vec<u8> = (distance as usize..len).map(|at| self.base(at)).collect();
-                let pack = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base));
-                Header::new(end, signature, None, left.len()).0.write(out);
-                left.chunks(32).for_each(|bases| pack(bases).write(out));
+                let mut bases = BitReader::new(self.words);
+                bases.skip(2 * distance as usize);
+                let left = len - distance as usize;
+                Header::new(end, signature, None, left).0.write(out);
+                take_bases(&mut bases, left, out);
             }
             _ => (),
         }
+    }
+}
+
+/// Appends so many packed bases as whole words.
+#[inline]
+fn take_bases(bits: &mut BitReader, len: usize, out: &mut Vec<Word>) {
+    for done in (0..len).step_by(32) {
+        bits.take(2 * (len - done).min(32) as u32).write(out);
     }
 }
 

@@ -12,6 +12,7 @@ use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::Priority;
 use thresh_rules::pairs::{Recruit, Signature};
 
+use super::anchors::AnchorBucket;
 use super::read::{Header, Read};
 use crate::bits::{BitReader, width_of};
 use crate::packed::{Streams, all_to_all_packed};
@@ -51,23 +52,41 @@ impl Recruits {
         })
     }
 
-    /// Visits the reads of one bucket, in as many parts as memory demands. All reads of an end are in the same part.
-    pub(super) fn for_each_part(&self, team: &Team, bucket: usize, mut visit: impl FnMut(Vec<Read>)) -> Result<()> {
-        let words = self.buckets.words_in(bucket);
-        // The list of the reads takes about as much as their records.
-        let bytes = 2 * words * size_of::<Word>();
-        let reservation = team.pool().try_reserve(bytes, Priority::Working);
-        let parts = if reservation.is_some() { 1 } else { bytes.div_ceil(UNRESERVED_BYTES) as u64 };
-        let mut records = Vec::with_capacity(words / parts.max(1) as usize);
-        for part in 0..parts {
-            records.clear();
-            self.buckets.scan(bucket, |all| match parts {
-                1 => records.extend_from_slice(all),
-                _ => Read::read_all(all)
-                    .filter(|read| read.header.end_bits() % parts == part)
-                    .for_each(|read| read.write(&mut records)),
+    /// Visits each end in one bucket that has reads, with the records of all of them. The bucket is sorted by end for that,
+    /// in as many parts as memory demands.
+    pub(super) fn for_each_end(
+        &self,
+        team: &Team,
+        bucket: usize,
+        anchors: &AnchorBucket,
+        mut visit: impl FnMut(UnitigEnd, &[Word]),
+    ) -> Result<()> {
+        // This is a counting sort. Each place first counts the words of an end, and then says where its next read goes.
+        let (mut places, mut words) = (vec![0; anchors.ends()], 0);
+        self.for_each(bucket, |read| places[anchors.place_of(read.header)] += 1 + read.words.len())?;
+        places.iter_mut().for_each(|place| words += std::mem::replace(place, words));
+        let reservation = team.pool().try_reserve(words * size_of::<Word>(), Priority::Working);
+        let part_words = if reservation.is_some() { words } else { UNRESERVED_BYTES / size_of::<Word>() };
+
+        let (mut first, mut records) = (0, Vec::new());
+        while first < places.len() {
+            let offset = places[first];
+            let part = first..places.partition_point(|&place| place <= offset + part_words);
+            records.resize(places.get(part.end).unwrap_or(&words) - offset, Word::default());
+            self.for_each(bucket, |read| {
+                let end = anchors.place_of(read.header);
+                if part.contains(&end) {
+                    places[end] += read.write_over(&mut records[places[end] - offset..]);
+                }
             })?;
-            visit(Read::read_all(&records).collect());
+            let mut start = 0;
+            for place in part.clone() {
+                let reads = &records[std::mem::replace(&mut start, places[place] - offset)..start];
+                if !reads.is_empty() {
+                    visit(anchors.end_at(place), reads);
+                }
+            }
+            first = part.end;
         }
         Ok(())
     }
