@@ -36,8 +36,8 @@ pub(crate) fn load(_: &Context, checkpoint: Checkpoint) -> Result<Option<Carried
 /// Leaves out the contigs that are too short to hold a k-mer of the next round.
 fn pack(chunk: &Chunk, next_k: usize) -> Batch {
     let mut builder = BatchBuilder::default();
-    for contig in chunk.contigs().filter(|contig| contig.sequence.len() >= next_k) {
-        builder.push_packed(contig.packed(), 0..contig.sequence.len());
+    for contig in chunk.sequences().filter(|contig| contig.len() >= next_k) {
+        builder.push_packed(contig.packed(), 0..contig.len());
     }
     builder.finish(false)
 }

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
-use thresh_graph::{Contigs, KmerChecksum, UnitigGraph};
+use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
 use thresh_report::{Pairing, Round};
 use thresh_rules::Rules;
+use thresh_rules::table::DepthScale;
 use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
@@ -12,7 +13,7 @@ use crate::context::Context;
 use crate::series::Sample;
 
 /// The graph of the latest round, and the figures for the report.
-pub struct Assembly {
+pub(crate) struct Assembly {
     /// This node's share of the graph. The unitigs that are in it after the last stage are written as the contigs.
     pub graph: UnitigGraph,
     /// The thresholds of the round that built the graph.
@@ -23,12 +24,25 @@ pub struct Assembly {
     pub statistics: Statistics,
 }
 
-/// One node's share of the sequences that are written.
-pub struct Sequences {
-    /// Those of `contigs.fa`.
-    pub contigs: Contigs,
-    /// Those of `alternates.fa`. Only pairs give any.
-    pub alternates: Option<Contigs>,
+/// One node's share of all that is published.
+pub struct Finished {
+    /// The contigs and the alternates.
+    pub sequences: Sequences,
+    /// The graph that they were made from.
+    pub graph: UnitigGraph,
+    /// What the counts of their k-mers stand for.
+    pub scale: DepthScale,
+    /// The figures for the report.
+    pub statistics: Statistics,
+}
+
+impl Assembly {
+    /// Takes the sequences that were made of the graph, unless sorting has lost or changed any.
+    pub(crate) fn finish(self, context: &Context, sequences: Sequences) -> Result<Finished> {
+        context.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
+        let scale = self.rules.depth_scale(context.reads.summary.bases);
+        Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics })
+    }
 }
 
 /// What the stages so far have measured. A stage that has something to report adds a field here.
@@ -40,10 +54,6 @@ pub struct Statistics {
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
-    /// The number of alternates.
-    pub alternates: u64,
-    /// Their total length.
-    pub alternate_bases: u64,
     /// What the user should know about the input.
     pub warnings: Vec<String>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.

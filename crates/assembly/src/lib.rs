@@ -44,13 +44,14 @@ mod stage;
 mod trim;
 
 use thresh_exchange::Result;
-use thresh_graph::Contigs;
+use thresh_graph::Sequences;
 use thresh_rules::RoundSpec;
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints};
 pub use crate::context::{Context, Node, Tuning};
-pub use crate::contigs::{Assembly, Sequences, Statistics};
+use crate::contigs::Assembly;
+pub use crate::contigs::{Finished, Statistics};
 pub use crate::count::{ServedShards, Tables};
 pub use crate::measure::{Lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
@@ -65,15 +66,15 @@ pub use crate::trim::{TailCache, TrimmedReads};
 ///
 /// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
 /// library, the unitigs themselves are the contigs.
-pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<(Sequences, Assembly)> {
+pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
-            Ok((sequences, mut assembly)) => {
-                assembly.statistics.sample = sample;
-                return Ok((sequences, assembly));
+            Ok(mut finished) => {
+                finished.statistics.sample = sample;
+                return Ok(finished);
             }
             Err(unusable) => warnings.push(unusable.to_string()),
         }
@@ -81,7 +82,11 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
     assembly.statistics.sample = sample;
-    Ok((Sequences { contigs: Contigs::of_unitigs(&assembly.graph), alternates: None }, assembly))
+    let sequences = match context.options.unitigs {
+        true => Sequences::plain_unitigs(&assembly.graph),
+        false => Sequences::of_unitigs(context.team, &assembly.graph)?,
+    };
+    assembly.finish(context, sequences)
 }
 
 /// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Chunk, Contigs};
+use thresh_graph::{Contig, Contigs};
 use thresh_report::{ContigDepths, Measurements, SampledKmer};
 use thresh_rules::Sampling;
 use thresh_table::Window;
@@ -27,11 +27,9 @@ pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Resul
     let sample = statistics.sample.as_ref();
     let empty = || Tally { copies: vec![0; sample.map_or(0, |it| it.sketch.counts().len())], ..Tally::default() };
     let start = || (empty(), vec![0; COMMON_LENGTHS]);
-    let parts = team.for_each(contigs.chunks().len(), start, |(tally, common), chunk| {
-        let chunk = contigs.chunks()[chunk].read()?;
-        tally.add_lengths_and_depths(&chunk, contigs.k(), common);
-        sample.inspect(|sample| tally.add_kmers(&chunk, sample));
-        Ok(())
+    let parts = team.for_each(contigs.chunks(), start, |(tally, common), chunk| {
+        contigs.for_each(chunk, |_, contig| tally.add_length_and_depth(contig, contigs.k(), common))?;
+        sample.map_or(Ok(()), |sample| tally.add_kmers(contigs, chunk, sample))
     })?;
     let own = parts.into_iter().map(|(mut tally, common)| {
         tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
@@ -60,27 +58,23 @@ struct Tally {
 }
 
 impl Tally {
-    fn add_lengths_and_depths(&mut self, chunk: &Chunk, k: usize, common_lengths: &mut [u64]) {
-        for contig in chunk.contigs() {
-            let length = contig.sequence.len();
-            *common_lengths.get_mut(length).unwrap_or_else(|| self.lengths.entry(length as u64).or_default()) += 1;
-            if length >= LEAST_PLOTTED_LENGTH {
-                // C and G are the two bases whose bits differ.
-                let gc = contig.sequence.words().map(|word| ((word ^ word >> 1) & (u64::MAX / 3)).count_ones());
-                let depth = contig.total_count as f64 / (length + 1 - k) as f64;
-                self.depths.add(length as u64, gc.map(u64::from).sum(), depth);
-            }
+    fn add_length_and_depth(&mut self, contig: Contig, k: usize, common_lengths: &mut [u64]) {
+        let length = contig.sequence.len();
+        *common_lengths.get_mut(length).unwrap_or_else(|| self.lengths.entry(length as u64).or_default()) += 1;
+        if length >= LEAST_PLOTTED_LENGTH {
+            let depth = contig.total_count as f64 / (length + 1 - k) as f64;
+            self.depths.add(length as u64, contig.sequence.gc_bases(), depth);
         }
     }
 
     /// Samples the contigs in the same way as the reads were sampled.
-    fn add_kmers(&mut self, chunk: &Chunk, sample: &Sample) {
+    fn add_kmers(&mut self, contigs: &Contigs, chunk: usize, sample: &Sample) -> Result<()> {
         let (mut packed, mut spans) = (Vec::new(), Vec::new());
-        for contig in chunk.contigs() {
+        contigs.for_each(chunk, |_, contig| {
             let start = 4 * packed.len() as u32;
             spans.push(start..start + contig.sequence.len() as u32);
-            packed.extend_from_slice(contig.packed());
-        }
+            packed.extend_from_slice(contig.sequence.packed());
+        })?;
         packed.resize(packed.len() + Stretches::PADDING, 0);
         let sampling = Sampling::new(sample.centre_occurrences);
         let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, |window| {
@@ -89,6 +83,7 @@ impl Tally {
             }
             Ok::<_, std::convert::Infallible>(())
         });
+        Ok(())
     }
 
     fn merge(mut self, other: Self) -> Self {

@@ -14,7 +14,7 @@ use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable};
 
 use crate::context::Context;
-use crate::contigs::{Assembly, Sequences};
+use crate::contigs::{Assembly, Finished};
 use crate::progress::Phase;
 
 /// Reads are looked up in the unitigs.
@@ -47,15 +47,11 @@ impl PairsMemo {
 
 /// The options that the contigs depend on, apart from those of the graph.
 pub(crate) fn options(options: &Options) -> impl Serialize {
-    (options.haplotypes, options.min_contig_len, options.gfa)
+    (options.haplotypes, options.min_contig_len)
 }
 
 /// Gives this node's share of the contigs and alternates, or the reason why the pairs cannot be used. The whole team must call this.
-pub(crate) fn run(
-    context: &Context,
-    memo: &PairsMemo,
-    mut assembly: Assembly,
-) -> Result<Result<(Sequences, Assembly), Unusable>> {
+pub(crate) fn run(context: &Context, memo: &PairsMemo, mut assembly: Assembly) -> Result<Result<Finished, Unusable>> {
     let (k, summary) = (assembly.graph.k(), context.reads.summary);
     context.enter(k, ANCHOR);
     let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
@@ -69,18 +65,13 @@ pub(crate) fn run(
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
     }
-    let Joined { contigs, alternates, library, figures, totals } = match joined? {
+    let Joined { sequences, library, figures, totals } = match joined? {
         Ok(joined) => joined,
         Err(unusable) => return Ok(Err(unusable)),
     };
     totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
-    let [of_contigs, of_alternates] = [contigs.totals(context.team)?, alternates.totals(context.team)?];
-    context.verify("the sorted contigs", of_contigs.sorted, of_contigs.listed)?;
-    context.verify("the sorted alternates", of_alternates.sorted, of_alternates.listed)?;
-    (assembly.statistics.alternates, assembly.statistics.alternate_bases) =
-        (alternates.names().total(), of_alternates.bases);
 
     let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions(rules.copy_tenths);
     let pairing = Pairing {
@@ -100,7 +91,7 @@ pub(crate) fn run(
         joins: joined_ends / 2,
     };
     assembly.statistics.pairing = Some(pairing);
-    Ok(Ok((Sequences { contigs, alternates: Some(alternates) }, assembly)))
+    assembly.finish(context, sequences).map(Ok)
 }
 
 /// Merges the alleles of the graph's simple bubbles, and checks that every other k-mer is still there. Also gives their number.

@@ -20,8 +20,17 @@ use crate::progress::Phase;
 
 /// The options that the contigs of a round depend on, apart from those in its [`RoundSpec`].
 pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
-    let Options { min_count: _, unitigs, min_contig_len, ks: _, gfa: _, trim: _, haplotypes: _, genome_size: _ } =
-        *options;
+    let Options {
+        min_count: _,
+        unitigs,
+        min_contig_len,
+        ks: _,
+        gfa: _,
+        trim: _,
+        haplotypes: _,
+        genome_size: _,
+        prefix: _,
+    } = *options;
     (unitigs, min_contig_len)
 }
 

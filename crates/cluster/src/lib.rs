@@ -41,4 +41,4 @@ pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use rpc::VERSION;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
 pub use thresh_assembly::{Phase, Workload, mebibytes};
-pub use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, MANIFEST};
+pub use thresh_files::out::{CONTIGS, MANIFEST};

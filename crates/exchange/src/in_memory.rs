@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thresh_pool::Pool;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::DuplexStream;
 
-use crate::frame::PREFIX;
 use crate::{Grid, Interrupted, Routing, Setup, Team, Threads};
 
 const PIPE_BYTES: usize = 256 << 10;
@@ -27,33 +26,6 @@ impl Team {
         Self::run_on_grid(Grid::new(nodes, Routing::Auto), threads, 16 << 20, pool_bytes, program)
     }
 
-    /// Like [`Team::run_in_memory`], but `damage` may change the bytes of each frame on its way, as faulty memory would.
-    pub fn run_with_damage<T: Send>(
-        nodes: usize,
-        damage: impl Fn(&mut [u8]) + Clone + Send + 'static,
-        program: impl Fn(&Team) -> T + Sync,
-    ) -> Vec<T> {
-        let pipe = || {
-            let [(near, near_relay), (far, far_relay)] = [PIPE_BYTES; 2].map(tokio::io::duplex);
-            let [(from_near, to_near), (from_far, to_far)] = [near_relay, far_relay].map(tokio::io::split);
-            for (mut from, mut to) in [(from_near, to_far), (from_far, to_near)] {
-                let damage = damage.clone();
-                tokio::spawn(async move {
-                    while let Ok(len) = from.read_u32_le().await {
-                        let mut frame = len.to_le_bytes().to_vec();
-                        frame.resize(PREFIX + len as usize, 0);
-                        from.read_exact(&mut frame[PREFIX..]).await?;
-                        damage(&mut frame[PREFIX..]);
-                        to.write_all(&frame).await?;
-                    }
-                    to.shutdown().await
-                });
-            }
-            (near, far)
-        };
-        Self::run_on_pipes(Grid::new(nodes, Routing::Auto), 1, 16 << 20, u64::MAX, pipe, program)
-    }
-
     fn run_on_grid<T: Send>(
         grid: Grid,
         threads: usize,
@@ -61,23 +33,12 @@ impl Team {
         pool_bytes: u64,
         program: impl Fn(&Team) -> T + Sync,
     ) -> Vec<T> {
-        Self::run_on_pipes(grid, threads, send_budget, pool_bytes, || tokio::io::duplex(PIPE_BYTES), program)
-    }
-
-    fn run_on_pipes<T: Send>(
-        grid: Grid,
-        threads: usize,
-        send_budget: usize,
-        pool_bytes: u64,
-        pipe: impl Fn() -> (DuplexStream, DuplexStream),
-        program: impl Fn(&Team) -> T + Sync,
-    ) -> Vec<T> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().expect("threads can start");
         let _within = runtime.enter();
         let mut pipes: Vec<Vec<DuplexStream>> = (0..grid.size()).map(|_| Vec::new()).collect();
         for rank in 0..grid.size() {
             for peer in grid.peers(rank).into_iter().filter(|&peer| peer > rank) {
-                let (near, far) = pipe();
+                let (near, far) = tokio::io::duplex(PIPE_BYTES);
                 pipes[rank].push(near);
                 pipes[peer].push(far);
             }

@@ -24,6 +24,8 @@ use crate::{destructive, name};
 pub const CONTIGS: &str = "contigs.fa";
 /// The sequence that only the other haplotype has.
 pub const ALTERNATES: &str = "alternates.fa";
+/// The table of the contigs.
+pub const TABLE: &str = "contigs.tsv";
 /// The list of parts, which takes the place of the contigs under `--parts`.
 pub const MANIFEST: &str = "manifest.json";
 /// The graph.

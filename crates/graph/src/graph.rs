@@ -16,10 +16,11 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::Loaded;
 use thresh_rules::Coverage;
 use thresh_rules::pairs::PairRules;
+use thresh_rules::table::SHORTEST_CIRCLE;
 
 use crate::checksum::KmerChecksum;
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
-use crate::piece::Piece;
+use crate::piece::{self, Piece};
 use crate::sequence::Sequence;
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
 use crate::storage::Source;
@@ -52,6 +53,12 @@ impl<'a> Unitig<'a> {
     pub fn towards(&self, end: UnitigEnd) -> Sequence<'a> {
         assert_eq!(end.unitig(), self.id, "the end is one of this unitig's");
         self.sequence.reversed_if(!end.is_last())
+    }
+
+    /// Whether it leads back into itself, and is long enough to be taken for a circular molecule.
+    pub fn is_circle(&self, k: usize) -> bool {
+        let (bases, len) = (self.sequence, self.sequence.len());
+        len >= SHORTEST_CIRCLE && (0..k - 1).all(|at| bases.base(at) == bases.base(len + 1 - k + at))
     }
 
     /// The number of k-mers and their total count.
@@ -99,6 +106,13 @@ impl UnitigGraph {
     /// Makes a graph of the whole unitigs in the sources of all nodes, which must be records in canonical form.
     pub(crate) fn new<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
         Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?) })
+    }
+
+    /// Makes a graph of the unitigs that the nodes give, each on its canonical strand and with its total count.
+    pub fn of_unitigs<'a>(team: &Team, k: usize, unitigs: impl Iterator<Item = (Sequence<'a>, u64)>) -> Result<Self> {
+        let mut records = Vec::new();
+        unitigs.for_each(|(bases, count)| piece::write(&mut records, [false; 2], count, bases.len(), bases.words()));
+        Self::restore(team, k, 1, |_| Ok(records.as_flattened().to_vec()))
     }
 
     /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node reads any share of those, which

@@ -9,9 +9,8 @@
 //! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections.
 //! 5. [`UnitigGraph::flags`] marks the unitigs that are too short or too likely to be errors to be written, and
 //!    [`UnitigGraph::subgraph`] leaves them out.
-//! 6. [`Contigs`] are the sequences to be written. They are either the unitigs of a graph, or any paths through it.
-//!    A [`FastaWriter`] gives the text of the contigs, and a [`GfaWriter`] gives that of a graph and of
-//!    the contigs' paths through it.
+//! 6. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
+//!    named, and give the [`Text`] of each file.
 //!
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
 //! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
@@ -37,20 +36,18 @@ mod join;
 mod junction;
 mod links;
 mod partners;
-mod paths;
 mod piece;
 mod record;
 mod sequence;
 pub mod shuffle;
 mod sorted;
 mod storage;
-mod text;
 
 pub use alleles::{Merged, merge_alleles};
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, KmerTable, clean};
 pub use compact::Compactor;
-pub use contigs::{Contig, ContigList, ContigTotals, Contigs, StoredContigs};
+pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
 pub use filter::Flags;
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};
@@ -59,4 +56,3 @@ pub use join::{Linked, join, link};
 pub use links::{BucketLinks, Links};
 pub use sequence::{Sequence, SequenceBuf};
 pub use sorted::{Chunk, StoredChunk};
-pub use text::{FastaWriter, GfaWriter};

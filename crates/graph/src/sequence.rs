@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Kmer, reverse_complement_word, spell_word};
+use thresh_dna::{Kmer, mix, reverse_complement_word, spell_word};
 
 use crate::record::{Record, Word, take_words};
 
@@ -112,9 +112,14 @@ impl<'a> Sequence<'a> {
     }
 
     /// The memory of a sequence that has not been reversed: four bases to a byte, with the first in the lowest bits.
-    pub(crate) fn packed(self) -> &'a [u8] {
+    pub fn packed(self) -> &'a [u8] {
         assert!(!self.reversed, "only the forward strand is in memory");
         self.words.as_flattened()
+    }
+
+    /// A hash of the bases on this strand.
+    pub fn checksum(self) -> u64 {
+        self.words().fold(self.len as u64, |state, word| mix(state ^ word).wrapping_add(1))
     }
 
     /// Appends the sequence to `out` as letters of ACGT.

@@ -240,6 +240,15 @@ impl Inbox {
         team.map(self.indices(), |index| handle(self.take(index)?))
     }
 
+    /// Keeps the records of each bucket, so that they can be read more than once.
+    pub fn into_lists(self, team: &Team) -> Result<Vec<RecordList>> {
+        self.map(team, |bucket| {
+            let mut records = Vec::new();
+            bucket.copy_to(&mut records);
+            Ok(RecordList::new(records, team.pool())?)
+        })
+    }
+
     /// The positions of all of this node's buckets. They can be the items of a further [`all_to_all`].
     pub fn indices(&self) -> Vec<usize> {
         (0..self.buckets.count()).collect()

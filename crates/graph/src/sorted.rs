@@ -1,11 +1,10 @@
-//! Sorts sequences over all nodes and numbers them. A graph keeps its unitigs this way, and so does a set of contigs.
+//! Sorts the unitigs of a graph over all nodes, and numbers them.
 //!
 //! The order is the canonical one of [`thresh_rules`]. It begins with a hash of the first k-mer, so no sampling is
 //! needed to divide it evenly. One shuffle sends each sequence to a bucket that covers a fixed range of hashes, and
 //! each bucket is then sorted on its own. The buckets are in order from the first node's first to the last node's last.
 
 use std::borrow::Cow;
-use std::cmp::Reverse;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -14,7 +13,6 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill, SpillCell};
 use thresh_rules::sort_key;
 
-use crate::contigs::Contig;
 use crate::ids::IdRanges;
 use crate::piece::Piece;
 use crate::sequence::Sequence;
@@ -31,19 +29,8 @@ pub(crate) struct SortedSequences {
 }
 
 impl SortedSequences {
-    /// Sorts the records in the sources of all nodes, each of which must be on its canonical strand already. Of equal
-    /// sequences, only the one with the greatest total count is kept.
+    /// Sorts the records in the sources of all nodes, each of which must be on its canonical strand already.
     pub fn sort<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
-        Self::sort_noting_duplicates::<W>(team, k, sources, &|_| ())
-    }
-
-    /// Like [`sort`](Self::sort), and shows `note` each sequence that is not kept.
-    pub fn sort_noting_duplicates<const W: usize>(
-        team: &Team,
-        k: usize,
-        sources: Vec<Source>,
-        note: &(dyn Fn(Piece) + Sync),
-    ) -> Result<Self> {
         let layout = BucketLayout::for_sources(team, &sources)?;
         let (_, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
             source.for_each_slice(|records| {
@@ -51,7 +38,7 @@ impl SortedSequences {
                     .try_for_each(|piece| outbox.send_by_hash(bucket_hash::<W>(piece.sequence, k), &piece))
             })
         })?;
-        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k, note).store(team))?;
+        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
         Self::number(team, k, layout, chunks)
     }
 
@@ -123,7 +110,7 @@ impl Chunk {
         Ok(StoredChunk { count: self.count, cell: Arc::new(SpillCell::new(self, team.pool())?) })
     }
 
-    fn sorted<const W: usize>(bucket: Bucket, k: usize, note_duplicate: &dyn Fn(Piece)) -> Self {
+    fn sorted<const W: usize>(bucket: Bucket, k: usize) -> Self {
         let mut unsorted = Vec::new();
         bucket.copy_to(&mut unsorted);
         let piece_at = |offset: usize| Piece::read(&unsorted[offset..]);
@@ -132,22 +119,8 @@ impl Chunk {
             order.push((sort_key::<W>(piece.sequence.kmer(0, k)).0, offset));
             offset += piece.record.len();
         }
-        order.sort_unstable_by_key(|&(digest, _)| digest);
-        // Unitigs almost never tie on the digest, but contigs that begin in the same repeat do.
-        for tied in order.chunk_by_mut(|left, right| left.0 == right.0).filter(|tied| tied.len() > 1) {
-            tied.sort_by_cached_key(|&(_, offset)| {
-                let Piece { sequence, total_count, .. } = piece_at(offset);
-                (sort_key::<W>(sequence.kmer(0, k)), sequence.bases().collect::<Vec<_>>(), Reverse(total_count))
-            });
-        }
-        let bases_at = |offset| piece_at(offset).sequence.bases();
-        order.dedup_by(|later, earlier| {
-            let is_duplicate = later.0 == earlier.0 && bases_at(later.1).eq(bases_at(earlier.1));
-            if is_duplicate {
-                note_duplicate(piece_at(later.1));
-            }
-            is_duplicate
-        });
+        let first_kmer = |offset| piece_at(offset).sequence.kmer::<W>(0, k);
+        order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| first_kmer(a.1).cmp(&first_kmer(b.1))));
         Self::of(order.iter().map(|&(_, offset)| piece_at(offset)), unsorted.len())
     }
 
@@ -157,8 +130,8 @@ impl Chunk {
     }
 
     /// The sequences, in order.
-    pub fn contigs(&self) -> impl Iterator<Item = Contig<'_>> {
-        self.pieces().map(|Piece { sequence, total_count, .. }| Contig { sequence, total_count })
+    pub fn sequences(&self) -> impl Iterator<Item = Sequence<'_>> {
+        self.pieces().map(|piece| piece.sequence)
     }
 
     pub(crate) fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {

@@ -31,7 +31,7 @@ mod setting;
 mod totals;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contigs, UnitigGraph};
+use thresh_graph::{Sequences, UnitigGraph};
 use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 
 use crate::evidence::{Evidence, ExtensionMemo, Recruits};
@@ -61,10 +61,8 @@ pub struct Memo {
 
 /// What the pairs have made of a graph.
 pub struct Joined {
-    /// This node's share of the contigs.
-    pub contigs: Contigs,
-    /// This node's share of the alternates.
-    pub alternates: Contigs,
+    /// This node's share of the contigs and the alternates.
+    pub sequences: Sequences,
     /// The inserts, as measured in the graph.
     pub library: Library,
     /// The figures of all nodes together.
@@ -124,5 +122,6 @@ pub fn contigs<const W: usize>(
     announce(Step::Spell);
     let alternates = layout.alternates(team)?;
     let (contigs, figures) = layout.spell(team)?;
-    Ok(Ok(Joined { contigs, alternates, figures, totals: totals.of_team(team)?, library }))
+    let sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
+    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library }))
 }

@@ -1,16 +1,19 @@
-//! Puts the sequences that are to be written in canonical form and order, and gives the text of `contigs.fa`.
+//! Puts the sequences that are to be written in canonical form and order, and gives the text of their files.
 
 use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
-use thresh_dna::{LETTERS, with_width};
-use thresh_rules::format::{SequenceHeader, Visit};
-use thresh_rules::sort_key;
+use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
+use thresh_rules::alternates::{Location, Origin, Place};
+use thresh_rules::format::{Names, SequenceHeader, Visit};
+use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
+use thresh_rules::{Options, sort_key};
 
 use crate::unitig::{Unitig, kmers};
 
 /// A sequence of at least k bases that is to be written. Unlike unitigs, contigs may share k-mers.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contig {
     /// The bases, one to a byte and on either strand.
     pub bases: Vec<u8>,
@@ -18,19 +21,43 @@ pub struct Contig {
     pub total_count: u64,
     /// The unitigs that it holds whole and was joined from, from its first base to its last.
     pub visits: Vec<Visit>,
+    /// Whether it is a whole circle.
+    pub is_circular: bool,
+    /// What the first and the last end of an alternate face, as far as that is known.
+    pub origins: [Option<Origin>; 2],
 }
 
 impl Contig {
     /// Takes the unitig with this id as a contig.
-    pub fn of_unitig((id, unitig): (usize, &Unitig)) -> Self {
-        let whole = Visit { start: 0, len: unitig.bases.len(), unitig: id as u64, is_reversed: false };
-        Self { bases: unitig.bases.clone(), total_count: unitig.total_count, visits: vec![whole] }
+    pub fn of_unitig(id: usize, unitig: &Unitig, k: usize) -> Self {
+        let visits = vec![Visit { start: 0, len: unitig.bases.len(), unitig: id as u64, is_reversed: false }];
+        let (bases, total_count) = (unitig.bases.clone(), unitig.total_count);
+        Self { bases, total_count, visits, is_circular: unitig.is_circle(k), origins: [None; 2] }
+    }
+
+    pub(crate) fn header(&self, name: u64, k: usize) -> SequenceHeader {
+        SequenceHeader { name, len: self.bases.len() as u64, total_count: self.total_count, k }
+    }
+
+    pub(crate) fn letters(&self) -> impl Iterator<Item = u8> {
+        self.bases.iter().map(|&base| LETTERS[usize::from(base)])
+    }
+
+    fn reversed(&self) -> Self {
+        Self {
+            bases: self.bases.iter().rev().map(|base| base ^ 3).collect(),
+            visits: self.visits.iter().rev().map(|visit| visit.on_other_strand(self.bases.len())).collect(),
+            origins: [self.origins[1], self.origins[0]],
+            ..*self
+        }
     }
 }
 
 /// All sequences that an assembly writes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Sequences {
+    /// The length of the k-mers that they are paths of.
+    pub k: usize,
     /// Those of `contigs.fa`.
     pub contigs: Vec<Contig>,
     /// Those of `alternates.fa`.
@@ -38,51 +65,107 @@ pub struct Sequences {
 }
 
 impl Sequences {
-    /// Puts both lists in canonical form and order.
-    pub fn sorted(self, k: usize) -> Self {
-        Self { contigs: sort_contigs(self.contigs, k), alternates: sort_contigs(self.alternates, k) }
+    /// Puts both lists in canonical form and order, without duplicates and without what a longer contig holds.
+    pub fn sorted(self) -> Self {
+        let Self { k, contigs, alternates } = self;
+        with_width!(k, W => {
+            let [contigs, alternates] = [contigs, alternates].map(|all| sorted::<W>(all, k));
+            let alternates = not_held::<W>(&alternates, &contigs, k);
+            Self { k, contigs: not_held::<W>(&contigs, &contigs, k), alternates }
+        })
     }
+
+    /// The text of `contigs.fa`.
+    pub fn contigs_fasta(&self, options: &Options) -> Vec<u8> {
+        let (names, mut out) = (Names::of_contigs(options), Vec::new());
+        for (name, contig) in (0..).zip(&self.contigs) {
+            contig.header(name, self.k).write_fasta_header(&mut out, &names);
+            out.extend(contig.letters().chain([b'\n']));
+        }
+        out
+    }
+
+    /// The text of `alternates.fa`.
+    pub fn alternates_fasta(&self, options: &Options) -> Vec<u8> {
+        let (names, contig_names, mut out) = (Names::of_alternates(options), Names::of_contigs(options), Vec::new());
+        let locations = self.locations();
+        for (name, alternate) in (0..).zip(&self.alternates) {
+            let place = Place::of_ends([0, 1].map(|side| {
+                let origin = alternate.origins[side]?;
+                Some(origin.place(side, *locations.get(&origin.end.unitig())?))
+            }));
+            alternate.header(name, self.k).write_alternate_header(&mut out, &names, place, &contig_names);
+            out.extend(alternate.letters().chain([b'\n']));
+        }
+        out
+    }
+
+    /// The text of `contigs.tsv`.
+    pub fn table(&self, scale: DepthScale, options: &Options) -> Vec<u8> {
+        let row = |(name, contig): (u64, &Contig)| Row {
+            header: contig.header(name, self.k),
+            gc_bases: contig.letters().filter(|letter| b"CG".contains(letter)).count() as u64,
+            is_circular: contig.is_circular,
+        };
+        let (rows, mut gc_contents) = (Vec::from_iter((0..).zip(&self.contigs).map(row)), Spectrum::default());
+        rows.iter().for_each(|row| scale.survey(row, &mut gc_contents));
+        let (table, names, mut out) = (scale.table(&gc_contents), Names::of_contigs(options), TABLE_HEADER.to_vec());
+        rows.iter().for_each(|row| table.write(&mut out, &names, row));
+        out
+    }
+
+    /// Where each unitig lies that a contig visits.
+    fn locations(&self) -> HashMap<u64, Location> {
+        let mut locations = HashMap::new();
+        for (contig, Contig { bases, visits, .. }) in (0..).zip(&self.contigs) {
+            let contig_len = bases.len();
+            locations.extend(visits.iter().map(|&visit| (visit.unitig, Location { contig, contig_len, visit })));
+        }
+        locations
+    }
+}
+
+fn first_kmer<const W: usize>(bases: &[u8], k: usize) -> Kmer<W> {
+    kmers(bases.iter().copied(), k).next().expect("a contig holds a k-mer")
 }
 
 /// Turns each contig to its canonical strand, and sorts them. Of contigs that are equal, only the one with the greatest
 /// total count is kept.
-pub fn sort_contigs(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
-    with_width!(k, W => sorted::<W>(contigs, k))
-}
-
 fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
-    let key = |bases: &[u8]| sort_key(kmers::<W>(bases.iter().copied(), k).next().expect("a contig holds a k-mer"));
-    let keyed = |Contig { bases, total_count, visits }| {
-        let other: Vec<u8> = bases.iter().rev().map(|base| base ^ 3).collect();
-        let other_visits = visits.iter().rev().map(|visit| visit.on_other_strand(bases.len())).collect();
-        let (given, other) = ((key(&bases), bases), (key(&other), other));
-        if other < given { (other, Reverse(total_count), other_visits) } else { (given, Reverse(total_count), visits) }
+    let keyed = |given: Contig| {
+        let [given, other] = [given.clone(), given.reversed()].map(|it| (sort_key(first_kmer::<W>(&it.bases, k)), it));
+        let (key, it) = if (other.0, &other.1.bases) < (given.0, &given.1.bases) { other } else { given };
+        (Reverse(it.bases.len()), key, it.bases, Reverse(it.total_count), it.visits, it.is_circular, it.origins)
     };
     let mut contigs: Vec<_> = contigs.into_par_iter().map(keyed).collect();
     contigs.par_sort_unstable();
-    contigs.dedup_by(|later, earlier| later.0 == earlier.0);
-    contigs
-        .into_iter()
-        .map(|((_, bases), Reverse(total_count), visits)| Contig { bases, total_count, visits })
-        .collect()
+    contigs.dedup_by(|later, earlier| later.2 == earlier.2);
+    let unkeyed = |(_, _, bases, Reverse(total_count), visits, is_circular, origins)| Contig {
+        bases,
+        total_count,
+        visits,
+        is_circular,
+        origins,
+    };
+    contigs.into_iter().map(unkeyed).collect()
 }
 
-/// Returns the text of `contigs.fa` for sorted contigs, which are named by their positions.
-pub fn fasta(contigs: &[Contig], k: usize) -> Vec<u8> {
-    text(contigs, k, SequenceHeader::write_fasta_header)
-}
-
-/// Returns the text of `alternates.fa` for sorted alternates.
-pub fn alternates_fasta(alternates: &[Contig], k: usize) -> Vec<u8> {
-    text(alternates, k, |header, out| header.write_alternate_header(out, None))
-}
-
-fn text(contigs: &[Contig], k: usize, write_header: impl Fn(&SequenceHeader, &mut Vec<u8>)) -> Vec<u8> {
-    let mut out = Vec::new();
-    for (name, Contig { bases, total_count, .. }) in (0..).zip(contigs) {
-        write_header(&SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k }, &mut out);
-        out.extend(bases.iter().map(|&base| LETTERS[usize::from(base)]));
-        out.push(b'\n');
+/// Those sequences that are part of no longer one among `holders`, on either strand.
+fn not_held<const W: usize>(sequences: &[Contig], holders: &[Contig], k: usize) -> Vec<Contig> {
+    let mut by_first_kmer = HashMap::<Kmer<W>, Vec<_>>::new();
+    for (index, sequence) in sequences.iter().enumerate() {
+        for bases in [sequence.bases.clone(), sequence.reversed().bases] {
+            by_first_kmer.entry(first_kmer(&bases, k)).or_default().push((index, bases));
+        }
     }
-    out
+    let held_by = |holder: &Contig| {
+        let mut held = Vec::new();
+        for (at, kmer) in kmers::<W>(holder.bases.iter().copied(), k).enumerate() {
+            let is_here = |bases: &[u8]| bases.len() < holder.bases.len() && holder.bases[at..].starts_with(bases);
+            held.extend(by_first_kmer.get(&kmer).into_iter().flatten().filter(|it| is_here(&it.1)).map(|it| it.0));
+        }
+        held
+    };
+    let held: HashSet<usize> = holders.par_iter().flat_map_iter(held_by).collect();
+    sequences.iter().enumerate().filter(|(index, _)| !held.contains(index)).map(|(_, it)| it.clone()).collect()
 }

@@ -1,14 +1,16 @@
 //! The text of `graph.gfa`.
 
-use thresh_dna::LETTERS;
-use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader};
+use thresh_rules::Options;
+use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader};
 
 use crate::contigs::Contig;
 use crate::graph::UnitigGraph;
 use crate::junctions::End;
 
-/// Writes each unitig as a segment followed by its links. If sorted contigs are given, each is written as a path.
-pub fn gfa(graph: &UnitigGraph, contigs: Option<&[Contig]>) -> Vec<u8> {
+/// Writes each unitig as a segment followed by its links. Unless the sorted contigs are plain unitigs, each of them is
+/// written as a path.
+pub fn gfa(graph: &UnitigGraph, contigs: &[Contig], options: &Options) -> Vec<u8> {
+    let (contigs, names) = ((!options.unitigs).then_some(contigs), Names::of_contigs(options));
     let mut paths_after = vec![Vec::new(); graph.unitigs.len()];
     for (name, contig) in (0..).zip(contigs.unwrap_or_default()) {
         let last_unitig = contig.visits.iter().map(|visit| visit.unitig).max().expect("a contig visits a unitig");
@@ -29,10 +31,8 @@ pub fn gfa(graph: &UnitigGraph, contigs: Option<&[Contig]>) -> Vec<u8> {
         }
         written.sort_unstable();
         written.iter().for_each(|link| link.write(&mut out, k, contigs.is_some()));
-        for &(name, Contig { bases, total_count, visits }) in &paths_after[id] {
-            let letters: Vec<u8> = bases.iter().map(|&base| LETTERS[usize::from(base)]).collect();
-            let header = SequenceHeader { name, len: bases.len() as u64, total_count: *total_count, k };
-            header.write_path(&mut out, &letters, visits);
+        for &(name, contig) in &paths_after[id] {
+            contig.header(name, k).write_path(&mut out, &names, &Vec::from_iter(contig.letters()), &contig.visits);
         }
     }
     out

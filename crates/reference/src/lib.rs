@@ -6,7 +6,7 @@
 //!
 //! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered. Its unitigs are joined by the read pairs
 //! if there are any, and are otherwise written as the contigs.
-//! Writing does not depend on the graph: [`sort_contigs`] and [`fasta`] take any sequences.
+//! Writing does not depend on the graph: [`Sequences`] can be any paths.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -31,7 +31,7 @@ use thresh_dna::{Spectrum, with_width};
 use thresh_rules::pairs::Unusable;
 use thresh_rules::{Options, ReadFacts, RoundSpec, Rules, Series};
 
-pub use crate::contigs::{Contig, Sequences, alternates_fasta, fasta, sort_contigs};
+pub use crate::contigs::{Contig, Sequences};
 pub use crate::gfa::gfa;
 pub use crate::graph::{Flags, Links, UnitigGraph};
 pub use crate::junctions::End;
@@ -59,20 +59,23 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
-        let contigs = pairs::contigs(&mut built.graph, reads, options, built.copy_tenths)
+        let contigs = pairs::contigs(&mut built.graph, reads, options, built.rules.copy_tenths)
             .map_err(|reason| unusable_pairs = Some(reason));
-        Some((contigs.ok()?, built))
+        Some((contigs.ok()?.sorted(), built))
     });
-    let (sequences, Built { graph, spectrum, rounds, .. }) = with_pairs.unwrap_or_else(|| {
+    let (sequences, Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &series.without_pairs);
-        let contigs = built.graph.unitigs.iter().enumerate().map(Contig::of_unitig).collect();
-        (Sequences { contigs, alternates: Vec::new() }, built)
+        let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
+        let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
+        let sequences = Sequences { k, contigs, alternates: Vec::new() };
+        (if options.unitigs { sequences } else { sequences.sorted() }, built)
     });
-    let Sequences { contigs, alternates } = sequences.sorted(graph.k);
+    let scale = rules.depth_scale(reads.summary.bases);
     Assembly {
-        contigs: fasta(&contigs, graph.k),
-        alternates: (!options.unitigs).then(|| alternates_fasta(&alternates, graph.k)),
-        gfa: options.gfa.then(|| gfa(&graph, (!options.unitigs).then_some(&contigs))),
+        contigs: sequences.contigs_fasta(options),
+        alternates: (!options.unitigs).then(|| sequences.alternates_fasta(options)),
+        table: (!options.unitigs).then(|| sequences.table(scale, options)),
+        gfa: options.gfa.then(|| gfa(&graph, &sequences.contigs, options)),
         spectrum,
         reads: given.reads,
         bases: given.bases,
@@ -81,12 +84,12 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     }
 }
 
-/// The filtered graph of the last round, with the spectrum of the first and the figures of all.
+/// The filtered graph of the last round and its rules, with the spectrum of the first and the figures of all.
 struct Built {
     graph: UnitigGraph,
+    rules: Rules,
     spectrum: Spectrum,
     rounds: Vec<Round>,
-    copy_tenths: Option<u64>,
 }
 
 fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
@@ -103,13 +106,13 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
         outcome.graph = outcome.graph.without_flagged(&outcome.rules);
     }
     rounds.push(figures(&outcome));
-    Built { graph: outcome.graph, spectrum, rounds, copy_tenths: outcome.rules.copy_tenths }
+    Built { graph: outcome.graph, rules: outcome.rules, spectrum, rounds }
 }
 
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used. The graph is left with its alleles merged.
 pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
-    Ok(pairs::contigs(graph, reads, options, None)?.sorted(graph.k))
+    Ok(pairs::contigs(graph, reads, options, None)?.sorted())
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

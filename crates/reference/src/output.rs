@@ -16,6 +16,8 @@ pub struct Assembly {
     pub contigs: Vec<u8>,
     /// The bytes of `alternates.fa`, unless plain unitigs were asked for.
     pub alternates: Option<Vec<u8>>,
+    /// The bytes of `contigs.tsv`, unless plain unitigs were asked for.
+    pub table: Option<Vec<u8>>,
     /// The bytes of `graph.gfa`, if it was asked for.
     pub gfa: Option<Vec<u8>>,
     /// The spectrum of the first round.
@@ -53,6 +55,16 @@ impl Assembly {
         Ok(())
     }
 
+    /// The name of each large file, with its bytes if it is written. The contigs come last.
+    pub fn texts(&self) -> Vec<(&'static str, Option<&[u8]>)> {
+        vec![
+            (out::GRAPH, self.gfa.as_deref()),
+            (out::ALTERNATES, self.alternates.as_deref()),
+            (out::TABLE, self.table.as_deref()),
+            (out::CONTIGS, Some(&self.contigs)),
+        ]
+    }
+
     /// Writes the files into a folder, where a finished assembly is replaced only under `force`. `contigs.fa` appears
     /// last, and whole or not at all.
     pub fn write(&self, out_dir: &Path, force: bool) -> Result<()> {
@@ -60,9 +72,9 @@ impl Assembly {
             out::ensure_writable(out_dir)?;
             let drafts = Drafts::of_lone_writer(out_dir);
             let mut files = vec![drafts.write(out::SPECTRUM, spectrum_tsv(&self.spectrum).as_bytes())?];
-            files.extend(self.gfa.as_ref().map(|gfa| drafts.write(out::GRAPH, gfa)).transpose()?);
-            files.extend(self.alternates.as_ref().map(|text| drafts.write(out::ALTERNATES, text)).transpose()?);
-            files.push(drafts.write(out::CONTIGS, &self.contigs)?);
+            for (name, text) in self.texts() {
+                files.extend(text.map(|text| drafts.write(name, text)).transpose()?);
+            }
             drafts.prepare_swap(&files)?;
             drafts.publish(&files, "thresh reference".into(), force)
         };

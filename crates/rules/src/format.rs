@@ -8,21 +8,62 @@
 //!
 //! Except under `--unitigs`, each contig is also a path, whose name is that of the contig. Paths and segments must not
 //! share names, so the segment of unitig 7 is then `u7`. The k-mers of a contig that lie before, between or after the
-//! unitigs that it was joined from make segments of its own: `c3_2` is the second step of contig 3. All links overlap
+//! unitigs that it was joined from make segments of its own: `c3_2` is the second step of `ctg3`. All links overlap
 //! by k-1 bases. A path is written after the last of its unitigs, and paths with the same last unitig are in order.
 
 use thresh_dna::Spectrum;
 
+use crate::Options;
+use crate::alternates::Place;
+
+/// This leaves room for the rest of a name within the 50 characters that GenBank allows.
+const LONGEST_PREFIX: usize = 32;
+
 /// The first line of `graph.gfa`.
 pub const GFA_HEADER: &[u8] = b"H\tVN:Z:1.0\n";
 
-/// Where an alternate branches off a contig.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    /// The name of the contig.
-    pub contig: u64,
-    /// The number of its bases before the branch.
-    pub position: u64,
+/// How the sequences of one file are named: by a stem, and then a number that follows from their position.
+#[derive(Clone, Debug)]
+pub struct Names {
+    stem: String,
+    first: u64,
+}
+
+impl Names {
+    /// Plain unitigs are named by their ids.
+    pub const UNITIGS: Self = Self { stem: String::new(), first: 0 };
+
+    /// The names of the contigs: `ctg1`, `ctg2` and so on, if that is the prefix.
+    pub fn of_contigs(options: &Options) -> Self {
+        if options.unitigs { Self::UNITIGS } else { Self { stem: options.prefix.to_string(), first: 1 } }
+    }
+
+    /// The names of the alternates: `ctg_alt1` and so on.
+    pub fn of_alternates(options: &Options) -> Self {
+        Self { stem: format!("{}_alt", options.prefix), first: 1 }
+    }
+
+    /// Says why a prefix cannot be used, if it cannot. Archives take few characters in a name, and no long names.
+    pub fn check_prefix(prefix: &str) -> Result<(), &'static str> {
+        let is_allowed = |letter: u8| letter.is_ascii_alphanumeric() || b"_-.".contains(&letter);
+        let step = prefix.strip_prefix('c').and_then(|rest| rest.trim_end_matches(char::is_numeric).strip_suffix('_'));
+        if !prefix.starts_with(|first: char| first.is_ascii_alphanumeric()) || !prefix.bytes().all(is_allowed) {
+            Err("a prefix begins with a letter or a digit, and has only those, `_`, `-` and `.`")
+        } else if prefix.len() > LONGEST_PREFIX {
+            Err("a prefix has at most 32 characters")
+        } else if prefix.trim_end_matches(char::is_numeric) == "u" || step.is_some_and(|it| it.parse::<u64>().is_ok()) {
+            Err("the segments of graph.gfa have such names, so choose another prefix")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Appends `before`, and then the name of the sequence at a position.
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>, before: &[u8], position: u64) {
+        out.extend_from_slice(before);
+        write_number(out, self.stem.as_bytes(), self.first + position);
+    }
 }
 
 /// The name and the tags of a contig in FASTA, or of a segment in GFA.
@@ -41,27 +82,32 @@ pub struct SequenceHeader {
 impl SequenceHeader {
     /// Appends the FASTA header line. The letters follow on one line.
     #[inline]
-    pub fn write_fasta_header(&self, out: &mut Vec<u8>) {
-        write_number(out, b">", self.name);
+    pub fn write_fasta_header(&self, out: &mut Vec<u8>, names: &Names) {
+        names.write(out, b">", self.name);
         self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
     }
 
     /// Appends the header line of a sequence of `alternates.fa`, with its place if that is known.
-    pub fn write_alternate_header(&self, out: &mut Vec<u8>, place: Option<Place>) {
-        write_number(out, b">alt", self.name);
-        if let Some(Place { contig, position }) = place {
-            write_number(out, b" CT:Z:", contig);
-            write_number(out, b" PO:i:", position);
+    pub fn write_alternate_header(&self, out: &mut Vec<u8>, names: &Names, place: Option<Place>, contigs: &Names) {
+        self.write_fasta_header(out, names);
+        if let Some(Place { contig, is_reversed, begin, end }) = place {
+            out.pop();
+            contigs.write(out, b" CT:Z:", contig);
+            out.extend_from_slice(if is_reversed { b" ST:A:-" } else { b" ST:A:+" });
+            begin.inspect(|&begin| write_number(out, b" BG:i:", begin));
+            end.inspect(|&end| write_number(out, b" EN:i:", end));
+            out.push(b'\n');
         }
-        self.write_tags(out, [b" LN:i:", b" KC:i:", b" km:f:"]);
     }
 
     /// Computes the length of the FASTA header line and of the line of letters together, without writing either.
     #[inline]
-    pub fn fasta_bytes(&self) -> u64 {
+    pub fn fasta_bytes(&self, names: &Names) -> u64 {
         let digits = |number: u64| u64::from(number.max(1).ilog10() + 1);
-        let numbers = [self.name, self.len, self.total_count, self.mean_count_tenths() / 10];
-        "> LN:i: KC:i: km:f:.0\n\n".len() as u64 + numbers.map(digits).iter().sum::<u64>() + self.len
+        let numbers = [names.first + self.name, self.len, self.total_count, self.mean_count_tenths() / 10];
+        ("> LN:i: KC:i: km:f:.0\n\n".len() + names.stem.len()) as u64
+            + numbers.map(digits).iter().sum::<u64>()
+            + self.len
     }
 
     /// Appends the GFA segment line of a unitig.
@@ -71,13 +117,13 @@ impl SequenceHeader {
 
     /// Appends the GFA path line of a contig, after the segments and links that only this path has. `visits` are in order
     /// along the contig, and share no k-mer.
-    pub fn write_path(&self, out: &mut Vec<u8>, letters: &[u8], visits: &[Visit]) {
+    pub fn write_path(&self, out: &mut Vec<u8>, names: &Names, letters: &[u8], visits: &[Visit]) {
         let (k, kmers) = (self.k, letters.len() + 1 - self.k);
         let (mut steps, mut next_kmer) = (Vec::new(), 0);
         for visit in visits.iter().map(Some).chain([None]) {
             let start = visit.map_or(kmers, |visit| visit.start);
             if start > next_kmer {
-                let segment = Segment::OfContig { contig: self.name, step: steps.len() as u64 + 1 };
+                let segment = Segment::OfContig { contig: names.first + self.name, step: steps.len() as u64 + 1 };
                 // Its k-mers are taken to have the contig's mean count.
                 let total_count = (u128::from(self.total_count) * (start - next_kmer) as u128 / kmers as u128) as u64;
                 let own = &letters[next_kmer..start + k - 1];
@@ -94,7 +140,7 @@ impl SequenceHeader {
             write_link(out, [two[0], two[1]], k);
         }
 
-        write_number(out, b"P\t", self.name);
+        names.write(out, b"P\t", self.name);
         let separator = |index: usize| if index == 0 { b"\t" } else { b"," };
         for (index, &(segment, is_reversed)) in steps.iter().enumerate() {
             segment.write(out, separator(index));
@@ -115,7 +161,7 @@ impl SequenceHeader {
     }
 
     #[inline]
-    fn mean_count_tenths(&self) -> u64 {
+    pub(crate) fn mean_count_tenths(&self) -> u64 {
         let kmers = self.len + 1 - self.k as u64;
         (10 * self.total_count + kmers / 2) / kmers
     }
@@ -217,7 +263,7 @@ pub fn spectrum_tsv(spectrum: &Spectrum) -> String {
 }
 
 #[inline]
-fn write_number(out: &mut Vec<u8>, before: &[u8], number: u64) {
+pub(crate) fn write_number(out: &mut Vec<u8>, before: &[u8], number: u64) {
     out.extend_from_slice(before);
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
 }

@@ -14,12 +14,14 @@
 //!   begin with the same k-mer, it is written on the strand that comes first alphabetically.
 //! - A cycle of n k-mers is written as n + k - 1 letters. It starts with the k-mer that has the least [`sort_key`]
 //!   among all of its k-mers on both strands.
-//! - Sequences are sorted by the [`sort_key`] of their first k-mer, and alphabetically if they begin with the same
-//!   k-mer. They are then numbered from 0. That number is the id of a unitig in its graph, and the name of a contig.
-//! - Of contigs that are equal, only the one with the greatest total count is written.
+//! - Unitigs are sorted by the [`sort_key`] of their first k-mer, and numbered from 0. That number is the id of a unitig
+//!   in its graph, and its name under [`Options::unitigs`].
+//! - Contigs are sorted longest first, then by that key, and then alphabetically. So are alternates.
+//! - Of contigs that are equal, only the one with the greatest total count is written. A contig or an alternate that a
+//!   longer contig holds letter for letter, on either strand, is not written.
 //!
 //! No k-mer is in two unitigs or twice in one, so the ties above can only occur among contigs that are longer paths.
-//! The sort key begins with a hash, so equal ranges of keys hold equal shares of any assembly, and nodes can sort
+//! The sort key begins with a hash, so equal ranges of keys hold equal shares of any graph, and nodes can sort
 //! without sampling.
 //!
 //! # Contigs
@@ -50,6 +52,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod alternates;
 mod clean;
 mod ends;
 pub mod format;
@@ -59,8 +62,11 @@ mod profile;
 mod rescue;
 mod sample;
 mod series;
+pub mod table;
 mod thresholds;
 pub mod trim;
+
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
@@ -94,6 +100,8 @@ pub struct Options {
     pub haplotypes: Haplotypes,
     /// The bases in one haplotype of the genome, if the user knows them. They decide which peak is that of one copy.
     pub genome_size: Option<u64>,
+    /// What the names of the contigs begin with, unless `unitigs` is set.
+    pub prefix: Cow<'static, str>,
 }
 
 impl Options {
@@ -107,6 +115,7 @@ impl Options {
         trim: true,
         haplotypes: Haplotypes::Auto,
         genome_size: None,
+        prefix: Cow::Borrowed("ctg"),
     };
 }
 

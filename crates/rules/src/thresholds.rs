@@ -10,6 +10,7 @@ use std::ops::RangeBounds;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
+use crate::table::DepthScale;
 use crate::{Options, RoundSpec};
 
 /// The least threshold that is chosen automatically. At any coverage that can be assembled, nearly all k-mers that are
@@ -34,6 +35,8 @@ pub struct Rules {
     pub min_contig_len: usize,
     /// The mean count, in tenths, of a k-mer of one copy, if the genome's profile is known.
     pub copy_tenths: Option<u64>,
+    /// The sum of the counts of all solid k-mers.
+    pub solid_occurrences: u64,
 }
 
 impl Rules {
@@ -50,14 +53,21 @@ impl Rules {
         // can change a k-mer in 3k ways, so each way accounts for 1/(3k) of that share. Using 1/(2k) leaves room for
         // chance.
         let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Totals::of(spectrum, ..).occurrences.max(1);
+        let min_count = round.min_count.unwrap_or(SpectrumPeak::min_count(peak));
         Self {
             k,
-            min_count: round.min_count.unwrap_or(SpectrumPeak::min_count(peak)),
+            min_count,
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
             min_contig_len: options.min_contig_len,
             copy_tenths: round.copy_tenths,
+            solid_occurrences: Totals::of(spectrum, min_count..).occurrences as u64,
         }
+    }
+
+    /// What the counts stand for, if this is the last round.
+    pub fn depth_scale(&self, read_bases: u64) -> DepthScale {
+        DepthScale { copy_tenths: self.copy_tenths.unwrap_or(0), read_bases, solid_occurrences: self.solid_occurrences }
     }
 }
 

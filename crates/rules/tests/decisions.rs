@@ -50,6 +50,7 @@ fn rules(min_count: u64) -> Rules {
         recurrent_error_millionths: 1000,
         min_contig_len: 50,
         copy_tenths: None,
+        solid_occurrences: 0,
     }
 }
 

@@ -79,6 +79,10 @@ pub struct Assembly {
     #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
     genome_size: Option<u64>,
 
+    /// What the names of the contigs begin with. They are numbered from 1, longest first
+    #[arg(long, value_name = "NAME", default_value = "ctg", value_parser = parse_prefix, conflicts_with = "unitigs")]
+    prefix: String,
+
     /// Also write graph.gfa, with the graph of unitigs and each contig as a path
     #[arg(long)]
     gfa: bool,
@@ -236,6 +240,7 @@ impl Assembly {
             trim: !self.no_trim && !unitigs,
             haplotypes: self.haplotypes,
             genome_size: self.genome_size,
+            prefix: self.prefix.clone().into(),
         })
     }
 
@@ -320,6 +325,10 @@ fn parse_k(text: &str) -> Result<usize, String> {
         }
         _ => Err("k must be an odd number from 15 to 127".to_owned()),
     }
+}
+
+fn parse_prefix(text: &str) -> Result<String, &'static str> {
+    thresh_rules::format::Names::check_prefix(text).map(|()| text.to_owned())
 }
 
 fn parse_haplotypes(text: &str) -> Result<Haplotypes, String> {

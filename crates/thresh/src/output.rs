@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use thresh_cluster::{Declared, FileFacts, SourceKind, VERSION};
-use thresh_files::out::{self, ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM};
+use thresh_files::out::{self, ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM, TABLE};
 use thresh_reads::Lane;
 
 use crate::allocation::variable;
@@ -23,10 +23,13 @@ pub fn check_for_reference(assembly: &Assembly) -> Result<()> {
 
 fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str>, serves: bool) -> Result<()> {
     let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
-    let alternates = (!assembly.options()?.unitigs).then_some(ALTERNATES);
+    let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE] };
     out::ensure_writable(folder)
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
-    out::ensure_no_clash(folder, [CONTIGS, SPECTRUM].into_iter().chain(alternates).chain(graph).chain(other_files))?;
+    out::ensure_no_clash(
+        folder,
+        [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph).chain(other_files),
+    )?;
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     out::ensure_unfinished(folder, |id| assembly.force || serves && out::is_serving(folder, id))?;
 

@@ -30,6 +30,28 @@ fn each_host_brings_its_own_reads_and_the_output_arrives_in_one_place() {
     assert!(["out1", "out2", "out3"].iter().all(|out| sandbox.list(out).is_empty()));
 }
 
+#[test]
+fn hosts_that_share_the_output_folder_write_their_own_text_into_the_one_file() {
+    let sandbox = Sandbox::new();
+    let mut rng = fastrand::Rng::with_seed(1);
+    let reads = (0..8000).map(|_| format!(">r\n{}\n", common::random_letters(&mut rng, 500)));
+    sandbox.write("reads.fa", reads.collect::<String>());
+    let options = "-k 31 --min-count 1 --unitigs --gfa -t 1 reads.fa";
+    sandbox.run(&format!("reference -o expected {options}"));
+    let sent_in_publish = |outs: [&str; 4]| {
+        let place = format!("--peers {} --secret-file secret", peer_addresses(4).join(","));
+        let start = |rank: usize| {
+            let own = format!("--rank {rank} --host host{rank} --state-dir state-{}-{rank} -o {}", outs[0], outs[rank]);
+            sandbox.start(&format!("assemble {place} {own} {options}"))
+        };
+        assert!([0, 1, 2, 3].map(start).iter_mut().all(|host| host.0.wait().unwrap().success()));
+        sandbox.assert_same(outs[0], "expected", outs[0]);
+        sandbox.json(&format!("{}/run.json", outs[0]))["sent_bytes"]["publish"].as_u64().unwrap()
+    };
+    let [shared, partly, apart] = [["a"; 4], ["b", "c", "b", "d"], ["e", "f", "g", "h"]].map(sent_in_publish);
+    assert!(3 * shared < apart && shared < partly && partly < apart, "{shared}, {partly}, {apart}");
+}
+
 /// Nodes of one host write straight into the draft of the first, if they can open it.
 #[test]
 fn a_leftover_in_another_folder_of_the_same_host_is_not_taken_for_the_draft() {

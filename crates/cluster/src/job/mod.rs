@@ -18,9 +18,7 @@ mod reconcile;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use thresh_assembly::{
-    Assembly, Checkpoints, Context, Node, PairsMemo, ServedShards, Tables, TailCache, TrimmedReads, Tuning,
-};
+use thresh_assembly::{Checkpoints, Context, Node, PairsMemo, ServedShards, Tables, TailCache, TrimmedReads, Tuning};
 use thresh_exchange::Result;
 
 use self::checkpoints::DiskCheckpoints;
@@ -56,11 +54,9 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
         serve_lookups(context, &stages, &cache.tables)?;
     }
     finish(context, || {
-        let (sequences, Assembly { graph, statistics, .. }) =
-            thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
+        let finished = thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
         context.reporter.begin_stage(PUBLISHING_STAGE);
-        publish::publish(context, &reads, trimmed.trimming(), &sequences, &graph, &statistics)
-            .inspect(|_| cache.pairs.clear())
+        publish::publish(context, &reads, trimmed.trimming(), &finished).inspect(|_| cache.pairs.clear())
     })
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_cluster::{CONTIGS, GRAPH, MANIFEST};
+use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_rules::format::spectrum_tsv;
 
 use crate::disk::{Disk, Image};
@@ -198,17 +198,19 @@ impl Judge {
     pub fn check_output(&self) -> bool {
         let (expected, mut is_finished) = (&self.workload.expected, false);
         for out in self.workload.outs() {
-            let (contigs, graph) = if let Ok(contigs) = fs::read(out.join(CONTIGS)) {
-                (Some(contigs), fs::read(out.join(GRAPH)).ok())
+            let manifest: Option<serde_json::Value> = if out.join(CONTIGS).exists() {
+                None
             } else if let Ok(manifest) = fs::read(out.join(MANIFEST)) {
-                let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-                (self.concatenate(&manifest[CONTIGS]), self.concatenate(&manifest[GRAPH]))
+                Some(serde_json::from_slice(&manifest).unwrap())
             } else {
                 continue;
             };
             self.check_streams_are_closed();
-            assert!(contigs.as_ref() == Some(&expected.contigs), "promise 4: wrong contigs in {}", out.display());
-            assert!(graph == expected.gfa, "promise 4: a wrong graph in {}", out.display());
+            for (name, text) in expected.texts() {
+                let found =
+                    manifest.as_ref().map_or_else(|| fs::read(out.join(name)).ok(), |it| self.concatenate(&it[name]));
+                assert!(found.as_deref() == text, "promise 4: a wrong {name} in {}", out.display());
+            }
             if let Ok(spectrum) = fs::read_to_string(out.join("spectrum.tsv")) {
                 assert!(spectrum == spectrum_tsv(&expected.spectrum), "promise 2: a wrong spectrum");
             }

@@ -4,5 +4,6 @@ mod contigs;
 mod hostile;
 mod naive;
 mod public_graph;
+mod sequences;
 mod toy;
 mod unitigs;

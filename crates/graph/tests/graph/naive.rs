@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use thresh_dna::{Kmer, LETTERS, base_of};
-use thresh_rules::format::{GFA_HEADER, Link, SequenceHeader};
+use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader};
 use thresh_rules::sort_key;
 
 /// Counts by k-mer, with both strands present.
@@ -74,7 +74,7 @@ pub fn files<const W: usize>(counts: &Counts, k: usize) -> [Vec<u8>; 2] {
     for (name, letters) in unitigs.iter().enumerate() {
         let total_count = letters.windows(k).map(|kmer| counts[kmer]).sum();
         let label = SequenceHeader { name: name as u64, len: letters.len() as u64, total_count, k };
-        label.write_fasta_header(&mut fasta);
+        label.write_fasta_header(&mut fasta, &Names::UNITIGS);
         fasta.extend(letters.iter().chain(b"\n"));
         label.write_segment(&mut gfa, letters, false);
         for from in strands(name) {

@@ -1,16 +1,15 @@
-//! Tests what later stages rely on: ids, links, flags, sending records to a unitig, and writing contigs that are paths.
+//! Tests what later stages rely on: ids, links, flags, and sending records to a unitig.
 
 use fastrand::Rng;
-use thresh_dna::{Kmer, Spectrum, base_of, with_width};
+use thresh_dna::{Kmer, Spectrum, with_width};
 use thresh_exchange::Team;
 use thresh_graph::shuffle::all_to_all;
-use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, UnitigEnd, UnitigGraph};
-use thresh_reference::{Contig, End, Reads};
+use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
+use thresh_reference::{End, Reads};
 use thresh_rules::Rules;
 
 use crate::contigs::{options, sequence};
 use crate::hostile::{KS, hostile_read, random_letters};
-use crate::naive::reverse_complement;
 use crate::toy::{self, Layout, Table};
 
 /// Compares every unitig of the cleaned graph with the reference's. Returns how many were flagged as likely errors.
@@ -130,65 +129,4 @@ fn a_graph_of_many_buckets_has_the_ids_links_and_flags_of_the_reference() {
         reads.extend([b"A", b"C"].repeat(3).iter().map(|last| [&stem[..], &last[..]].concat()));
     }
     check::<1>(&reads, 21, Layout { partitions: 50, nodes: 2, threads: 2, seed: 1 });
-}
-
-#[test]
-fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
-    for (seed, k) in (0..).zip(KS) {
-        let mut rng = Rng::with_seed(seed);
-        let repeat = random_letters(&mut rng, k + 3);
-        let mut contigs = Vec::new();
-        // The middles are so short that many contigs come twice, on either strand and with different counts.
-        for _ in 0..300 {
-            let (len, ends) = (rng.usize(..4), [Vec::new(), repeat.clone(), reverse_complement(&repeat)]);
-            let letters = [&repeat[..], &random_letters(&mut rng, len), &ends[rng.usize(..3)]].concat();
-            let letters = if rng.bool() { reverse_complement(&letters) } else { letters };
-            let bases = letters.iter().map(|&letter| base_of(letter).unwrap()).collect();
-            contigs.push(Contig { bases, total_count: rng.u64(..1000), visits: Vec::new() });
-        }
-        let expected = thresh_reference::sort_contigs(contigs.clone(), k);
-        let distinct: std::collections::BTreeSet<_> = contigs
-            .iter()
-            .map(|contig| contig.bases.clone().min(contig.bases.iter().rev().map(|base| base ^ 3).collect()))
-            .collect();
-        assert!(expected.len() == distinct.len() && distinct.len() < contigs.len());
-
-        for nodes in [1, 3, 8] {
-            let texts = Team::run_in_memory(nodes, 2, |team| {
-                let mut list = ContigList::new(k);
-                for contig in contigs.iter().skip(team.rank()).step_by(nodes) {
-                    list.push(SequenceBuf::from_iter(contig.bases.iter().copied()).sequence(), contig.total_count);
-                }
-                toy::fasta(&Contigs::sort(team, k, &[list.store(team).unwrap()]).unwrap())
-            });
-            assert_eq!(str::from_utf8(&texts.concat()), str::from_utf8(&thresh_reference::fasta(&expected, k)));
-        }
-    }
-}
-
-#[test]
-fn a_contig_that_is_damaged_in_its_last_shuffle_fails_the_checksum() {
-    const MARK: [u8; 8] = *b"\x1b\x5a\xc3\x96\x71\xe8\x2d\xb4";
-    let totals = |flipped_bits: u8| {
-        let damage = move |frame: &mut [u8]| {
-            if let Some(at) = frame.windows(MARK.len()).position(|bytes| bytes == MARK) {
-                frame[at] ^= flipped_bits;
-            }
-        };
-        let totals = Team::run_with_damage(3, damage, |team| {
-            let (mut rng, mut list) = (Rng::with_seed(team.rank() as u64), ContigList::new(31));
-            for _ in 0..50 {
-                let mut flank = || Vec::from_iter((0..64).map(|_| rng.u8(..4)));
-                let middle = MARK.iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
-                let contig: SequenceBuf = flank().into_iter().chain(middle).chain(flank()).collect();
-                // A duplicate is left out, which is no damage.
-                (0..2).for_each(|count| list.push(contig.sequence(), count));
-            }
-            Contigs::sort(team, 31, &[list.store(team).unwrap()]).unwrap().totals(team).unwrap()
-        });
-        totals[0]
-    };
-    let [sound, damaged] = [0, 1].map(totals);
-    assert!(sound.listed == sound.sorted && sound.bases == 3 * 50 * 160);
-    assert!(damaged.listed == sound.listed && damaged.sorted != damaged.listed);
 }

@@ -7,11 +7,10 @@ use std::io;
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Compactor, Contigs, FastaWriter, Fragments, GfaWriter, KmerChecksum, KmerTable, UnitigGraph, clean, join,
-    link,
+    Changes, Compactor, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, clean, join, link,
 };
 use thresh_pool::Pool;
-use thresh_rules::{JunctionCounts, Rules};
+use thresh_rules::{JunctionCounts, Options, Rules};
 
 /// How the work is spread.
 #[derive(Clone, Copy, Debug)]
@@ -165,9 +164,13 @@ fn run<const W: usize>(
 ) -> Assembly {
     let nodes = with_graph(kmers, k, layout, |team, graph, join_rounds| {
         let (graph, changes) = refine(team, graph);
-        let contigs = Contigs::of_unitigs(&graph);
-        let files = [fasta(&contigs), gfa(team, &graph, with_paths.then_some(&contigs))];
-        (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.count() as usize)
+        let sequences =
+            if with_paths { Sequences::of_unitigs(team, &graph).unwrap() } else { Sequences::plain_unitigs(&graph) };
+        assert_eq!(sequences.accounted_for, sequences.listed);
+        let (contigs, options) = (&sequences.contigs, &Options { unitigs: !with_paths, ..Options::DEFAULT });
+        let texts = [Text::of_contigs(team, contigs, options), Text::of_graph(team, &graph, contigs, options)];
+        let files = texts.map(|text| text.unwrap().to_vec().unwrap());
+        (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.names().local().count())
     });
 
     let changes = nodes.iter().fold(Changes::default(), |sum, node| sum + node.2);
@@ -180,23 +183,4 @@ fn run<const W: usize>(
         shares: nodes.iter().map(|node| node.4).collect(),
         changes,
     }
-}
-
-/// This node's part of `contigs.fa`. Also checks that each piece has the length that was predicted for it.
-pub fn fasta(contigs: &Contigs) -> Vec<u8> {
-    let (writer, mut text) = (FastaWriter::new(contigs), Vec::new());
-    for piece in 0..writer.pieces() {
-        let before = text.len();
-        writer.write(piece, &mut text).unwrap();
-        assert_eq!((text.len() - before) as u64, writer.bytes(piece).unwrap());
-    }
-    text
-}
-
-/// This node's part of `graph.gfa`.
-fn gfa(team: &Team, graph: &UnitigGraph, paths: Option<&Contigs>) -> Vec<u8> {
-    let writer = paths.map_or_else(|| GfaWriter::new(team, graph), |paths| GfaWriter::with_paths(team, graph, paths));
-    let (writer, mut text) = (writer.unwrap(), Vec::new());
-    (0..writer.pieces()).for_each(|piece| writer.write(piece, &mut text).unwrap());
-    text
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use thresh_graph::{SequenceBuf, UnitigEnd, UnitigId};
 use thresh_pool::Spill;
+use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::Role;
 
 use crate::evidence::{AnchorBucket, SkippedHits};
@@ -22,6 +23,8 @@ struct Laid {
     /// For each end, the hits of its path on anchors that have been set aside.
     skipped: [SkippedHits; 2],
     joins: [Option<Box<Join>>; 2],
+    /// For each end of an allele, the least of the ends that have set it aside.
+    origins: Option<Box<[Option<Origin>; 2]>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +48,12 @@ impl LayoutBucket {
     /// The unitigs of a bucket, before any is set aside or joined.
     pub fn new(anchors: &AnchorBucket) -> Self {
         let role = |id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor };
-        let unitigs = anchors.ids().map(|id| Laid { role: role(id), skipped: Default::default(), joins: [None, None] });
+        let unitigs = anchors.ids().map(|id| Laid {
+            role: role(id),
+            skipped: Default::default(),
+            joins: [None, None],
+            origins: None,
+        });
         Self { first_id: anchors.ids().start, unitigs: unitigs.collect() }
     }
 
@@ -82,6 +90,16 @@ impl LayoutBucket {
         all.filter(|(_, role, _)| matches!(role, Role::Anchor | Role::Allele)).collect()
     }
 
+    /// Notes that an end of an allele faces an end that has set it aside.
+    pub fn add_origin(&mut self, end: UnitigEnd, origin: Origin) {
+        let known = &mut self.unitig_mut(end.unitig()).origins.get_or_insert_default()[end.side()];
+        *known = Some(known.map_or(origin, |other| other.min(origin)));
+    }
+
+    pub fn origins(&self, id: UnitigId) -> [Option<Origin>; 2] {
+        self.unitig(id).origins.as_deref().copied().unwrap_or_default()
+    }
+
     pub fn skipped_mut(&mut self, end: UnitigEnd) -> &mut SkippedHits {
         &mut self.unitig_mut(end.unitig()).skipped[end.side()]
     }
@@ -103,7 +121,10 @@ impl LayoutBucket {
 impl Spill for LayoutBucket {
     fn heap_bytes(&self) -> usize {
         let joins = self.unitigs.iter().flat_map(|unitig| &unitig.joins).flatten();
-        size_of_val(&self.unitigs[..]) + joins.map(|it| size_of::<Join>() + it.gap.max(0) as usize / 4).sum::<usize>()
+        let origins = self.unitigs.iter().flat_map(|unitig| unitig.origins.as_deref()).map(size_of_val);
+        size_of_val(&self.unitigs[..])
+            + origins.sum::<usize>()
+            + joins.map(|it| size_of::<Join>() + it.gap.max(0) as usize / 4).sum::<usize>()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {

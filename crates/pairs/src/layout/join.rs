@@ -8,6 +8,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_pool::SpillCell;
+use thresh_rules::alternates::{Origin, origins};
 use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
 
 use super::bucket::{Join, LayoutBucket};
@@ -89,7 +90,7 @@ impl<'a> Layout<'a> {
                     match evidence.setting.rules.judge(anchors.coverage(anchor), connections) {
                         Verdict::Open | Verdict::Unique(_) => (),
                         Verdict::Repeat => layout.set_aside(anchor, Role::Repeat),
-                        Verdict::Alleles(ids) => ids.iter().for_each(|id| id.write(&mut alleles)),
+                        Verdict::Alleles(ids) => origins(end, connections, &ids).for_each(|it| it.write(&mut alleles)),
                     }
                     connections.iter().for_each(|it| Notice { source: it.source, anchor }.write(&mut notices));
                 })
@@ -106,11 +107,16 @@ impl<'a> Layout<'a> {
         let setting = self.evidence.setting;
         let Some(buckets) = setting.buckets_for(team, ids.iter().map(RecordList::words).sum())? else { return Ok(()) };
         let (_, inbox) = all_to_all(team, buckets, ids, |ids, outbox| {
-            UnitigId::read_all(&ids.read()?).try_for_each(|id| setting.send(outbox, id, &id))
+            <(UnitigEnd, Origin)>::read_all(&ids.read()?).try_for_each(|it| setting.send(outbox, it.0.unitig(), &it))
         })?;
         team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
             let ids = inbox.take(bucket)?;
-            Ok(layout.update(|layout| ids.records().for_each(|id| layout.set_aside(id, Role::Allele)))?)
+            Ok(layout.update(|layout| {
+                for (end, origin) in ids.records::<(UnitigEnd, Origin)>() {
+                    layout.set_aside(end.unitig(), Role::Allele);
+                    layout.add_origin(end, origin);
+                }
+            })?)
         })?;
         Ok(())
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all, total};
-use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, Unitig, UnitigEnd, UnitigId};
+use thresh_graph::{ContigList, Sequence, SequenceBuf, StoredContigs, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::Coverage;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
@@ -90,24 +90,22 @@ impl<'a> Record<'a> for Member<'a> {
 }
 
 impl Layout<'_> {
-    /// Sorts the alternates over the team.
-    pub fn alternates(&self, team: &Team) -> Result<Contigs> {
+    /// Lists this node's alternates.
+    pub fn alternates(&self, team: &Team) -> Result<Vec<StoredContigs>> {
         let Setting { graph, rules, .. } = self.evidence.setting;
-        let lists = team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
+        team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
             let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
             for unitig in graph.bucket(bucket)?.iter() {
                 if rules.is_alternate(unitig.coverage(rules.k), laid.role(unitig.id)) {
-                    list.push(unitig.sequence, unitig.total_count);
+                    list.push_alternate(unitig.sequence, unitig.total_count, laid.origins(unitig.id));
                 }
             }
             list.store(team)
-        })?;
-        Contigs::sort(team, rules.k, &lists)
+        })
     }
 
-    /// Spells the chains, and the unitigs that are written alone, and sorts those contigs over the team. Also gives the figures
-    /// of all nodes together.
-    pub fn spell(self, team: &Team) -> Result<(Contigs, Figures)> {
+    /// Spells the chains, and the unitigs that are written alone. Also gives the figures of all nodes together.
+    pub fn spell(self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
         let (evidence, labels) = (self.evidence, self.label_chains(team)?);
         let Setting { graph, rules, totals, .. } = evidence.setting;
         let layout =
@@ -123,13 +121,16 @@ impl Layout<'_> {
                         (UnitigEnd::both(unitig.id), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
                     figures = figures + figures_of(unitig, &laid);
                     let label = if is_joined { labels.next().expect("it was labelled").label } else { unitig.id };
-                    let beyond = ends.map(|end| bases_beyond(&anchors, &laid, end));
+                    // The extensions of a circle would only go round it again.
+                    let is_circle = !is_joined && unitig.is_circle(rules.k);
+                    let beyond =
+                        if is_circle { Default::default() } else { ends.map(|end| bases_beyond(&anchors, &laid, end)) };
                     let len = unitig.sequence.len() + beyond.iter().map(|bases| bases.sequence().len()).sum::<usize>();
                     let extension = |end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() };
                     let is_written_alone =
                         rules.is_written_alone(anchors.coverage(unitig.id), role, ends.map(extension));
                     if !(is_joined || is_written_alone && len >= rules.min_contig_len) {
-                        figures.accounted_for = figures.accounted_for.wrapping_add(checksum(unitig.sequence));
+                        figures.accounted_for = figures.accounted_for.wrapping_add(unitig.sequence.checksum());
                         continue;
                     }
                     let sides = ends.map(|end| {
@@ -156,7 +157,7 @@ impl Layout<'_> {
         let (lists, read_back): (Vec<_>, Vec<_>) = spelt.into_iter().unzip();
         let figures =
             team.all_reduce(sent.into_iter().chain(read_back).fold(Figures::default(), Add::add), Add::add)?;
-        Ok((Contigs::sort(team, rules.k, &lists)?, figures))
+        Ok((lists, figures))
     }
 }
 
@@ -167,7 +168,7 @@ fn figures_of(unitig: Unitig, laid: &LayoutBucket) -> Figures {
         repeats: (role == Role::Repeat).into(),
         alleles: (role == Role::Allele).into(),
         joined_ends: laid.joined_ends(unitig.id) as u64,
-        in_graph: checksum(unitig.sequence),
+        in_graph: unitig.sequence.checksum(),
         accounted_for: 0,
     }
 }
@@ -208,7 +209,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
         contig.append(sequence, overlap..sequence.len());
         // An anchor whose first bases have given way to the other allele is not a step of the path.
         let is_whole = || (0..hidden).all(|at| contig.sequence().base(start + at) == sequence.base(at));
-        if rules.keeps_paths && is_whole() {
+        if is_whole() {
             visits.push(Visit { start, len: sequence.len(), unitig: entry.unitig(), is_reversed });
         }
         contig.append(after.bases, 0..after.bases.len());
@@ -224,15 +225,13 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
     if written.len() >= rules.min_contig_len {
         visits.iter_mut().for_each(|visit| visit.start -= first);
         let coverage: Coverage = members.iter().map(|member| member.unitig.coverage(rules.k)).sum();
-        contigs.push_with_path(written, rules.total_count(coverage, written.len()), visits);
+        let is_circular =
+            side(first_entry).neighbour.is_some() || members.len() == 1 && members[0].unitig.is_circle(rules.k);
+        contigs.push(written, rules.total_count(coverage, written.len()), &visits, is_circular);
     }
     let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
         unitig.append(contig, place);
-        checksum(unitig.sequence().reversed_if(is_reversed))
+        unitig.sequence().reversed_if(is_reversed).checksum()
     };
     places.into_iter().map(read_back).fold(0, u64::wrapping_add)
-}
-
-fn checksum(unitig: Sequence) -> u64 {
-    unitig.words().fold(unitig.len() as u64, |state, word| mix(state ^ word).wrapping_add(1))
 }

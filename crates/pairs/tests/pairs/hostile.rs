@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use thresh_pairs::Memo;
 use thresh_reads::Batch;
-use thresh_reference::{Reads, Sequences, alternates_fasta, fasta, gfa};
+use thresh_reference::{Reads, gfa};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::sample::{Letters, Pair, Sequencer, mutated, options, random, reverse_complement, sequences};
+use crate::team::SCALE;
 
 /// Unique sequence between direct, inverted and diverged repeats, tandem repeats, palindromes and microsatellites.
 fn chromosome(rng: &mut Rng, repeats: &[Letters]) -> Letters {
@@ -90,10 +91,14 @@ fn any_team_gives_the_contigs_of_the_reference() {
         let reads = Reads::from_batches(batches.clone());
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
         let mut merged = graph.clone();
-        let expected =
-            thresh_reference::join_by_pairs(&mut merged, &reads, &options).map(|Sequences { contigs, alternates }| {
-                [fasta(&contigs, k), gfa(&merged, Some(&contigs)), alternates_fasta(&alternates, k)]
-            });
+        let expected = thresh_reference::join_by_pairs(&mut merged, &reads, &options).map(|it| {
+            [
+                it.contigs_fasta(&options),
+                gfa(&merged, &it.contigs, &options),
+                it.alternates_fasta(&options),
+                it.table(SCALE, &options),
+            ]
+        });
 
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
@@ -112,7 +117,7 @@ fn any_team_gives_the_contigs_of_the_reference() {
             memos[2] = Memo::default();
             assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");
         }
-        let [fasta, gfa, alternates] = expected.unwrap_or_default();
+        let [fasta, gfa, alternates, _] = expected.unwrap_or_default();
         crate::paths::check(&fasta, &gfa, k);
         with_alternates += u64::from(!alternates.is_empty());
         let contigs = sequences(&fasta);

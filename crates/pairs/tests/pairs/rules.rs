@@ -131,6 +131,22 @@ fn a_circle_with_repeats_is_written_once_round() {
 }
 
 #[test]
+fn circles_are_marked_and_written_without_extensions() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (plain, repeat) = (random(&mut rng, 3000), random(&mut rng, 200));
+        let (with_repeats, linear) = (around(&mut rng, &[&repeat, &repeat]), random(&mut rng, 9000));
+        let mut pairs = Sequencer::USUAL.pairs(&mut rng, &linear);
+        for circle in [&plain, &with_repeats] {
+            pairs.extend(Sequencer { coverage: 5, ..Sequencer::USUAL }.pairs(&mut rng, &circle.repeat(8)));
+        }
+        let table = String::from_utf8(assemble(&Reads::from_pairs(pairs), &options(K)).table.unwrap()).unwrap();
+        let rows: Vec<Vec<_>> = table.lines().skip(1).map(|line| line.split('\t').collect()).collect();
+        assert_eq!([rows[0][4], rows[1][4], rows[2][4]], ["no", "yes", "yes"], "{table}");
+        assert_eq!(rows[2][1], (plain.len() + K - 1).to_string());
+    }
+}
+
+#[test]
 fn alleles_are_collapsed_unless_they_are_to_be_kept() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let one = random(&mut rng, 20_000);

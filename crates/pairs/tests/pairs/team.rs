@@ -2,19 +2,22 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{ContigList, Contigs, FastaWriter, GfaWriter, SequenceBuf};
+use thresh_graph::{SequenceBuf, Text, UnitigGraph};
 use thresh_pairs::{Batches, Joined, Memo};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
+use thresh_rules::table::DepthScale;
 
-/// Gives the texts of `contigs.fa`, `graph.gfa` and `alternates.fa`. Each node has a pool of `pool_bytes`.
+pub const SCALE: DepthScale = DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2 };
+
+/// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa` and `contigs.tsv`. Each node has a pool of `pool_bytes`.
 pub fn join(
     (nodes, pool_bytes): (usize, u64),
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
     options: &Options,
-) -> Result<[Vec<u8>; 3], Unusable> {
+) -> Result<[Vec<u8>; 4], Unusable> {
     join_with_memos(&Vec::from_iter((0..nodes).map(|_| Memo::default())), pool_bytes, graph, batches, true, options)
 }
 
@@ -26,16 +29,14 @@ pub fn join_with_memos(
     batches: &[Batch],
     are_readable: bool,
     options: &Options,
-) -> Result<[Vec<u8>; 3], Unusable> {
+) -> Result<[Vec<u8>; 4], Unusable> {
     let nodes = memos.len();
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
     let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
-        let mut list = ContigList::new(k);
-        for unitig in graph.unitigs.iter().skip(team.rank()).step_by(nodes) {
-            list.push(unitig.bases.iter().copied().collect::<SequenceBuf>().sequence(), unitig.total_count);
-        }
-        let mut graph = Contigs::sort(team, k, &[list.store(team)?])?.into_graph();
+        let own = graph.unitigs.iter().skip(team.rank()).step_by(nodes);
+        let own: Vec<_> = own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
+        let mut graph = UnitigGraph::of_unitigs(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
         let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k), None);
         if rules.expects_alleles() {
             (graph, _) = with_width!(k, W => thresh_graph::merge_alleles::<W>(team, graph, &rules))?;
@@ -45,21 +46,23 @@ pub fn join_with_memos(
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
         let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
         let batches = Batches { numbers: &share, all_batches: batches.len(), all_pairs: summary.pairs, get: &get };
-        let Joined { contigs, alternates, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
+        let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
         {
             Ok(joined) => joined,
             Err(unusable) => return Ok(Err(unusable)),
         };
         assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
         assert_eq!(figures.accounted_for, figures.in_graph);
-        let (writer, mut text) = (FastaWriter::new(&contigs), Vec::new());
-        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut text))?;
-        let (writer, mut gfa) = (GfaWriter::with_paths(team, &graph, &contigs)?, Vec::new());
-        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut gfa))?;
-        let (writer, mut of_alternates) = (FastaWriter::of_alternates(&alternates), Vec::new());
-        (0..writer.pieces()).try_for_each(|piece| writer.write(piece, &mut of_alternates))?;
-        Ok(Ok([text, gfa, of_alternates]))
+        assert_eq!(sequences.accounted_for, sequences.listed);
+        let (contigs, alternates) = (&sequences.contigs, sequences.alternates.as_ref().unwrap());
+        let texts = [
+            Text::of_contigs(team, contigs, options)?,
+            Text::of_graph(team, &graph, contigs, options)?,
+            Text::of_alternates(team, alternates, contigs, options)?,
+            Text::of_table(team, contigs, SCALE, options)?,
+        ];
+        Ok(Ok(texts.map(|text| text.to_vec().unwrap())))
     });
     let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
-    Ok([0, 1, 2].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
+    Ok([0, 1, 2, 3].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
 }

@@ -1,6 +1,9 @@
 //! Threads the extensions through the anchors, joins their ends, and spells the chains by walking along them.
 
+use std::collections::BTreeMap;
+
 use thresh_rules::UnitigEnd;
+use thresh_rules::alternates::{self, Origin};
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
 
@@ -12,6 +15,8 @@ pub(super) struct Layout {
     pub roles: Vec<Role>,
     /// The join at each end.
     pub joins: Vec<Option<Join>>,
+    /// For each end of an allele, the least of the ends that have set it aside.
+    origins: BTreeMap<UnitigEnd, Origin>,
 }
 
 #[derive(Clone)]
@@ -36,12 +41,19 @@ impl Layout {
             let connections: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
             anchors.rules.judge(anchors.coverage(end / 2), &connections)
         };
+        let mut origins = BTreeMap::<_, Origin>::new();
         for _ in 0..THREADING_ROUNDS {
             for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {
                 match judge(end, connections) {
                     Verdict::Open | Verdict::Unique(_) => (),
                     Verdict::Repeat => roles[end / 2] = roles[end / 2].max(Role::Repeat),
-                    Verdict::Alleles(ids) => ids.into_iter().for_each(|id| roles[id as usize] = Role::Allele),
+                    Verdict::Alleles(ids) => {
+                        let plain: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
+                        for (allele, origin) in alternates::origins(UnitigEnd::from_number(end as u64), &plain, &ids) {
+                            roles[allele.unitig() as usize] = Role::Allele;
+                            origins.entry(allele).and_modify(|it| *it = origin.min(*it)).or_insert(origin);
+                        }
+                    }
                 }
             }
         }
@@ -64,14 +76,18 @@ impl Layout {
                 && anchors.rules.may_overlap(own.iter().zip(&other).filter(|(a, b)| a != b).count())
         };
         let joins = offers.iter().enumerate().map(|(end, offer)| offer.clone().filter(|join| is_accepted(end, join)));
-        Self { roles, joins: joins.collect() }
+        Self { roles, joins: joins.collect(), origins }
     }
 
     /// Gives the alternates.
     pub fn alternates(&self, anchors: &Anchors) -> Vec<Contig> {
         let unitigs = anchors.graph.unitigs.iter().enumerate();
         let alternates = unitigs.filter(|&(id, _)| anchors.rules.is_alternate(anchors.coverage(id), self.roles[id]));
-        alternates.map(Contig::of_unitig).collect()
+        let with_origins = |(id, unitig)| Contig {
+            origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),
+            ..Contig::of_unitig(id, unitig, anchors.rules.k)
+        };
+        alternates.map(with_origins).collect()
     }
 
     /// Whether this is an end of an anchor, and is joined to nothing.
@@ -116,7 +132,9 @@ impl Layout {
 
             let [before, after] = [entry, exit].map(|end| &ends[end].extension);
             let role = self.roles[entry / 2];
-            if role == Role::Anchor && self.joins[entry].is_none() {
+            let is_circular = self.joins[entry].is_some()
+                || members.len() == 1 && anchors.graph.unitigs[entry / 2].is_circle(rules.k);
+            if role == Role::Anchor && !is_circular {
                 let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
                 bases = [&reverse_complement(before), &bases, after].concat();
                 let first = rules.doubtful_bases(before.len(), bases.iter().copied());
@@ -128,7 +146,8 @@ impl Layout {
             let extensions = [before.bases.len(), after.bases.len()];
             let is_written = members.len() > 1 || rules.is_written_alone(anchors.coverage(entry / 2), role, extensions);
             if is_written && bases.len() >= rules.min_contig_len {
-                contigs.push(Contig { total_count: rules.total_count(coverage, bases.len()), bases, visits });
+                let total_count = rules.total_count(coverage, bases.len());
+                contigs.push(Contig { bases, total_count, visits, is_circular, origins: [None; 2] });
             }
         }
         contigs

@@ -54,7 +54,7 @@ pub fn contigs(
                     break;
                 }
             }
-            Ok(Sequences { contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
+            Ok(Sequences { k, contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
         })
 }
 

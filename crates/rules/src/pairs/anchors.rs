@@ -93,7 +93,6 @@ impl DepthSurvey {
             is_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
-            keeps_paths: options.gfa,
         }
     }
 }

@@ -93,6 +93,4 @@ pub struct PairRules {
     pub collapses: bool,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
-    /// Whether the unitigs of each contig are noted, for `graph.gfa`.
-    pub keeps_paths: bool,
 }

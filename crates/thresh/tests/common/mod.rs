@@ -181,7 +181,7 @@ impl Sandbox {
 
     /// Checks that two output folders hold the same results, byte for byte.
     pub fn assert_same(&self, found: &str, expected: &str, context: &str) {
-        for name in ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa"] {
+        for name in ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv"] {
             let [found, expected] = [found, expected].map(|out| fs::read(self.path(out).join(name)).ok());
             assert!(
                 expected.is_some() || !["contigs.fa", "spectrum.tsv"].contains(&name),

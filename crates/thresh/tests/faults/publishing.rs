@@ -19,8 +19,8 @@ fn unitigs_answer(name: &'static str) -> &'static str {
 }
 
 /// As if by faulty memory: the damage is done inside TLS.
-fn fails_with_swaps(swaps: Vec<(Vec<u8>, Vec<u8>)>, complaint: &str) {
-    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.start();
+fn fails_with_swaps(assembly: Assembly, swaps: Vec<(Vec<u8>, Vec<u8>)>, complaint: &str) {
+    let mut job = Setup { assembly, ..Setup::nodes(3).without_stream() }.start();
     job.change(|script| script.swaps = swaps);
     job.release_all();
     job.gives_up_saying(&[complaint, "nothing is published"]);
@@ -38,7 +38,7 @@ fn counts_that_are_one_more_than_the_reads_hold_are_not_published() {
     }
     let right = postcard::to_stdvec(&spectrum).unwrap();
     spectrum.add(1, 1);
-    fails_with_swaps(vec![(right, postcard::to_stdvec(&spectrum).unwrap())], "the counts add up to");
+    fails_with_swaps(Assembly::Unitigs, vec![(right, postcard::to_stdvec(&spectrum).unwrap())], "the counts add up to");
 }
 
 /// They have the right number of k-mers, so only the checksum can tell.
@@ -58,7 +58,23 @@ fn contigs_with_a_wrong_base_are_not_published() {
             swaps.push((right, wrong));
         }
     }
-    fails_with_swaps(swaps, "the k-mers in the contigs");
+    fails_with_swaps(Assembly::Unitigs, swaps, "the k-mers in the contigs");
+}
+
+/// Only a finished contig is packed from its first base to its last, so this damage is done in its last shuffle.
+#[test]
+fn joined_contigs_that_are_damaged_as_they_are_sorted_are_not_published() {
+    let base = |letter| LETTERS.iter().position(|&it| it == letter).unwrap() as u8;
+    let pack = |four: &[u8]| four.iter().rev().fold(0, |byte, &letter| byte << 2 | base(letter));
+    let swap = |contig: &[u8]| {
+        let right: Vec<u8> = contig.chunks_exact(4).map(pack).collect();
+        let mut wrong = right.clone();
+        wrong[right.len() / 2] ^= 1;
+        (right, wrong)
+    };
+    let contigs = SAMPLE.answer(Assembly::Pairs, CONTIGS).split(|&byte| byte == b'\n').skip(1).step_by(2);
+    let swaps = contigs.filter(|contig| contig.len() > 1000).map(swap).collect();
+    fails_with_swaps(Assembly::Pairs, swaps, "the sorted contigs");
 }
 
 /// Rank 0 is held in the midst of writing, so nobody has read anything back.

@@ -102,7 +102,7 @@ impl Command {
     pub fn files_in_out(&self) -> Vec<&'static str> {
         let mut names = vec!["contigs.fa", "spectrum.tsv", "thresh-assembly.json"];
         names.extend(self.options.contains("--gfa").then_some("graph.gfa"));
-        names.extend((!self.options.contains("--unitigs")).then_some("alternates.fa"));
+        names.extend(["alternates.fa", "contigs.tsv"].iter().filter(|_| !self.options.contains("--unitigs")));
         names.extend(self.parts.then_some("manifest.json"));
         names.extend(["run.json", "report.html", "thresh_mqc.json"].iter().filter(|_| self.start != Start::Reference));
         names

@@ -34,8 +34,9 @@ use crate::common::users::TwoUsers;
 use crate::common::{Sandbox, random_letters};
 use crate::neighbour::Neighbour;
 
-const IN_OUT: [&str; 14] = [
+const IN_OUT: [&str; 15] = [
     "contigs.fa",
+    "contigs.tsv",
     "alternates.fa",
     "graph.gfa",
     "spectrum.tsv",
@@ -61,9 +62,9 @@ const IN_STATE: [&str; 8] = [
     "rendezvous-1/minutes",
 ];
 
-/// The contigs, the spectrum, the graph and the alternates.
-type Files = [Option<Vec<u8>>; 4];
-const RESULTS: [&str; 4] = ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa"];
+/// The contigs, the spectrum, the graph, the alternates and the table.
+type Files = [Option<Vec<u8>>; 5];
+const RESULTS: [&str; 5] = ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv"];
 
 /// The reference's answer for each sample and each choice of options.
 static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {

@@ -3,7 +3,7 @@
 use std::io;
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM};
+use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM, TABLE};
 use thresh_files::{Drafts, Entry};
 use thresh_report::{Measurements, Run};
 use thresh_rules::format::spectrum_tsv;
@@ -97,7 +97,9 @@ fn draft_small_files(
     if context.config().spec.parts {
         files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
     } else {
-        for (name, document) in [GRAPH, ALTERNATES, CONTIGS].iter().filter_map(|name| manifest.get_key_value(name)) {
+        for (name, document) in
+            [GRAPH, ALTERNATES, TABLE, CONTIGS].iter().filter_map(|name| manifest.get_key_value(name))
+        {
             files.push(drafts.entry(name, document.crc32)?);
         }
     }

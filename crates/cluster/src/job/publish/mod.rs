@@ -1,7 +1,7 @@
 //! Writes the results, and puts them in place.
 //!
-//! Each member of the team holds a contiguous range of each file's text. Usually all write their ranges into one draft
-//! on the host of rank 0. Under `--parts`, each writes a part of its own, and a partner writes a copy of it. Drafts and
+//! Each member of the team holds a contiguous range of each file's text. Usually all ranges go into one draft, which
+//! rank 0 makes: members that can open it write there themselves, and the others send their text. Under `--parts`, each writes a part of its own, and a partner writes a copy of it. Drafts and
 //! parts are named for their epoch, so a node that has been left out of the team can harm none but its own.
 //! `contigs.fa`, or the manifest of the parts, appears last, when everything else is synced.
 
@@ -10,20 +10,18 @@ mod confirm;
 mod folder;
 mod manifest;
 mod record;
+mod routes;
 mod writing;
 
-use thresh_assembly::{Sequences, Statistics};
+use thresh_assembly::Finished;
 use thresh_exchange::{Interrupted, Result};
-use thresh_files::Drafts;
-use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH};
-use thresh_graph::{FastaWriter, GfaWriter, UnitigGraph};
+use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, TABLE};
+use thresh_graph::{Sequences, Text};
 use thresh_report::{Round, Run};
 use thresh_rules::NoContigs;
 
 pub(crate) use self::confirm::Publication;
 pub(super) use self::confirm::{Confirmed, confirm};
-use self::manifest::Manifest;
-use self::writing::{Text, WritePiece, rendered};
 use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
@@ -34,16 +32,13 @@ pub(super) fn publish(
     context: &EpochContext,
     reads: &Reads,
     trimming: Option<thresh_report::Trimming>,
-    sequences: &Sequences,
-    graph: &UnitigGraph,
-    statistics: &Statistics,
+    finished: &Finished,
 ) -> Result<()> {
-    let contigs = &sequences.contigs;
-    context.enter(contigs.k(), Phase::PUBLISH);
+    context.enter(finished.graph.k(), Phase::PUBLISH);
     let drafts = folder::drafts(context);
-    let manifest = write_drafts(context, &drafts, sequences, graph)?;
+    let manifest = writing::write(context, &drafts, &texts(context, finished)?)?;
     context.team.wait_for_self(context.node.store.sync())??;
-    let (run, measurements) = record::describe(context, reads, trimming, statistics, contigs, manifest[CONTIGS].crc32)?;
+    let (run, measurements) = record::describe(context, reads, trimming, finished, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
         return Err(fail_without_contigs(context, &run));
     }
@@ -52,35 +47,19 @@ pub(super) fn publish(
     Ok(())
 }
 
-fn write_drafts(
-    context: &EpochContext,
-    drafts: &Drafts,
-    sequences: &Sequences,
-    graph: &UnitigGraph,
-) -> Result<Manifest> {
+/// This member's range of each large file, with its name.
+fn texts<'a>(context: &EpochContext, finished: &'a Finished) -> Result<Vec<(&'static str, Text<'a>)>> {
     let (team, options) = (&*context.team, &context.config().spec.options);
-    let Sequences { contigs, alternates } = sequences;
-    let writer = FastaWriter::new(contigs);
-    let sizes = team.map((0..writer.pieces()).collect(), |piece| writer.bytes(piece))?;
-    let fasta = Text { name: CONTIGS, sizes, write_piece: &|piece, out| writer.write(piece, out) };
-    let mut manifest = Manifest::from([(CONTIGS, writing::write(context, drafts, &fasta)?)]);
-    let mut measure_and_write = |name, pieces: usize, write_piece: &WritePiece| -> Result<()> {
-        let sizes =
-            team.map((0..pieces).collect(), |piece| Ok(rendered(write_piece, piece, &mut Vec::new())?.len() as u64))?;
-        manifest.insert(name, writing::write(context, drafts, &Text { name, sizes, write_piece })?);
-        Ok(())
-    };
-    match alternates.as_ref().map(FastaWriter::of_alternates) {
-        Some(writer) => measure_and_write(ALTERNATES, writer.pieces(), &|piece, out| writer.write(piece, out))?,
-        None if options.unitigs => (),
-        None => measure_and_write(ALTERNATES, 0, &|_, _| Ok(()))?,
-    }
+    let (Sequences { contigs, alternates, .. }, mut texts) = (&finished.sequences, Vec::new());
     if options.gfa {
-        let writer =
-            if options.unitigs { GfaWriter::new(team, graph)? } else { GfaWriter::with_paths(team, graph, contigs)? };
-        measure_and_write(GRAPH, writer.pieces(), &|piece, out| writer.write(piece, out))?;
+        texts.push((GRAPH, Text::of_graph(team, &finished.graph, contigs, options)?));
     }
-    Ok(manifest)
+    if let Some(alternates) = alternates {
+        texts.push((ALTERNATES, Text::of_alternates(team, alternates, contigs, options)?));
+        texts.push((TABLE, Text::of_table(team, contigs, finished.scale, options)?));
+    }
+    texts.push((CONTIGS, Text::of_contigs(team, contigs, options)?));
+    Ok(texts)
 }
 
 /// Ends the job because it has made no contig, and says the likely reason.

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use thresh_assembly::{Lengths, Statistics, mebibytes};
+use thresh_assembly::{Finished, Lengths, mebibytes};
 use thresh_exchange::Result;
-use thresh_graph::Contigs;
 use thresh_report::{Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
@@ -21,12 +20,11 @@ pub(super) fn describe(
     context: &EpochContext,
     reads: &Reads,
     trimming: Option<Trimming>,
-    statistics: &Statistics,
-    contigs: &Contigs,
+    Finished { sequences, statistics, .. }: &Finished,
     contigs_crc32: u32,
 ) -> Result<(Run, Measurements)> {
     let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
-    let (lengths, measurements) = thresh_assembly::measure(team, contigs, statistics)?;
+    let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
@@ -60,8 +58,8 @@ pub(super) fn describe(
         warnings: statistics.warnings.clone(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
-        alternates: statistics.alternates,
-        alternate_bases: statistics.alternate_bases,
+        alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
+        alternate_bases: sequences.alternate_bases,
         contigs_crc32,
         n50: nx.get(50).copied().unwrap_or(0),
         longest_contig: nx.first().copied().unwrap_or(0),

@@ -1,4 +1,5 @@
-//! Writes a large result as synced drafts. Each member of the team holds one contiguous range of its text.
+//! Writes the large results as synced drafts, all in one exchange. Each member of the team holds one contiguous range
+//! of the text of each.
 //!
 //! The text is then read back and compared with its checksum, in case another program or the filesystem has damaged it.
 //! Those reads usually come from the page cache, so they do not test the disk.
@@ -6,102 +7,113 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
+use serde::{Deserialize, Serialize};
 use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
 use thresh_files::Drafts;
+use thresh_graph::Text;
 use tokio::time::timeout;
 
 use super::checksum::{self, combined};
 use super::folder::cannot_write;
-use super::manifest::{Copy, Document, Part};
+use super::manifest::{Document, Manifest, Part};
+use super::routes::{self, BLOCK_BYTES, Route};
 use crate::job::context::EpochContext;
 
 /// A sync that is slower than this is taken to hang.
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
+/// The tag of a message holds the number of a result above these bits, and an offset in them.
+const OFFSET_BITS: u32 = 56;
 
-/// One member's range of a file.
-pub(super) struct Text<'a> {
-    pub name: &'static str,
-    /// The size of each piece.
-    pub sizes: Vec<u64>,
-    pub write_piece: &'a WritePiece<'a>,
-}
-
-/// Appends the text of one piece to a buffer.
-pub(super) type WritePiece<'a> = dyn Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a;
-
-/// Receives text from other members, and writes each sender's text into the file that is meant for it.
+/// Receives text from other members, and writes it into the draft that is meant for its result and its sender.
 struct Files {
-    by_sender: BTreeMap<usize, Arc<File>>,
+    by_result: Vec<BTreeMap<usize, Arc<File>>>,
     scheduler: Arc<dyn Scheduler>,
 }
 
-impl Files {
-    fn new(context: &EpochContext, by_sender: BTreeMap<usize, Arc<File>>) -> Self {
-        Self { by_sender, scheduler: context.node.scheduler.clone() }
-    }
-}
-
 impl Sink for Files {
-    fn accept(&self, from: usize, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file, offset) = (&self.by_result[(tag >> OFFSET_BITS) as usize][&from], tag % (1 << OFFSET_BITS));
         // OUT may be on a slow file server, and the threads that serve links also send this node's heartbeats.
         let mut written = Ok(());
-        self.scheduler.step_aside(&mut || written = self.by_sender[&from].write_all_at(bytes, offset));
+        self.scheduler.step_aside(&mut || written = file.write_all_at(bytes, offset));
         written
     }
 }
 
-/// The outcome of writing one file, as one member sees it.
+/// What a member tells the others of its range of one result, once all that it has written is synced.
+#[derive(Clone, Serialize, Deserialize)]
 struct Written {
-    /// The checksum of this member's own range.
+    bytes: u64,
     crc32: u32,
-    /// The ranges that this member must read back: the rank that made each, the file that holds it, and its offset there.
-    to_read: Vec<(usize, Arc<File>, u64)>,
-    /// For each rank, where the copies of its part are. These lists are empty without `--parts`.
-    copies: Vec<Vec<Copy>>,
+    /// The offsets and the checksum of the first block that it has written by itself from another host than rank 0's.
+    first_block: Option<(Range<u64>, u32)>,
 }
 
-/// Writes, syncs and verifies the drafts of one file. The whole team must call this.
-pub(super) fn write(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Document> {
-    let Written { crc32, to_read, copies } = if context.config().spec.parts {
-        write_parts(context, drafts, text)?
-    } else {
-        write_whole(context, drafts, text)?
+/// Writes, syncs and verifies the drafts of all results. The whole team must call this.
+pub(super) fn write(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Manifest> {
+    let route = if context.config().spec.parts { routes::to_parts } else { routes::to_whole };
+    let routes = route(context, drafts, texts)?;
+    let checksums = deliver(context, texts, &routes)?;
+
+    // Rank 0 syncs what its whole host has written.
+    let is_remote = context.locations[0].host != context.config().location.host;
+    let mut to_sync: Vec<_> = routes.iter().flat_map(|route| route.made.values().cloned()).collect();
+    to_sync.dedup_by(|a, b| Arc::ptr_eq(a, b));
+    to_sync.extend(routes.iter().filter(|_| is_remote).filter_map(|route| Some(route.direct.as_ref()?.0.clone())));
+    sync(context, to_sync)?;
+
+    let describe = |(route, checksums): (&Route, &Checksums)| {
+        let first_block = route.direct.as_ref().filter(|_| is_remote).map(|(draft, direct)| {
+            let block = direct.start..direct.start + BLOCK_BYTES;
+            crc32_of(context, draft, block.clone()).map(|crc32| (block, crc32))
+        });
+        let bytes = route.range.end - route.range.start;
+        Ok(Written { bytes, crc32: checksums.whole, first_block: first_block.transpose()? })
     };
-    let ranges = context.team.all_gather((crc32, text.sizes.iter().sum::<u64>()))?;
-    for (rank, file, start) in to_read {
-        let (crc32, bytes) = ranges[rank];
-        if checksum::of_range(&context.team, &file, start..start + bytes).map_err(|it| blame_out(context, it))? != crc32
-        {
-            return Err(cannot_write(context, format!("a draft of {} does not hold what was written", text.name)));
+    let written = context.team.all_gather(routes.iter().zip(&checksums).map(describe).collect::<Result<Vec<_>>>()?)?;
+
+    let mut manifest = Manifest::new();
+    for (number, (route, &(name, _))) in routes.into_iter().zip(texts).enumerate() {
+        let ranges: Vec<&Written> = written.iter().map(|of_rank| &of_rank[number]).collect();
+        read_back(context, name, &route, &ranges, checksums[number].direct)?;
+        let crc32 = combined(ranges.iter().map(|range| (range.crc32, range.bytes)));
+        let parts =
+            ranges.iter().zip(route.copies).map(|(it, copies)| Part { bytes: it.bytes, crc32: it.crc32, copies });
+        manifest
+            .insert(name, Document { bytes: ranges.iter().map(|it| it.bytes).sum(), crc32, parts: parts.collect() });
+    }
+    Ok(manifest)
+}
+
+/// Checks the drafts of one result, as far as this member has made them or has written into them by itself.
+fn read_back(context: &EpochContext, name: &str, route: &Route, ranges: &[&Written], direct_crc32: u32) -> Result<()> {
+    let verify = |file: &File, range, crc32, advice: &str| match crc32_of(context, file, range)? == crc32 {
+        true => Ok(()),
+        false => Err(cannot_write(context, format!("a draft of {name} does not hold what was written{advice}"))),
+    };
+    if context.config().spec.parts {
+        for (&rank, part) in &route.made {
+            verify(part, 0..ranges[rank].bytes, ranges[rank].crc32, "")?;
+        }
+    } else if let Some(draft) = route.made.get(&0) {
+        ensure_filled(draft, ranges.iter().map(|range| range.bytes).sum()).map_err(|it| cannot_write(context, it))?;
+        // One host cannot read the whole output back, since that may be larger than its cache. But one block of each
+        // range shows whether the filesystem keeps what several hosts write into one file.
+        for (block, crc32) in ranges.iter().filter_map(|range| range.first_block.clone()) {
+            verify(draft, block, crc32, " (if its filesystem lets only one host write a file, use --parts)")?;
         }
     }
-    let parts = ranges.iter().zip(copies).map(|(&(crc32, bytes), copies)| Part { bytes, crc32, copies }).collect();
-    Ok(Document { bytes: ranges.iter().map(|&(_, bytes)| bytes).sum(), crc32: combined(ranges.into_iter()), parts })
+    route.direct.as_ref().map_or(Ok(()), |(draft, direct)| verify(draft, direct.clone(), direct_crc32, ""))
 }
 
-/// Writes all ranges into one draft, which rank 0 makes. Text from other hosts is not read back, because one host would
-/// then have to read the whole output, which may be larger than its cache.
-fn write_whole(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
-    let (team, config) = (&*context.team, context.config());
-    let made = (team.rank() == 0).then(|| create(context, drafts, text.name)).transpose()?;
-    let own = (text.sizes.iter().sum::<u64>(), config.incarnation);
-    let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
-
-    let shares_host = context.locations[0].host == config.location.host;
-    let draft = shares_host.then(|| drafts.open_by(incarnations[0], text.name).ok()).flatten().map(Arc::new);
-    let files = (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect();
-    let start = sizes[..team.rank()].iter().sum();
-    let crc32 = deliver(context, text, start, Files::new(context, files), draft.as_deref(), &[0])?;
-    sync(context, Vec::from_iter(made.clone()))?;
-    made.map_or(Ok(()), |draft| ensure_filled(&draft, sizes.iter().sum()))
-        .map_err(|error| cannot_write(context, error))?;
-    let to_read = Vec::from_iter(draft.map(|draft| (team.rank(), draft, start)));
-    Ok(Written { crc32, to_read, copies: vec![Vec::new(); team.size()] })
+fn crc32_of(context: &EpochContext, file: &File, range: Range<u64>) -> Result<u32> {
+    checksum::of_range(&context.team, file, range).map_err(|cause| blame_out(context, cause))
 }
 
 /// Other processes have written into the draft by its name, so this makes sure that their text went into this very file,
@@ -111,32 +123,6 @@ fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
     let filled = seek(draft, SeekFrom::Hole(0)).or_else(|_| draft.metadata().map(|it| it.len()))?;
     let damage = || io::Error::other(format!("a draft breaks off after {filled} of {expected} bytes"));
     (filled == expected).then_some(()).ok_or_else(damage)
-}
-
-/// Writes each member's range into a part on its own host, and into a copy on the node that holds its second copies.
-fn write_parts(context: &EpochContext, drafts: &Drafts, text: &Text) -> Result<Written> {
-    let team = &*context.team;
-    let partner = context.replicator.partners.first().copied();
-    let own_holders: Vec<usize> = [team.rank()].into_iter().chain(partner).collect();
-    let (mut files, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
-    for (rank, holders) in team.all_gather(own_holders.clone())?.into_iter().enumerate() {
-        for (copy, holder) in holders.into_iter().enumerate() {
-            let file = drafts.part_name(rank, &[["", "copy-"][copy], text.name].concat());
-            if holder == team.rank() {
-                files.insert(rank, create(context, drafts, &file)?);
-            }
-            copies[rank].push(Copy { holder, host: context.locations[holder].host.clone(), file });
-        }
-    }
-    let made = files.values().cloned().collect();
-    let to_read = files.iter().map(|(&rank, file)| (rank, file.clone(), 0)).collect();
-    let crc32 = deliver(context, text, 0, Files::new(context, files), None, &own_holders)?;
-    sync(context, made)?;
-    Ok(Written { crc32, to_read, copies })
-}
-
-fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<File>> {
-    drafts.create(name).map(Arc::new).map_err(|error| cannot_write(context, error))
 }
 
 /// Reports a local I/O error as a problem with OUT. It would otherwise be taken for a fault of this node's state folder.
@@ -158,46 +144,55 @@ fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
         .map_err(|error| cannot_write(context, error))
 }
 
-/// Writes this member's pieces straight into the draft if it has that open, and otherwise sends them to their holders.
-/// Gives their checksum.
-fn deliver(
-    context: &EpochContext,
-    text: &Text,
-    start: u64,
-    files: Files,
-    draft: Option<&File>,
-    holders: &[usize],
-) -> Result<u32> {
-    let (mut offsets, mut next) = (Vec::new(), start);
-    for size in &text.sizes {
-        offsets.push(next);
-        next += size;
+/// The checksums of one member's range of one result.
+struct Checksums {
+    whole: u32,
+    /// That of the text that the member has written by itself.
+    direct: u32,
+}
+
+/// Writes or sends all of this member's pieces, as their routes say.
+fn deliver(context: &EpochContext, texts: &[(&'static str, Text)], routes: &[Route]) -> Result<Vec<Checksums>> {
+    let mut pieces = Vec::new();
+    for (number, ((_, text), route)) in texts.iter().zip(routes).enumerate() {
+        let offsets =
+            text.sizes.iter().scan(route.range.start, |next, size| Some(std::mem::replace(next, *next + size)));
+        pieces.extend(offsets.enumerate().map(|(piece, offset)| (number, piece, offset)));
     }
-    context.reporter.expect(offsets.len());
-    let delivered = context.team.exchange_into(Arc::new(files), |post| {
-        context.team.for_each(offsets.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), piece| {
-            let bytes = rendered(text.write_piece, piece, buffer)?;
-            assert_eq!(bytes.len() as u64, text.sizes[piece], "a piece has the size that it was said to");
-            checksums.push((piece, crc32fast::hash(bytes)));
+    context.reporter.expect(pieces.len());
+    let by_result = routes.iter().map(|route| route.made.clone()).collect();
+    let files = Arc::new(Files { by_result, scheduler: context.node.scheduler.clone() });
+    let delivered = context.team.exchange_into(files, |post| {
+        context.team.for_each(pieces.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), task| {
+            let ((number, piece, offset), route) = (pieces[task], &routes[pieces[task].0]);
+            buffer.clear();
+            texts[number].1.write(piece, buffer)?;
             context.reporter.advance();
-            match draft {
-                Some(draft) => Ok(draft.write_all_at(bytes, offsets[piece])?),
-                None => holders.iter().try_for_each(|&holder| post.send(holder, offsets[piece], bytes)),
+            let direct = route.direct.as_ref().map_or(0..0, |(_, direct)| direct.clone());
+            let [from, to] =
+                [direct.start, direct.end].map(|at| (at.saturating_sub(offset) as usize).min(buffer.len()));
+            for (span, draft) in [(0..from, None), (from..to, route.direct.as_ref()), (to..buffer.len(), None)] {
+                let (at, bytes) = (offset + span.start as u64, &buffer[span]);
+                if bytes.is_empty() {
+                    continue;
+                }
+                checksums.push((number, at, draft.is_some(), (crc32fast::hash(bytes), bytes.len() as u64)));
+                let tag = (number as u64) << OFFSET_BITS | at;
+                match draft {
+                    Some((draft, _)) => draft.write_all_at(bytes, at)?,
+                    None => route.holders.iter().try_for_each(|&holder| post.send(holder, tag, bytes))?,
+                }
             }
+            Ok(())
         })
     });
     let delivered = delivered.map_err(|cause| blame_out(context, cause))?;
-    let checksums: BTreeMap<usize, u32> = delivered.into_iter().flat_map(|(_, checksums)| checksums).collect();
-    Ok(combined(checksums.into_values().zip(text.sizes.iter().copied())))
-}
-
-/// The text of one piece, made in `buffer`.
-pub(super) fn rendered<'a>(
-    write_piece: &dyn Fn(usize, &mut Vec<u8>) -> Result<()>,
-    piece: usize,
-    buffer: &'a mut Vec<u8>,
-) -> Result<&'a [u8]> {
-    buffer.clear();
-    write_piece(piece, buffer)?;
-    Ok(buffer)
+    let mut spans: Vec<_> = delivered.into_iter().flat_map(|(_, checksums)| checksums).collect();
+    spans.sort_unstable();
+    let checksums = |number| {
+        let of_result = || spans.iter().filter(move |span| span.0 == number);
+        let direct = of_result().filter(|&&(_, _, is_direct, _)| is_direct);
+        Checksums { whole: combined(of_result().map(|span| span.3)), direct: combined(direct.map(|span| span.3)) }
+    };
+    Ok((0..texts.len()).map(checksums).collect())
 }

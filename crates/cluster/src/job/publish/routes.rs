@@ -1,0 +1,89 @@
+//! Makes the drafts of the large results, and says who writes which bytes of them.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
+
+use thresh_exchange::Result;
+use thresh_files::Drafts;
+use thresh_graph::Text;
+
+use super::folder::cannot_write;
+use super::manifest::Copy;
+use crate::job::context::EpochContext;
+
+/// A client of a network filesystem may write back whole pages of its cache, and so undo what another host has written
+/// beside its own bytes. So each aligned block of this size, which is that of the largest pages, is written by one host.
+pub(super) const BLOCK_BYTES: u64 = 64 << 10;
+
+/// How one member's range of one result gets into its drafts.
+pub(super) struct Route {
+    /// The offsets that the range has there.
+    pub range: Range<u64>,
+    /// The draft, if this member writes into it by itself, and the offsets at which it does.
+    pub direct: Option<(Arc<File>, Range<u64>)>,
+    /// The ranks that are sent all the rest.
+    pub holders: Vec<usize>,
+    /// The drafts that this member has made, by the rank whose text they take.
+    pub made: BTreeMap<usize, Arc<File>>,
+    /// For each rank, where the copies of its part are. These lists are empty without `--parts`.
+    pub copies: Vec<Vec<Copy>>,
+}
+
+/// Sends all ranges of each result into one draft, which rank 0 makes. Its name is that of no other file, so a member
+/// that can open it shares a filesystem with rank 0.
+pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
+    let (team, config) = (&*context.team, context.config());
+    let make = |(name, _): &(&str, _)| (team.rank() == 0).then(|| create(context, drafts, name)).transpose();
+    let made = texts.iter().map(make).collect::<Result<Vec<_>>>()?;
+    let own: Vec<u64> = texts.iter().map(|(_, text)| text.sizes.iter().sum()).collect();
+    let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather((own, config.incarnation))?.into_iter().unzip();
+
+    let route = |(number, made): (usize, Option<Arc<File>>)| {
+        let start: u64 = sizes[..team.rank()].iter().map(|of_rank| of_rank[number]).sum();
+        let (name, end) = (texts[number].0, start + sizes[team.rank()][number]);
+        let alignment = if context.locations[0].host == config.location.host { 1 } else { BLOCK_BYTES };
+        let direct = start.next_multiple_of(alignment)..end / alignment * alignment;
+        let draft = (!direct.is_empty()).then(|| drafts.open_by(incarnations[0], name).ok()).flatten();
+        Route {
+            range: start..end,
+            direct: draft.map(|draft| (Arc::new(draft), direct)),
+            holders: vec![0],
+            made: (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect(),
+            copies: vec![Vec::new(); team.size()],
+        }
+    };
+    Ok(made.into_iter().enumerate().map(route).collect())
+}
+
+/// Sends each member's range into a part on its own host, and into a copy on the node that holds its second copies.
+pub(super) fn to_parts(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
+    let team = &*context.team;
+    let partner = context.replicator.partners.first().copied();
+    let holders = team.all_gather(Vec::from_iter([team.rank()].into_iter().chain(partner)))?;
+    let route = |(name, text): &(&str, Text)| {
+        let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
+        for (rank, holders) in holders.iter().enumerate() {
+            for (copy, &holder) in holders.iter().enumerate() {
+                let file = drafts.part_name(rank, &[["", "copy-"][copy], name].concat());
+                if holder == team.rank() {
+                    made.insert(rank, create(context, drafts, &file)?);
+                }
+                copies[rank].push(Copy { holder, host: context.locations[holder].host.clone(), file });
+            }
+        }
+        Ok(Route {
+            range: 0..text.sizes.iter().sum(),
+            direct: None,
+            holders: holders[team.rank()].clone(),
+            made,
+            copies,
+        })
+    };
+    texts.iter().map(route).collect()
+}
+
+fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<File>> {
+    drafts.create(name).map(Arc::new).map_err(|error| cannot_write(context, error))
+}

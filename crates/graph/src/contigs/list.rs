@@ -1,0 +1,153 @@
+//! A contig's record, and the lists in which contigs wait to be sorted.
+
+use thresh_dna::{mix, with_width};
+use thresh_exchange::{Result, Team};
+use thresh_rules::alternates::Origin;
+use thresh_rules::format::{SequenceHeader, Visit};
+use thresh_rules::sort_key;
+
+use crate::record::{Record, Word, take_words};
+use crate::sequence::Sequence;
+use crate::storage::RecordList;
+
+/// A contig or an alternate, on its canonical strand.
+#[derive(Clone, Copy, Debug)]
+pub struct Contig<'a> {
+    /// Its bases.
+    pub sequence: Sequence<'a>,
+    /// The sum of the counts of its k-mers.
+    pub total_count: u64,
+    /// Whether it is a whole circle.
+    pub is_circular: bool,
+    /// The records of its [`visits`](Self::visits).
+    visits: &'a [Word],
+    /// What the first and the last end of an alternate face, as far as that is known.
+    pub(super) origins: [Option<Origin>; 2],
+}
+
+impl<'a> Contig<'a> {
+    /// A contig of which nothing is known but its bases and counts.
+    pub(super) fn bare(sequence: Sequence<'a>, total_count: u64) -> Self {
+        Self { sequence, total_count, is_circular: false, visits: &[], origins: [None; 2] }
+    }
+
+    /// The unitigs that it holds whole and was joined from, from its first base to its last.
+    pub fn visits(&self) -> impl Iterator<Item = Visit> + use<'a> {
+        Visit::read_all(self.visits)
+    }
+
+    pub(super) fn header(&self, name: u64, k: usize) -> SequenceHeader {
+        SequenceHeader { name, len: self.sequence.len() as u64, total_count: self.total_count, k }
+    }
+
+    /// A hash of all that is in its record.
+    pub(super) fn checksum(&self) -> u64 {
+        let origins = self.origins.iter().flatten().flat_map(|origin| [origin.end.number(), origin.gap as u64]);
+        let visits = self.visits.iter().copied().map(u64::from_le_bytes);
+        let rest = [self.total_count, self.is_circular.into()].into_iter().chain(origins).chain(visits);
+        rest.fold(self.sequence.checksum(), |state, word| mix(state ^ word).wrapping_add(1))
+    }
+}
+
+impl<'a> Record<'a> for Contig<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        let flags = [self.is_circular, self.origins[0].is_some(), self.origins[1].is_some()];
+        let head = flags.iter().rfold(self.visits.len() as u64, |word, &flag| word << 1 | u64::from(flag));
+        (head, self.total_count, self.sequence).write(out);
+        out.extend_from_slice(self.visits);
+        self.origins.iter().flatten().for_each(|origin| origin.write(out));
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (head, total_count, sequence): (u64, _, _) = Record::take(words);
+        let visits = take_words(words, head as usize >> 3);
+        let origins = [2, 4].map(|bit| (head & bit != 0).then(|| Origin::take(words)));
+        Self { sequence, total_count, is_circular: head & 1 != 0, visits, origins }
+    }
+}
+
+impl Record<'_> for Visit {
+    fn write(&self, out: &mut Vec<Word>) {
+        assert!(self.start + self.len <= u32::MAX as usize, "a contig is shorter than 4 Gb");
+        [2 * self.unitig + u64::from(self.is_reversed), (self.start << 32 | self.len) as u64].write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let [strand, place] = Record::take(words);
+        let (start, len) = ((place >> 32) as usize, place as u32 as usize);
+        Self { start, len, unitig: strand / 2, is_reversed: strand % 2 == 1 }
+    }
+}
+
+impl Record<'_> for Origin {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.end, self.gap as u64).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (end, gap): (_, u64) = Record::take(words);
+        Self { end, gap: gap as i32 }
+    }
+}
+
+/// Contigs or alternates that one thread has produced, and that are not yet sorted.
+pub struct ContigList {
+    k: usize,
+    records: Vec<Word>,
+    checksum: u64,
+    shortest: usize,
+}
+
+/// A [`ContigList`] that is complete, and that may have been spilled to disk.
+pub struct StoredContigs {
+    pub(super) records: RecordList,
+    /// The sum of the checksums of the contigs, as they were added.
+    pub(super) checksum: u64,
+    /// The length of the shortest.
+    pub(super) shortest: usize,
+}
+
+impl ContigList {
+    /// Makes an empty list for paths of k-mers of length `k`.
+    pub fn new(k: usize) -> Self {
+        Self { k, records: Vec::new(), checksum: 0, shortest: usize::MAX }
+    }
+
+    /// Adds a contig of at least k bases, on either strand, with the unitigs that it visits from its first base on.
+    pub fn push(&mut self, sequence: Sequence, total_count: u64, visits: &[Visit], is_circular: bool) {
+        let (reverse, mut words) = (self.is_other_strand_canonical(sequence), Vec::with_capacity(2 * visits.len()));
+        if reverse {
+            visits.iter().rev().for_each(|visit| visit.on_other_strand(sequence.len()).write(&mut words));
+        } else {
+            visits.iter().for_each(|visit| visit.write(&mut words));
+        }
+        self.add(Contig { is_circular, visits: &words, ..Contig::bare(sequence.reversed_if(reverse), total_count) });
+    }
+
+    /// Adds an alternate of at least k bases, on either strand, with what its first and its last end face.
+    pub fn push_alternate(&mut self, sequence: Sequence, total_count: u64, mut origins: [Option<Origin>; 2]) {
+        let reverse = self.is_other_strand_canonical(sequence);
+        origins.rotate_left(reverse.into());
+        self.add(Contig { origins, ..Contig::bare(sequence.reversed_if(reverse), total_count) });
+    }
+
+    fn is_other_strand_canonical(&self, sequence: Sequence) -> bool {
+        let (k, other) = (self.k, sequence.reversed_if(true));
+        assert!(sequence.len() >= k, "a contig holds at least one k-mer");
+        let by_first_kmer = with_width!(k, W => sort_key::<W>(other.kmer(0, k)).cmp(&sort_key(sequence.kmer(0, k))));
+        // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
+        by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt()
+    }
+
+    fn add(&mut self, contig: Contig) {
+        self.checksum = self.checksum.wrapping_add(contig.checksum());
+        self.shortest = self.shortest.min(contig.sequence.len());
+        contig.write(&mut self.records);
+    }
+
+    /// Hands the list to the node's pool of memory. Each task should do this with its own list before it ends.
+    pub fn store(self, team: &Team) -> Result<StoredContigs> {
+        let Self { records, checksum, shortest, .. } = self;
+        Ok(StoredContigs { records: RecordList::new(records, team.pool())?, checksum, shortest })
+    }
+}

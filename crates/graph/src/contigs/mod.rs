@@ -1,0 +1,89 @@
+//! The sequences that an assembly writes, in canonical form and order, and the text of its files.
+//!
+//! Unlike the unitigs of a graph, contigs may share k-mers, because each copy of a repeat can be part of another contig.
+//! But no contig equals another or is part of one, on either strand. Between the lists in which they are spelt and the
+//! files, their bases are sent once, to the node that writes them.
+
+mod gfa;
+mod held;
+mod list;
+mod order;
+mod places;
+mod sorted;
+mod text;
+
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_rules::format::Visit;
+
+pub use self::list::{Contig, ContigList, StoredContigs};
+use self::order::Sorted;
+use self::sorted::Chunks;
+pub use self::sorted::Contigs;
+pub use self::text::Text;
+use crate::graph::UnitigGraph;
+
+/// One node's share of all sequences that are written.
+pub struct Sequences {
+    /// Those of `contigs.fa`.
+    pub contigs: Contigs,
+    /// Those of `alternates.fa`. Plain unitigs have no such file.
+    pub alternates: Option<Contigs>,
+    /// The total length of the alternates on all nodes.
+    pub alternate_bases: u64,
+    /// The checksum of the sequences of all nodes, as they were added to their lists.
+    pub listed: u64,
+    /// The checksum of those that were read back after sorting, or left out. It must equal `listed`.
+    pub accounted_for: u64,
+}
+
+impl Sequences {
+    /// Takes the unitigs of a graph in their own order, for `--unitigs`. Nothing is copied or sent.
+    pub fn plain_unitigs(graph: &UnitigGraph) -> Self {
+        let chunks = Chunks::Unitigs(graph.unitigs.clone());
+        let contigs = Contigs { k: graph.k(), names: graph.ids().clone(), chunks };
+        Self { contigs, alternates: None, alternate_bases: 0, listed: 0, accounted_for: 0 }
+    }
+
+    /// Takes each unitig of a graph as a contig. No unitig can hold another.
+    pub fn of_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Self> {
+        let lists = team.map(graph.buckets(), |bucket| {
+            let mut list = ContigList::new(graph.k());
+            for unitig in graph.bucket(bucket)?.iter() {
+                let whole = Visit { start: 0, len: unitig.sequence.len(), unitig: unitig.id, is_reversed: false };
+                list.push(unitig.sequence, unitig.total_count, &[whole], unitig.is_circle(graph.k()));
+            }
+            Ok((list.store(team)?, Vec::new()))
+        })?;
+        Self::sort(team, graph.k(), [lists, Vec::new()])
+    }
+
+    /// Takes the contigs and the alternates in the lists of all nodes, except those that a longer contig holds.
+    pub fn of_lists(
+        team: &Team,
+        k: usize,
+        contigs: Vec<StoredContigs>,
+        alternates: Vec<StoredContigs>,
+    ) -> Result<Self> {
+        let mut held = with_width!(k, W => held::find::<W>(team, k, &contigs, &alternates))?.into_iter();
+        Self::sort(team, k, [contigs, alternates].map(|lists| lists.into_iter().zip(&mut held).collect()))
+    }
+
+    fn sort(team: &Team, k: usize, lists: [Vec<(StoredContigs, Vec<usize>)>; 2]) -> Result<Self> {
+        let listed = lists.iter().flatten().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
+        let [contigs, alternates] = lists;
+        let sort = |lists| with_width!(k, W => order::sort::<W>(team, k, lists));
+        let (contigs, alternates) = (sort(contigs)?, sort(alternates)?);
+        let own = [alternates.bases, listed, contigs.checksum.wrapping_add(alternates.checksum)];
+        let [alternate_bases, listed, accounted_for] =
+            team.all_reduce(own, |a, b| [0, 1, 2].map(|at| a[at].wrapping_add(b[at])))?;
+        let named = |Sorted { names, chunks, .. }| Contigs { k, names, chunks: Chunks::Listed(chunks) };
+        Ok(Self {
+            contigs: named(contigs),
+            alternates: Some(named(alternates)),
+            alternate_bases,
+            listed,
+            accounted_for,
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! One node's range of the contigs, once they have their names.
+
+use std::sync::Arc;
+
+use thresh_exchange::Result;
+
+use super::list::Contig;
+use crate::graph::UnitigBucket;
+use crate::ids::IdRanges;
+use crate::shuffle::{Record, RecordList};
+use crate::sorted::SortedSequences;
+
+/// One node's contiguous range of the sorted contigs or alternates. Each is named by its position in the order.
+pub struct Contigs {
+    pub(super) k: usize,
+    pub(super) names: IdRanges,
+    pub(super) chunks: Chunks,
+}
+
+pub(super) enum Chunks {
+    /// The unitigs of a graph, in its order.
+    Unitigs(Arc<SortedSequences>),
+    /// Records of [`Contig`]s.
+    Listed(Vec<RecordList>),
+}
+
+impl Contigs {
+    /// The length of the k-mers that the contigs are paths of.
+    pub fn k(&self) -> usize {
+        self.k
+    }
+
+    /// Says how many contigs there are, and which of them each node and each chunk holds.
+    pub fn names(&self) -> &IdRanges {
+        &self.names
+    }
+
+    /// The number of chunks into which this node's contigs are divided. Each is a task for one thread.
+    pub fn chunks(&self) -> usize {
+        self.names.local_buckets()
+    }
+
+    /// Visits the contigs of one chunk in order, each with its position among all.
+    #[inline]
+    pub fn for_each(&self, chunk: usize, mut visit: impl FnMut(u64, Contig)) -> Result<()> {
+        self.try_for_each(chunk, |name, contig| {
+            visit(name, contig);
+            Ok(())
+        })
+    }
+
+    #[inline]
+    pub(super) fn try_for_each(&self, chunk: usize, mut visit: impl FnMut(u64, Contig) -> Result<()>) -> Result<()> {
+        match &self.chunks {
+            Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?
+                .iter()
+                .try_for_each(|unitig| visit(unitig.id, Contig::bare(unitig.sequence, unitig.total_count))),
+            Chunks::Listed(lists) => (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?)))
+                .try_for_each(|(name, contig)| visit(name, contig)),
+        }
+    }
+
+    /// The words in this node's records of contigs. Plain unitigs have none.
+    pub(super) fn words(&self) -> usize {
+        if let Chunks::Listed(lists) = &self.chunks { lists.iter().map(RecordList::words).sum() } else { 0 }
+    }
+}
