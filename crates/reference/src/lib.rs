@@ -41,10 +41,8 @@ use crate::round::Outcome;
 pub use crate::trim::trim;
 pub use crate::unitig::Unitig;
 
-/// Assembles reads. Every k of `options` must be odd and from 15 to 127.
-pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
-    let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
-    let reads = trimmed.as_ref().unwrap_or(reads);
+/// Chooses the rounds for reads that need no more trimming.
+pub fn series(reads: &Reads, options: &Options) -> Series {
     let variant_pairs = options.needs_sample().then(|| sample::variant_pairs(reads));
     let spectra = RefCell::new(HashMap::new());
     let facts = ReadFacts {
@@ -54,7 +52,14 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         sampled_spectrum: &|k| spectra.borrow_mut().entry(k).or_insert_with(|| sample::spectrum(reads, k)).clone(),
         variant_pairs: variant_pairs.as_ref(),
     };
-    let series = Series::choose(options, &facts);
+    Series::choose(options, &facts)
+}
+
+/// Assembles reads. Every k of `options` must be odd and from 15 to 127.
+pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
+    let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
+    let reads = trimmed.as_ref().unwrap_or(reads);
+    let series = series(reads, options);
     let mut unusable_pairs = None;
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.

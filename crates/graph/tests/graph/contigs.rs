@@ -4,7 +4,7 @@ use fastrand::Rng;
 use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
 use thresh_graph::Changes;
 use thresh_reference::Reads;
-use thresh_rules::{Options, Rules};
+use thresh_rules::{Options, RoundSpec, Rules};
 
 use crate::hostile::{KS, hostile_read, random_letters};
 use crate::toy::{self, Assembly, Layout, Table};
@@ -28,7 +28,14 @@ pub fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
     reads
 }
 
-fn round<const W: usize>(reads: &[Vec<u8>], options: &Options, k: usize, previous: &[u8], layout: Layout) -> Assembly {
+fn round<const W: usize>(
+    reads: &[Vec<u8>],
+    options: &Options,
+    spec: RoundSpec,
+    previous: &[u8],
+    layout: Layout,
+) -> Assembly {
+    let k = spec.k;
     let kmer = |letters| Kmer::<W>::from_letters(letters).unwrap().canonical(k);
     let mut table = Table::<W>::new();
     reads.iter().flat_map(|read| read.windows(k)).for_each(|letters| table.entry(kmer(letters)).or_default().0 += 1);
@@ -36,14 +43,14 @@ fn round<const W: usize>(reads: &[Vec<u8>], options: &Options, k: usize, previou
     table.values().for_each(|&(count, _)| spectrum.add(count, 1));
     let carried = previous.split(|&byte| byte == b'\n').skip(1).step_by(2).flat_map(|contig| contig.windows(k));
     carried.for_each(|letters| table.entry(kmer(letters)).or_default().1 = true);
-    toy::assemble_clean(&table, &Rules::new(options, k, &spectrum), options.ks.last() == Some(&k), layout)
+    toy::assemble_clean(&table, &Rules::of_round(options, spec, &spectrum), options.ks.last() == Some(&k), layout)
 }
 
 /// Compares the files with those of the reference, and returns what the last round changed.
 fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
     let (mut files, mut changes) = ([Vec::new(), Vec::new()], Changes::default());
-    for &k in &options.ks {
-        Assembly { files, changes, .. } = with_width!(k, W => round::<W>(reads, options, k, &files[0], layout));
+    for spec in thresh_reference::series(&Reads::from_letters(reads), options).without_pairs {
+        Assembly { files, changes, .. } = with_width!(spec.k, W => round::<W>(reads, options, spec, &files[0], layout));
     }
     let expected = thresh_reference::assemble(&Reads::from_letters(reads), options);
     for (actual, expected) in files.iter().zip([expected.contigs, expected.gfa.unwrap()]) {
