@@ -51,6 +51,7 @@ mod tests {
         let all = 1 << (2 * MIDDLE_BASES);
         let reversed = |middle: u32| (reverse_complement_word(middle.into()) >> (64 - 2 * MIDDLE_BASES)) as u32;
         assert!((0..all).all(|middle| is_indexed(middle) == is_indexed(reversed(middle))));
-        assert_eq!(100 * (0..all).filter(|&middle| is_indexed(middle)).count() / all as usize, 33);
+        // Words that are equal tie, which adds a little.
+        assert_eq!(100 * (0..all).filter(|&middle| is_indexed(middle)).count() / all as usize, 34);
     }
 }
