@@ -100,9 +100,13 @@ impl AnchorIndex {
                 let notes = ask(item, &mut questions)?;
                 // Any bucket of the right node will do, since a node answers from all of its tables at once.
                 let bucket = (team.rank() * most_tasks + task) % owners.buckets_per_node;
-                let asked = questions.send(team, &self.shares, askers.bucket_id(team.rank(), task), |rank, run| {
-                    outbox.send(owners.bucket_id(rank, bucket), &run)
-                })?;
+                let asked = questions.send(
+                    team.pool(),
+                    &self.shares,
+                    team.size(),
+                    askers.bucket_id(team.rank(), task),
+                    |rank, run| outbox.send(owners.bucket_id(rank, bucket), &run),
+                )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;
         let (notes, asked) = asked.into_iter().unzip();

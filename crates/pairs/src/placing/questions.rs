@@ -6,11 +6,12 @@
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use std::sync::Arc;
 
 use thresh_dna::Kmer;
-use thresh_exchange::{Result, Shares, Team};
+use thresh_exchange::{Result, Shares};
 use thresh_graph::shuffle::{BucketId, Record, Word};
-use thresh_pool::SpillCell;
+use thresh_pool::{Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position, fingerprint};
 
 use super::table::ABSENT;
@@ -70,15 +71,16 @@ impl Questions {
     /// Gives `send` one run for each node that is asked anything.
     pub(super) fn send(
         self,
-        team: &Team,
+        pool: &Arc<Pool>,
         shares: &Shares,
+        nodes: usize,
         reply_to: BucketId,
         mut send: impl FnMut(usize, QuestionRun) -> Result<()>,
     ) -> Result<Asked> {
         let (all, mut repeated) = (self.0, Vec::new());
         assert!(all.len() < 1 << 31, "a task asks too many questions");
         // This is a counting sort by node. Each place first counts questions, and then says where the next goes.
-        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; team.size()]);
+        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; nodes]);
         let mut ranks = Vec::with_capacity(all.len());
         for (place, &question) in all.iter().enumerate() {
             let slot = &mut recent[(question.key() >> SPARE_BITS) as usize % RECENT_QUESTIONS];
@@ -113,7 +115,6 @@ impl Questions {
             }
             first = end;
         }
-        let pool = team.pool();
         Ok(Asked { count: all.len(), sent: SpillCell::new(sent, pool)?, repeated: SpillCell::new(repeated, pool)? })
     }
 }
@@ -217,4 +218,31 @@ impl Answers {
 #[inline]
 fn position_of(word: u64) -> Option<Position> {
     (word != ABSENT).then(|| Position::from_word(word))
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_dna::mix;
+
+    use super::*;
+
+    /// A fifth of the questions are about the 60 indexed k-mers of one satellite.
+    #[test]
+    fn a_satellite_gives_no_node_of_a_thousand_twice_its_share_of_the_questions() {
+        const NODES: usize = 1000;
+        let (mut rng, mut questions) = (fastrand::Rng::with_seed(1), Questions::default());
+        for _ in 0..200_000 {
+            let kmer = if rng.usize(..5) == 0 { rng.u64(..60) } else { rng.u64(..) };
+            questions.ask(Question(mix(kmer) << SPARE_BITS | rng.u64(..2)));
+        }
+        let (mut received, mut bits) = ([0; NODES], 0);
+        let count = |rank: usize, run: QuestionRun| {
+            (received[rank], bits) = (run.keys().len(), bits + run.keys().len() * run.width as usize);
+            Ok(())
+        };
+        questions.send(&Pool::unlimited(), &Shares::new(&[1; NODES]), NODES, 0, count).unwrap();
+        let sent: usize = received.iter().sum();
+        assert!(sent > 160_000 && received.iter().all(|&own| own < 2 * sent / NODES), "{received:?}");
+        assert!(bits <= 39 * sent, "the bits that choose the node were sent too");
+    }
 }

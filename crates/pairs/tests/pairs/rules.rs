@@ -113,9 +113,9 @@ fn chimeric_pairs_and_their_duplicates_make_no_join() {
         pairs.extend(std::iter::repeat_n(chimera, 50));
         // The repeat itself is read only from the left, so the graph does not join the chromosomes either.
         pairs.retain(|pair| pair.iter().all(|read| !occurs_in(&right[20..62], read)));
-        assert!(
-            contigs(&pairs, &options(K)).iter().all(|contig| occurs_in(contig, &left) || occurs_in(contig, &right))
-        );
+        let contigs = contigs(&pairs, &options(K));
+        assert!(contigs.iter().all(|contig| occurs_in(contig, &left) || occurs_in(contig, &right)));
+        assert_eq!(contigs.iter().filter(|contig| contig.len() > 2500).count(), 2, "a chromosome is missing");
     }
 }
 
