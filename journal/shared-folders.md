@@ -50,4 +50,4 @@ OUT hold there too, so without `--force` nothing is lost. Anybody who can open a
 ## Results
 
 All ten tests in `neighbours.rs` fail on `8f81d83`. With a hostile neighbour, 32 of 40 random sequences fail on it; in four of those a file
-of the user's was overwritten or deleted first.
+of the user's was overwritten or deleted first. On `ca0c569`, seeds 1000 to 1499 pass, each alone and beside the neighbour.

@@ -96,6 +96,8 @@ pub struct Config {
     pub location: Location,
     /// The files and streams that this node's command names.
     pub inputs: Vec<Declared>,
+    /// What the command has found doubtful about them. The node that publishes adds its own to the report.
+    pub input_warnings: Vec<String>,
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,

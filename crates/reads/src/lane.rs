@@ -138,22 +138,23 @@ impl<T: AsRef<Path>> Lane<T> {
 /// One shared name is enough, wherever it stands. Mates that are out of step are thus still taken for mates, and are
 /// refused when they are read, instead of being assembled as single reads unnoticed.
 pub fn share_read_names(first: &Path, second: &Path) -> bool {
-    const RECORDS: usize = 2000;
+    let names = |path| HashSet::<_>::from_iter(first_template_names(path, 2000));
+    !names(first).is_disjoint(&names(second))
+}
+
+/// Returns the names of the first reads in a regular file, without the endings that tell mates apart.
+pub fn first_template_names(path: &Path, most: usize) -> Vec<Vec<u8>> {
     struct Stop;
     impl From<InputError> for Stop {
         fn from(_: InputError) -> Self {
             Self
         }
     }
-    let names = |path| {
-        let (mut names, mut records) = (HashSet::new(), 0);
-        // Damage only ends the sample early. It is reported when the file is read.
-        let _ = for_each_record(path, |name, _| {
-            names.insert(template_name(name.as_bytes()).to_vec());
-            records += 1;
-            if records < RECORDS { Ok(()) } else { Err(Stop) }
-        });
-        names
-    };
-    !names(first).is_disjoint(&names(second))
+    let mut names = Vec::new();
+    // Damage only ends the sample early. It is reported when the file is read.
+    let _ = for_each_record(path, |name, _| {
+        names.push(template_name(name.as_bytes()).to_vec());
+        if names.len() < most { Ok(()) } else { Err(Stop) }
+    });
+    names
 }

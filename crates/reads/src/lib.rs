@@ -46,7 +46,7 @@ pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use input::{Input, Scratch};
-pub use lane::{Lane, ReadFiles, Stream, share_read_names};
+pub use lane::{Lane, ReadFiles, Stream, first_template_names, share_read_names};
 pub use names::mate_file_names;
 pub use quality::{LEAST_QUALITY, low_quality_tail};
 pub use read::{PackedRead, PackedReads};

@@ -23,7 +23,7 @@ pub const NOWHERE: &str = "127.0.0.1:0";
 /// The options that say what to assemble. The result depends on no others.
 #[derive(Args)]
 pub struct Assembly {
-    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates (R1 and R2, or _1 and _2) are paired
+    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates (R1 and R2, _1 and _2, and so on) are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
 
@@ -251,10 +251,20 @@ impl Assembly {
         Ok(serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "single": self.single }))
     }
 
-    /// Groups [`Self::paths`] into lanes of pairs and of single reads.
+    /// Whether the user wants all reads to be taken as single reads.
+    pub fn pairs_nothing(&self) -> bool {
+        self.single || self.unitigs
+    }
+
+    /// The number of lanes that are given with -1 and -2.
+    pub fn given_mates(&self) -> usize {
+        self.first_mates.len()
+    }
+
+    /// Groups [`Self::paths`] into lanes of pairs and of single reads. Those given with -1 and -2 come first.
     pub fn lanes(&self) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
-        if self.single || self.unitigs {
+        if self.pairs_nothing() {
             return Ok(paths.into_iter().map(Lane::Single).collect());
         }
         let (firsts, rest) = paths.split_at(self.first_mates.len());

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
 use thresh_reads::{Lane, ReadFiles};
 
-use crate::args::Job;
+use crate::args::{Assembly, Job};
 
 /// An input that can be read only once. Whoever opens it submits it as a stream.
 #[derive(Clone)]
@@ -36,7 +36,18 @@ pub fn declare_as_found(job: &Job) -> Result<Vec<Declared>> {
 /// Groups the files into lanes. Pairing makes no difference to unitigs, so those can use batches of pairs that an
 /// earlier run has saved.
 fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
-    let mut lanes = job.assembly.lanes()?;
+    // Files that are only named like mates have been taken as single reads. Once they are gone, only the state knows that.
+    let was_single = |path: &PathBuf| {
+        !path.exists() && earlier.iter().any(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path)
+    };
+    let mut lanes = Vec::new();
+    for (index, lane) in job.assembly.lanes()?.into_iter().enumerate() {
+        if index >= job.assembly.given_mates() && lane.second().is_some() && lane.files().all(was_single) {
+            lanes.extend(lane.into_files().map(Lane::Single));
+        } else {
+            lanes.push(lane);
+        }
+    }
     for saved in
         earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream)
     {
@@ -100,6 +111,16 @@ fn declare_all(
         }
     }
     Ok((inputs, pipes))
+}
+
+/// Logs and returns the warnings about files that seem to hold pairs, and are taken as single reads without the user
+/// having asked for that. Pipes cannot be looked at.
+pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<Item = ReadFiles>) -> Vec<String> {
+    let is_suspect = |lane: &ReadFiles| !lane.has_pairs() && lane.first().is_file() && !is_descriptor(lane.first());
+    let singles: Vec<_> = lanes.into_iter().filter(|lane| !assembly.pairs_nothing() && is_suspect(lane)).collect();
+    let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
+    warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    warnings
 }
 
 /// Whether a path means something only to this process, even if it leads to a regular file.

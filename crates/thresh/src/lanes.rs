@@ -1,9 +1,9 @@
 //! Groups the files on the command line into lanes: pairs of files, interleaved files, and files of single reads.
 
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
 
-use thresh_reads::{Lane, ReadFiles, mate_file_names, share_read_names};
+use thresh_reads::{Lane, ReadFiles, first_template_names, mate_file_names, share_read_names};
 
 /// The result of pairing files by their names.
 #[derive(Default)]
@@ -13,15 +13,15 @@ pub struct PairedByName {
     pub unrelated: Vec<[PathBuf; 2]>,
 }
 
-/// Pairs the files whose names differ only in `R1` and `R2`, or in `_1` and `_2`, if their read names agree.
+/// Pairs the files whose names differ only in a usual mark, such as `R1` and `R2`, if their read names agree.
 ///
 /// The result does not depend on the order of `paths`. A name may hold several such marks, as `S_1_R1.fq` does, so all
-/// files first try their last mark, then their last but one, and so on.
+/// files first try their likeliest mark, then the next, and so on.
 pub fn pair_by_name(paths: &[PathBuf]) -> PairedByName {
     let (mut unpaired, mut result) = (BTreeSet::from_iter(paths.iter().cloned()), PairedByName::default());
     let mut candidates = Vec::new();
     for first in &unpaired {
-        let seconds = mate_file_names(first).into_iter().enumerate().filter(|(_, second)| unpaired.contains(second));
+        let seconds = mate_file_names(first).into_iter().filter(|(_, second)| unpaired.contains(second));
         candidates.extend(seconds.map(|(mark, second)| (mark, first.clone(), second)));
     }
     candidates.sort();
@@ -42,6 +42,37 @@ pub fn pair_by_name(paths: &[PathBuf]) -> PairedByName {
     result.unrelated.retain(|files| files.iter().all(|file| unpaired.contains(file)));
     result.lanes.extend(paths.iter().filter(|path| unpaired.contains(*path)).cloned().map(Lane::Single));
     result
+}
+
+/// Looks for mates among regular files that are taken as single reads. Gives a warning for files that share read
+/// names, and one for files in which each name comes twice in a row.
+pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<String> {
+    /// Every node looks at every file, of which there may be thousands.
+    const RECORDS: usize = 200;
+    let (mut first_holders, mut couples, mut interleaved) = (HashMap::new(), Vec::new(), Vec::new());
+    for path in BTreeSet::from_iter(singles) {
+        let names = first_template_names(path, RECORDS);
+        let doubled = names.chunk_by(|a, b| a == b).filter(|run| run.len() == 2).count();
+        // The first two reads of an SRA run, `SRR1.1` and `SRR1.2`, look like mates by themselves.
+        if doubled > 1 && 4 * doubled > names.len() {
+            interleaved.push(path);
+        }
+        let holders = names.into_iter().map(|name| *first_holders.entry(name).or_insert(path));
+        couples.extend(holders.filter(|&holder| holder != path).min().map(|holder| (holder, path)));
+    }
+    let others = |count: usize| if count > 1 { format!(", as do {} more", count - 1) } else { String::new() };
+    let (taken, gain) = ("but are taken as single reads", "since pairs make contigs several times longer");
+    let of_couples = couples.first().map(|(first, second)| {
+        let (first, second, others) = (first.display(), second.display(), others(couples.len()));
+        format!("{first} and {second} share read names{others}, {taken}; if they are mates, give them with -1 and -2, {gain}")
+    });
+    let of_interleaved = interleaved.first().map(|path| {
+        let (path, others) = (path.display(), others(interleaved.len()));
+        format!(
+            "the reads in {path} have the same name two by two{others}, {taken}; give pairs with --interleaved, {gain}"
+        )
+    });
+    of_couples.into_iter().chain(of_interleaved).collect()
 }
 
 /// Tells the user what was paired.
@@ -79,5 +110,40 @@ mod tests {
         assert_eq!(found.unrelated, [[c1.clone(), c2.clone()]]);
         let singles = [c1, lone, c2].map(Lane::Single);
         assert_eq!(found.lanes, [&[Lane::Paired(a1, a2), Lane::Paired(b1, b2)][..], &singles].concat());
+    }
+
+    #[test]
+    fn the_usual_marks_pair_the_right_files_though_all_lanes_name_their_reads_alike() {
+        let styles = [
+            ["s_L_R1_val_1.fq.gz", "s_L_R2_val_2.fq.gz"],
+            ["s_L_R1_001_val_1.fq", "s_L_R2_001_val_2.fq"],
+            ["s_L_1_val_1.fq", "s_L_2_val_2.fq"],
+            ["sL_val_1.fq", "sL_val_2.fq"],
+            ["s.L.1.fq", "s.L.2.fq"],
+            ["s_R1.L.fq", "s_R2.L.fq"],
+            ["sL_r1.fq", "sL_r2.fq"],
+            ["CRRxL_f1.fq", "CRRxL_r2.fq"],
+            ["s_L_1P.fq", "s_L_2P.fq"],
+            ["sL.1P", "sL.2P"],
+            ["s.L_forward_paired.fq", "s.L_reverse_paired.fq"],
+            ["forward-L.fq", "reverse-L.fq"],
+        ];
+        for style in styles {
+            let folder = tempfile::tempdir().unwrap();
+            let lanes = ["1", "2"].map(|lane| style.map(|name| folder.path().join(name.replace('L', lane))));
+            lanes.as_flattened().iter().for_each(|path| std::fs::write(path, ">r\nACGT\n").unwrap());
+            let found = pair_by_name(lanes.as_flattened()).lanes;
+            assert_eq!(found, lanes.map(|[first, second]| Lane::Paired(first, second)));
+        }
+    }
+
+    #[test]
+    fn lanes_of_single_reads_are_not_taken_for_overlooked_mates() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = [("SRR7", 500), ("SRR8", 500), ("SRR9", 2)].map(|(run, reads)| {
+            let text: String = (1..=reads).map(|read| format!(">{run}.{read}\nACGT\n")).collect();
+            std::fs::write(folder.path().join(run), text).map(|()| folder.path().join(run)).unwrap()
+        });
+        assert_eq!(overlooked_mates(files.iter().map(PathBuf::as_path)), [""; 0]);
     }
 }

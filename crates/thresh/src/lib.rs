@@ -160,6 +160,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     let (options, lanes) = (args.assembly.options()?, args.assembly.lanes()?);
     inputs::ensure_any(&lanes)?;
     lanes::log(&lanes);
+    inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;

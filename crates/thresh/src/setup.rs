@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, JobSpec, Location};
+use thresh_cluster::{Config, Declared, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
 
@@ -37,6 +37,8 @@ pub fn configure(
     );
     // A name is part of the job's identity, so a named command finds no other sample's state.
     let means_saved_streams = cluster.use_saved_pipes || cluster.job_name.is_some();
+    let files = inputs.iter().filter(|input| input.kind != SourceKind::Stream).map(|it| it.files().map(PathBuf::from));
+    let input_warnings = crate::inputs::warn_of_overlooked_mates(&job.assembly, files);
     let mut config = Config {
         job_id,
         spec: spec(job, peers)?,
@@ -45,6 +47,7 @@ pub fn configure(
         location: Location { host: host(job), rack: cluster.rack.clone() },
         request: output::request(job, &inputs)?,
         inputs,
+        input_warnings,
         unconfirmed_streams: if means_saved_streams { Vec::new() } else { cluster.stream.clone() },
         means_saved_streams,
         out: std::path::absolute(&job.assembly.out)?,

@@ -120,6 +120,42 @@ fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
 }
 
 #[test]
+fn mates_that_are_taken_as_single_reads_draw_a_warning_unless_that_was_asked_for() {
+    let sandbox = Sandbox::new();
+    let records = simulate(&sandbox);
+    sandbox.write("this.fq", records[0][..500].concat());
+    // As if some reads had been filtered from only one of the files.
+    sandbox.write("that.gz", gzip(records[1][7..500].concat().as_bytes()));
+    sandbox.write("both.fq", interleave(&records.each_ref().map(|it| it[500..1000].to_vec())));
+    sandbox.write("rest_R1_val_1.fq", records[0][1000..].concat());
+    sandbox.write("rest_R2_val_2.fq", records[1][1000..].concat());
+    let advice = ["this.fq share read names", "if they are mates", "both.fq have the same name two by two"];
+    for (options, pairs) in [("", records[0].len() - 1000), ("--single", 0)] {
+        for command in ["reference --force -o expected", CLUSTER] {
+            let args = format!("{command} {options} this.fq rest_R1_val_1.fq both.fq rest_R2_val_2.fq that.gz");
+            let log = String::from_utf8(sandbox.command(&args).output().unwrap().stderr).unwrap();
+            assert!(advice.iter().all(|words| log.contains(words) == (pairs > 0)), "{log}");
+        }
+        let run = sandbox.json("found/run.json");
+        assert_eq!(run["pairs"], pairs);
+        assert!(advice.iter().all(|words| run["warnings"].to_string().contains(words) == (pairs > 0)));
+        sandbox.assert_same("found", "expected", options);
+    }
+}
+
+#[test]
+fn files_that_are_only_named_like_mates_stay_single_reads_once_they_are_gone() {
+    let sandbox = Sandbox::new();
+    let ([reads, _], names) = (simulate(&sandbox), ["run.1.fq", "run.2.fq"]);
+    names.iter().zip([&reads[..500], &reads[500..]]).for_each(|(name, reads)| sandbox.write(name, reads.concat()));
+    let args = format!("assemble --nodes 2 --threads 2 --state-dir kept {}", names.join(" "));
+    sandbox.run(&format!("{args} --keep-state -o expected"));
+    names.iter().for_each(|name| std::fs::remove_file(sandbox.path(name)).unwrap());
+    sandbox.run(&format!("{args} -o found"));
+    sandbox.assert_same("found", "expected", "from the saved reads");
+}
+
+#[test]
 fn all_nodes_save_about_equally_much_of_two_gzip_files() {
     let sandbox = Sandbox::new();
     let [first, second] = simulate(&sandbox);

@@ -150,6 +150,7 @@ impl Workload {
             send_budget: self.send_budget,
             force: false,
             request: Default::default(),
+            input_warnings: Vec::new(),
             unconfirmed_streams: Vec::new(),
             means_saved_streams: true,
             pause_limit: self.pause_limit,

@@ -41,6 +41,7 @@ fn config() -> Config {
         inputs: Vec::new(),
         out: Default::default(),
         spill_dir: Default::default(),
+        input_warnings: Vec::new(),
         threads: 1,
         memory: 0,
         send_budget: 0,

@@ -55,7 +55,7 @@ pub(super) fn describe(
         kmers_solid: statistics.rounds[0].kmers_solid,
         rounds: statistics.rounds.clone(),
         pairing: statistics.pairing.clone(),
-        warnings: statistics.warnings.clone(),
+        warnings: [&context.config().input_warnings[..], &statistics.warnings].concat(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
         alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
