@@ -56,7 +56,7 @@ pub use crate::count::{ServedShards, Tables};
 pub use crate::measure::{Lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
-pub use crate::progress::{Phase, Progress};
+pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Reads, WorkStealing};
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
@@ -69,6 +69,7 @@ pub use crate::trim::{TailCache, TrimmedReads};
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
+        context.progress.set_course(course(context, rounds, true));
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
@@ -79,6 +80,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
             Err(unusable) => warnings.push(unusable.to_string()),
         }
     }
+    context.progress.set_course(course(context, &series.without_pairs, false));
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
     assembly.statistics.sample = sample;
@@ -87,6 +89,10 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
         false => Sequences::of_unitigs(context.team, &assembly.graph)?,
     };
     assembly.finish(context, sequences)
+}
+
+fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
+    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !context.options.unitigs, uses_pairs }
 }
 
 /// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.

@@ -9,6 +9,8 @@ pub trait Progress: Sync {
     /// A stage begins, which has `number` stages before it. The number tells whether a team has got further than an
     /// earlier team did.
     fn begin_stage(&self, number: u16);
+    /// The rounds have been chosen, or chosen anew.
+    fn set_course(&self, course: Course);
     /// A phase begins, which works with k-mers of length `k`. A stage has one or more phases.
     fn enter(&self, k: usize, phase: Phase);
     /// The present phase has this many more units of work to do on this node.
@@ -25,11 +27,23 @@ pub trait Progress: Sync {
     fn note_inserts(&self, inserts: u64);
 }
 
+/// What a job has to go through, from which its user is told how much of it is done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    /// The k of each round. It is empty until they have been chosen.
+    pub ks: Vec<usize>,
+    /// Whether each round cleans its graph.
+    pub cleans: bool,
+    /// Whether the pairs join the unitigs afterwards.
+    pub uses_pairs: bool,
+}
+
 const LONGEST_NAME: usize = 12;
 
 /// The name under which a piece of work appears in the progress line, in `thresh status` and in `run.json`.
 ///
-/// Phases have no order of their own. A new stage names its phases in its own module, with [`Phase::named`].
+/// Phases have no order of their own. A new stage names its phases in its own module, with [`Phase::named`]. If one
+/// takes more than a moment, it also needs a share of the time in `client/progress/forecast.rs` of the command line.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Phase([u8; LONGEST_NAME]);
 

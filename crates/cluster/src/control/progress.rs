@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use thresh_assembly::Course;
 use thresh_exchange::{Gauges, Team};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -124,6 +125,10 @@ impl Reporter {
         self.update(|report| report.position += 1);
         self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
         self.progress.observer.enter(epoch_counter(self.epoch), k, phase);
+    }
+
+    pub fn set_course(&self, course: Course) {
+        self.update(|report| report.course = course);
     }
 
     pub fn finish_at(&self, phase: Phase) {

@@ -121,6 +121,7 @@ pub(crate) struct Report {
     /// Rises with each phase. A team that skips stages comes to a stage at the same position as one that ran them, so
     /// positions can be compared between epochs.
     pub position: u32,
+    pub course: thresh_assembly::Course,
     /// 0 before the first round.
     pub k: usize,
     pub phase: Phase,

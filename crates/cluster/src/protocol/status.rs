@@ -1,6 +1,7 @@
 //! A job as its leader sees it.
 
 use serde::{Deserialize, Serialize};
+use thresh_assembly::Course;
 use thresh_report::Fault;
 
 use super::job_state::Outcome;
@@ -17,6 +18,8 @@ pub struct Status {
     pub voters: Vec<usize>,
     /// Whether all of them are alive, and none is about to be replaced.
     pub is_raft_group_whole: bool,
+    /// What the job has to go through, as far as that is known.
+    pub course: Course,
     /// That of the slowest member.
     pub phase: Phase,
     /// The round's k, or 0 before the first round.

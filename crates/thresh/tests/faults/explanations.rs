@@ -85,6 +85,26 @@ fn streaming_logs_its_batches_and_their_rate() {
     job.succeeds();
 }
 
+#[test]
+fn the_log_gives_one_figure_for_the_whole_job_and_says_why_a_team_is_new() {
+    let mut job = Setup::nodes(4).start();
+    let percent_in = |job: &mut Job, words: &str| -> u64 {
+        await_line(job.node(0), &[words, "% of the job done"]);
+        let output = job.node(0).output();
+        let line = output.lines().rfind(|line| line.contains(words) && line.contains("% of the job done")).unwrap();
+        line.split("% of the job").next().unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+    };
+    job.run_until([0], Spot::COUNT);
+    let counting = percent_in(&mut job, "count at k=");
+    job.run_until([0], Spot::CLEAN);
+    let cleaning = percent_in(&mut job, "clean at k=");
+    job.kill([3]);
+    let recovering = percent_in(&mut job, "the team is new (lost node 3");
+    assert!(10 < counting && counting < cleaning && cleaning <= recovering && recovering < 70);
+    job.release_all();
+    job.survives_losing(&[3]);
+}
+
 /// Freezes node 3 while the others finish and exit, and then lets it run again.
 fn miss_the_end(setup: Setup) -> Job {
     let is_serving = setup.args.contains(&"--serve");

@@ -115,6 +115,7 @@ impl Coordinator {
             is_raft_group_whole: are_voters_settled
                 && voters.iter().all(|id| self.knows(id.node, id.incarnation))
                 && self.wanted_voters(now, voters).as_ref() == Some(voters),
+            course: in_phase().next().map(|report| report.course.clone()).unwrap_or_default(),
             phase,
             k,
             done: in_phase().map(|report| report.done).sum(),

@@ -144,6 +144,10 @@ impl thresh_assembly::Progress for EpochContext {
         self.reporter.begin_stage(number);
     }
 
+    fn set_course(&self, course: thresh_assembly::Course) {
+        self.reporter.set_course(course);
+    }
+
     fn enter(&self, k: usize, phase: Phase) {
         EpochContext::enter(self, k, phase);
     }

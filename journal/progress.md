@@ -1,0 +1,37 @@
+# One figure for the whole job
+
+## The problem
+
+In the first run of 16 Gb on 240 hosts, the log said "77 s left" 17 s before a phase ended, gave no figure for 20 s of cleaning, and
+said only "start" at each new epoch. Its time was that of one phase, from the units done since the phase began. But anchoring
+builds its index before it counts a unit, and cleaning and extending count none.
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| A rate over the last few seconds | Cures the 77 s, but says nothing of the job, nor of a phase without units |
+| Units for every step of every phase | The steps of cleaning are very unequal, so they would need weights too, and every stage would have to keep its count true |
+| **A usual share of the time for each phase, scaled by the phases that are over** | One table, in the client. Nodes only add which rounds there will be |
+
+Only the last was built. The shares are rounded means of runs of `plant` on 8, 64 and 240 hosts and on one. Within a phase, the
+figure is the mean of its units and of the clock, or the clock alone, which stops at nine tenths of the phase.
+
+## What it gives
+
+A release build with two or three threads, on a busy machine, at 20 Mb. The truth is the time that the run then took.
+
+| Run | Seconds | Greatest error of the percentage | Said, and true, at the first forecast | At the start of extending, or of the last round |
+|---|---|---|---|---|
+| `plant` | 15.8 | 8 points | 12 s, 8.1 s | 3 s, 4.0 s |
+| `wheat` as single reads, in three rounds | 15.8 | 10 points | 16 s, 9.2 s | 5 s, 3.9 s |
+| `wheat`, with one of three nodes killed in the scatter | 12.8 | 20 points | 6 s, 3.7 s | 3 s, 1.9 s |
+
+It has not been watched on separate hosts. A test plays the phases of the 16 Gb run, but that run is among those that gave the shares.
+
+## What went wrong
+
+The first forecast came during the scatter, and was two to four times too long. It now waits for most of the counting. The time of a
+phase that a fault had interrupted was taken for the job's pace, and "50 s left" stood 13 s before the end; such a phase is no longer timed.
+In the tests' build the scatter takes twice its usual share, and forecasts are still about twice too long. So the shares need to be
+measured again whenever a phase gets much faster.
