@@ -128,7 +128,7 @@ impl Drafts {
 
     /// Nothing can be moved into a folder that has been deleted, even while it is open, so this does not undo the fence.
     fn private_folder(&self) -> io::Result<Folder> {
-        self.folder()?.own_folder(&self.draft_of(SWAP), REMEDY)
+        self.folder()?.users_folder(&self.draft_of(SWAP), REMEDY)
     }
 }
 
@@ -160,7 +160,8 @@ pub(crate) fn remove_drafts(folder: &Folder, is_chosen: impl Fn([u64; 3]) -> boo
 fn remove_private_folder(folder: &Folder, name: &str) -> io::Result<()> {
     const ATTEMPTS: usize = 1000;
     for _ in 0..ATTEMPTS {
-        let (private, names) = match folder.own_folder(name, REMEDY).and_then(|it| it.list().map(|names| (it, names))) {
+        let (private, names) = match folder.users_folder(name, REMEDY).and_then(|it| it.list().map(|names| (it, names)))
+        {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => return Ok(()),
             opened => opened?,
         };

@@ -13,7 +13,7 @@ use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -57,13 +57,23 @@ impl Folder {
         Ok((Self::open_at(parent, parent.to_owned(), OFlags::empty())?, name))
     }
 
-    /// Opens an own folder inside this one. Anything else under that name is refused with `remedy`.
-    pub fn own_folder(&self, name: &str, remedy: &str) -> io::Result<Self> {
+    /// Opens a folder inside this one that belongs to this user. Anything else under that name is refused with `remedy`.
+    pub fn users_folder(&self, name: &str, remedy: &str) -> io::Result<Self> {
         match Self::open_at(&self.locate(name), self.path.join(name), OFlags::NOFOLLOW) {
-            Ok(inner) if self.is_own(&inner.file.metadata()?) => Ok(inner),
+            Ok(inner) if self.has_own_uid(&inner.file.metadata()?) => Ok(inner),
             Err(error) if !self.is_refusal(name, &error, Metadata::is_dir) => Err(error),
             _ => Err(self.refusal(name, remedy)),
         }
+    }
+
+    /// Whether no other user can change a folder that [`Folder::users_folder`] has opened.
+    pub fn protects(&self, inner: &Self) -> io::Result<bool> {
+        Ok(self.is_own(&inner.file.metadata()?))
+    }
+
+    /// Lets only its owner enter the folder.
+    pub fn close_to_others(&self) -> io::Result<()> {
+        self.file.set_permissions(fs::Permissions::from_mode(0o700))
     }
 
     fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
@@ -176,11 +186,19 @@ impl Folder {
                 format!("{path} is a link, which thresh does not follow there; move it away, or {remedy}")
             }
             Ok(found) if !self.is_own(&found) => format!(
-                "{path} can be changed by other users; if you trust that none has done so, run `chmod -R go-w {path}`, \
-                 or else {remedy}"
+                "{path} can be changed by other users; if thresh made it and you trust that none has done so, run \
+                 `chmod -R go-w {path}`; or else move it away, or {remedy}"
             ),
-            _ => format!("{path} was not made by thresh, or has been changed since; move it away, or {remedy}"),
+            _ => return self.not_ours(name, remedy),
         };
+        io::Error::new(ErrorKind::AlreadyExists, message)
+    }
+
+    /// The error for something that thresh would not touch whatever its mode.
+    pub fn not_ours(&self, name: &str, remedy: &str) -> io::Error {
+        let path = self.path.join(name);
+        let path = path.display();
+        let message = format!("{path} was not made by thresh, or has been changed since; move it away, or {remedy}");
         io::Error::new(ErrorKind::AlreadyExists, message)
     }
 

@@ -52,7 +52,7 @@ impl MarkedFolder {
         &self.0
     }
 
-    /// Gives `None` if the folder is absent or empty. Fails if it is not marked, or if another user can change it.
+    /// Gives `None` if the folder is absent or empty. Fails if it is another user's, is not marked, or is open to others.
     pub fn mark(&self) -> io::Result<Option<Mark>> {
         match self.find() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -71,7 +71,12 @@ impl MarkedFolder {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named_or_new(parent)?;
         parent.create_folder(&name).or_else(|error| if parent.has(&name) { Ok(()) } else { Err(error) })?;
-        let found = self.find()?;
+        let mut found = self.find()?;
+        // The user may have made it empty, with a umask that lets the group write. Others may have done so meanwhile.
+        if !found.parent.protects(&found.folder)? {
+            found.folder.close_to_others()?;
+            found = self.find()?;
+        }
         match found.mark {
             Some(other) if other == mark => Ok(()),
             Some(_) => Err(io::Error::other(format!("{} belongs to another job; {REMEDY}", self.0.display()))),
@@ -141,10 +146,15 @@ impl MarkedFolder {
     fn find(&self) -> io::Result<Found> {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
-        let folder = parent.own_folder(&name, REMEDY)?;
+        let folder = parent.users_folder(&name, REMEDY)?;
         let names = folder.list()?;
-        let mark = names.iter().find_map(|name| name::parse(JOB_MARK, name)).map(|[build, job]| Mark { build, job });
-        if mark.is_none() && !names.is_empty() {
+        let mut marks = names.iter().filter_map(|name| name::parse(JOB_MARK, name).zip(folder.own_file(name)));
+        let mark = marks.next().map(|([build, job], _)| Mark { build, job });
+        // A mark that has gone since the listing belongs to a folder that another node is deleting.
+        if mark.is_none() && names.iter().any(|name| folder.has(name)) {
+            return Err(parent.not_ours(&name, REMEDY));
+        }
+        if mark.is_some() && !parent.protects(&folder)? {
             return Err(parent.refusal(&name, REMEDY));
         }
         Ok(Found { parent, name, folder, mark })

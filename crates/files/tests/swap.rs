@@ -67,6 +67,8 @@ fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_com
 fn receipts_and_marks_of_earlier_builds_are_understood() {
     let folder = tempfile::tempdir().unwrap();
     let out = folder.path();
+    // The umask may let the group write to the files below.
+    fs::set_permissions(out, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
     let entry = r#"{"name": "contigs.fa", "bytes": 9, "crc32": 3421780262, "modified": [1, 2]}"#;
     let receipt = format!(r#"{{"format": "thresh receipt 1", "id": 7, "request": "any", "files": [{entry}]}}"#);
     fs::write(out.join(RECEIPT), receipt).unwrap();

@@ -50,14 +50,19 @@ fn is_refused(sandbox: &Sandbox, args: &str, words: &[&str]) {
 
 #[test]
 fn a_nodes_folder_that_another_user_can_change_is_refused() {
-    for (owner, reason) in [(NEIGHBOUR, "node-0 belongs to another user"), (USER, "node-0 can be changed by other")] {
-        beside_a_neighbour(STICKY, |sandbox| {
-            make_folder(sandbox, "out/state", NEIGHBOUR, 0o777);
-            make_folder(sandbox, "out/state/node-0", owner, 0o777);
-            is_refused(sandbox, "-o out", &[reason, "--state-dir"]);
-            assert_eq!(sandbox.list("out/state/node-0"), [""; 0]);
-        });
-    }
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "out/state", NEIGHBOUR, 0o777);
+        make_folder(sandbox, "out/state/node-0", NEIGHBOUR, 0o777);
+        is_refused(sandbox, "-o out", &["node-0 belongs to another user", "--state-dir"]);
+        assert_eq!(sandbox.list("out/state/node-0"), [""; 0]);
+
+        // An empty folder of the user's own is closed before it is used.
+        give(&sandbox.path("out/state/node-0"), USER, 0o777);
+        sandbox.run(&format!("{ASSEMBLE} --keep-state -o out 0.fq"));
+        assert_eq!(sandbox.path("out/state/node-0").metadata().unwrap().mode() & 0o777, 0o700);
+        give(&sandbox.path("out/state/node-0"), USER, 0o777);
+        is_refused(sandbox, "--force -o out", &["node-0 can be changed by other users", "chmod"]);
+    });
 }
 
 #[test]

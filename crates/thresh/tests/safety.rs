@@ -158,7 +158,7 @@ fn a_copy_of_out_is_still_known_as_the_work_of_thresh() {
     let sandbox = sandbox();
     fs::create_dir(sandbox.path("copy")).unwrap();
     for name in sandbox.list("expected") {
-        sandbox.write(&format!("copy/{name}"), sandbox.read(&format!("expected/{name}")));
+        fs::copy(sandbox.path("expected").join(&name), sandbox.path("copy").join(&name)).unwrap();
     }
     sandbox.run(&format!("assemble {OPTIONS} --nodes 1 --force -o copy 1.fq"));
 }
