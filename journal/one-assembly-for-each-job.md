@@ -32,6 +32,22 @@ Of a team of more than 32, a fixed sample of 32 stands for the whole, so a found
   paused for 8 s, now counts only voters that answer. The price is that a job whose voters' hosts lose power, and
   come back without their nodes, waits for those to be started.
 
+## Evidence
+
+On 8 hosts of 2 cores, each case was run once with each build, with a client on each side that brought another sample.
+
+| Schedule | `8f81d83` | `c4b651c` |
+|---|---|---|
+| Three voters are killed, cut off and restarted | Two different `contigs.fa`, and all exit with 0 | The five publish. The three acknowledge nothing, and exit with 75 |
+| Three voters are cut off and finish, and the network then heals | Two different `contigs.fa`, and all exit with 0 | The three publish. The five acknowledge nothing, and exit with 75 |
+
+In the simulator, 17,000 runs on fresh random seeds passed. So did 150 fresh seeds of each scripted scenario, except for
+seven that fail in the same way without this change: four of `hosts_that_are_all_slow_are_not_left_out`, and three in which
+a job of one node ends before its client hears that the stream is closed. Six of the large scenarios, among them
+`lost_voters` and `old_voter_disks`, passed on 40 nodes, where a sample stands for the team. Of 40 random schedules on real
+processes, 39 passed. In the other, two nodes were killed while they were stopped, by a signal that the test had not
+sent and whose sender was not found; that seed passed when it was run alone.
+
 ## Tests
 
 `two_groups_that_coexist_lose_no_batch_and_become_one` brought three of eight nodes back with old disks, and demanded two
@@ -41,5 +57,5 @@ old scenario keeps all its checks, with five old disks of eight.
 ## What remains
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. So they can
-if most voters go on with less than half of the team, and the other nodes take them for dead: because a firewall refuses
-connections instead of dropping them, or because those nodes were started again after the voters had exited.
+if most voters go on with less than half of the team, and the other nodes later take them for dead. That happens if a
+firewall refuses connections instead of dropping them, or if those nodes are restarted and find the voters' processes gone.

@@ -36,6 +36,17 @@ told that the job's success was its own; it is now told that its command was nev
 | If only one node names the stream and that node is late, nobody objected to resuming it | The job waits for a node that names it, unless another has `--use-saved-pipes` |
 | `--job-name "$sample"` with the variable unset counted as a name, though the job's identity was that of no name | An empty name is refused |
 
+## On separate hosts
+
+Eight hosts of 2 cores, each with its own lane of a 16 Mb genome, and the default assembly. Each row is one run of each build.
+
+| Schedule | `8f81d83` | `c4b651c` |
+|---|---|---|
+| Killed in the scatter; `--force`, with one node 6 s late and naming another lane | Seven exit with 0, and it with 1 | All exit with 0, with the bytes of an undisturbed run of the new reads |
+| The same, 20 s late | | The same |
+| The same, and that node never comes | | Seven exit with 75. Without `--force` they then warn, and finish |
+| Rank 0 has a disk of 20 operations a second, and an old assembly in its OUT | It exits with 0, and the old `contigs.fa` stays | It exits with 0, and its OUT is empty. Rank 1 has the right bytes |
+
 ## Tests
 
 They are in `faults/other_samples.rs` and `saved_reads.rs`. The fault tests that restart a whole job with a closed stream now
