@@ -41,8 +41,9 @@ On 8 hosts of 2 cores, each case was run once with each build, with a client on 
 | Three voters are killed, cut off and restarted | Two different `contigs.fa`, and all exit with 0 | The five publish. The three acknowledge nothing, and exit with 75 |
 | Three voters are cut off and finish, and the network then heals | Two different `contigs.fa`, and all exit with 0 | The three publish. The five acknowledge nothing, and exit with 75 |
 
-In the simulator, 17,000 runs on fresh random seeds passed. So did 150 fresh seeds of each scripted scenario, except for
-seven that fail in the same way without this change: four of `hosts_that_are_all_slow_are_not_left_out`, and three in which
+In the simulator, 17,000 runs on fresh random seeds passed. So did 150 fresh seeds of each scripted scenario (the one
+of a thousand nodes was not run), except for seven that fail in the same way without this change:
+four of `hosts_that_are_all_slow_are_not_left_out`, and three in which
 a job of one node ends before its client hears that the stream is closed. Six of the large scenarios, among them
 `lost_voters` and `old_voter_disks`, passed on 40 nodes, where a sample stands for the team. Of 40 random schedules on real
 processes, 39 passed. In the other, two nodes were killed while they were stopped, by a signal that the test had not
