@@ -1,5 +1,7 @@
 # Estimating the genome, and saying when an assembly is poor
 
+The estimate has since moved into the rules, and is made at one k: see [right-peak.md](right-peak.md).
+
 ## The problem
 
 Up to commit `7af14d9`, the genome's size was the true k-mer occurrences divided by the highest peak of the first round's

@@ -57,7 +57,7 @@ pub use crate::measure::{Lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
-pub use crate::reads::{BatchStore, Reads, WorkStealing};
+pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
 

@@ -45,6 +45,7 @@ pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Resul
             .map(|((count, variant_count), copies)| SampledKmer { count, variant_count, copies })
             .collect(),
         depths,
+        ..Measurements::default()
     };
     Ok((lengths, measurements))
 }

@@ -11,7 +11,7 @@ use thresh_graph::UnitigGraph;
 use thresh_pairs::{Batches, Figures, Joined, Memo, Step};
 use thresh_report::Pairing;
 use thresh_rules::Options;
-use thresh_rules::pairs::{PairRules, Unusable};
+use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
 
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished};
@@ -65,7 +65,7 @@ pub(crate) fn run(context: &Context, memo: &PairsMemo, mut assembly: Assembly) -
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
     }
-    let Joined { sequences, library, figures, totals } = match joined? {
+    let Joined { sequences, library, lanes_without_pairs, figures, totals } = match joined? {
         Ok(joined) => joined,
         Err(unusable) => return Ok(Err(unusable)),
     };
@@ -91,6 +91,8 @@ pub(crate) fn run(context: &Context, memo: &PairsMemo, mut assembly: Assembly) -
         joins: joined_ends / 2,
     };
     assembly.statistics.pairing = Some(pairing);
+    let names: Vec<_> = lanes_without_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
+    assembly.statistics.warnings.extend(warning_of_lanes(&names));
     assembly.finish(context, sequences).map(Ok)
 }
 
@@ -107,8 +109,14 @@ fn merge_alleles(context: &Context, assembly: Assembly, rules: &PairRules) -> Re
 fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) -> Result<Result<Joined, Unusable>> {
     let reads = &context.reads;
     let get = |number| reads.store.get(number).inspect(|_| context.progress.advance());
-    let batches =
-        Batches { numbers: &reads.share, all_batches: reads.batches, all_pairs: reads.summary.pairs, get: &get };
+    let lane_starts = &reads.lanes.iter().map(|lane| lane.first_batch).collect::<Vec<_>>();
+    let batches = Batches {
+        numbers: &reads.share,
+        all_batches: reads.batches,
+        all_pairs: reads.summary.pairs,
+        lane_starts,
+        get: &get,
+    };
     context.progress.expect(reads.share.len());
     let enter = |step| match step {
         Step::Recruit => {

@@ -65,6 +65,8 @@ pub struct Joined {
     pub sequences: Sequences,
     /// The inserts, as measured in the graph.
     pub library: Library,
+    /// The lanes that are not paired-end, and whose pairs were not used.
+    pub lanes_without_pairs: Vec<usize>,
     /// The figures of all nodes together.
     pub figures: Figures,
     /// What the stages must have conserved. The contigs may be published only if each of these adds up.
@@ -95,6 +97,7 @@ pub fn contigs<const W: usize>(
     let totals = &Totals::default();
     let index = AnchorIndex::build::<W>(team, graph, rules, totals)?;
     let (placed, inserts) = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
+    let lanes_without_pairs = placed.lanes_without_pairs.clone();
     let library = match inserts.library() {
         Ok(library) => library,
         Err(unusable) => return Ok(Err(unusable)),
@@ -123,5 +126,5 @@ pub fn contigs<const W: usize>(
     let alternates = layout.alternates(team)?;
     let (contigs, figures) = layout.spell(team)?;
     let sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
-    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library }))
+    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, lanes_without_pairs }))
 }

@@ -35,6 +35,11 @@ impl Summary {
         }
     }
 
+    /// The number of the runs of ACGT that are longer than 512, and their bases.
+    pub fn long_stretches(&self) -> (u64, u64) {
+        (self.long_count, self.long_bases)
+    }
+
     /// The exact number of k-mer occurrences, for k from 1 to 512.
     pub fn kmers(&self, k: usize) -> u64 {
         assert!((1..=EXACT).contains(&k), "k-mers of length {k} cannot be counted from a summary");

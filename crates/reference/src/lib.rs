@@ -60,13 +60,15 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
     let series = series(reads, options);
-    let mut unusable_pairs = None;
+    let (mut unusable_pairs, mut lanes_without_pairs) = (None, Vec::new());
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
         let contigs = pairs::contigs(&mut built.graph, reads, options, built.rules.copy_tenths)
             .map_err(|reason| unusable_pairs = Some(reason));
-        Some((contigs.ok()?.sorted(), built))
+        let (contigs, lanes) = contigs.ok()?;
+        lanes_without_pairs = lanes;
+        Some((contigs.sorted(), built))
     });
     let (sequences, Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &series.without_pairs);
@@ -86,6 +88,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         bases: given.bases,
         rounds,
         unusable_pairs,
+        lanes_without_pairs,
     }
 }
 
@@ -117,7 +120,7 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used. The graph is left with its alleles merged.
 pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
-    Ok(pairs::contigs(graph, reads, options, None)?.sorted())
+    Ok(pairs::contigs(graph, reads, options, None)?.0.sorted())
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

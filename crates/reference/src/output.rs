@@ -30,6 +30,8 @@ pub struct Assembly {
     pub rounds: Vec<Round>,
     /// Why the pairs were assembled as single reads, if they were.
     pub unusable_pairs: Option<Unusable>,
+    /// The numbers of the lanes that are not paired-end while others are, and whose pairs were not used.
+    pub lanes_without_pairs: Vec<usize>,
 }
 
 /// The figures of the round at one value of k.

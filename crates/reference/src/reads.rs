@@ -10,6 +10,8 @@ const BATCH_BASES: usize = 1 << 20;
 /// The input of [`assemble`](crate::assemble).
 pub struct Reads {
     pub(crate) batches: Vec<Batch>,
+    /// The number of the lane that each batch is from.
+    pub(crate) lanes: Vec<usize>,
     pub(crate) summary: Summary,
 }
 
@@ -42,8 +44,8 @@ impl Reads {
 
     /// Reads FASTQ and FASTA files, plain or compressed.
     pub fn from_files(lanes: &[ReadFiles]) -> Result<Self, InputError> {
-        let batches = Mutex::new(Vec::new());
-        for lane in lanes {
+        let (batches, mut numbers) = (Mutex::new(Vec::new()), Vec::new());
+        for (number, lane) in lanes.iter().enumerate() {
             lane.for_each_batch(
                 2 * BATCH_BASES as u64,
                 rayon::current_num_threads(),
@@ -53,18 +55,24 @@ impl Reads {
                     Ok::<_, InputError>(())
                 },
             )?;
+            numbers.resize(batches.lock().len(), number);
         }
-        Ok(Self::from_batches(batches.into_inner()))
+        Ok(Self { lanes: numbers, ..Self::from_batches(batches.into_inner()) })
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { batches, summary }
+        Self { lanes: vec![0; batches.len()], batches, summary }
     }
 
     pub(crate) fn trimmed(&self) -> Self {
-        Self::from_batches(self.batches.par_iter().map(crate::trim).collect())
+        Self { lanes: self.lanes.clone(), ..Self::from_batches(self.batches.par_iter().map(crate::trim).collect()) }
+    }
+
+    /// The batches of the lanes whose numbers pass a test.
+    pub(crate) fn of_lanes(&self, passes: impl Fn(usize) -> bool) -> Vec<&Batch> {
+        self.batches.iter().zip(&self.lanes).filter(|(_, lane)| passes(**lane)).map(|(batch, _)| batch).collect()
     }
 }

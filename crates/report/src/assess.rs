@@ -2,6 +2,7 @@
 
 use thresh_rules::GenomeProfile;
 
+use crate::estimate::GREATEST_GOOD_ERROR_RATE;
 use crate::text::{self, exact, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
@@ -9,10 +10,12 @@ use crate::{Estimate, Measurements, Run};
 const LEAST_GOOD_COVERAGE: f64 = 15.0;
 /// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
 const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
-/// Illumina's reads have a few errors in a thousand bases.
-const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
 /// No short-read sequencer gives longer reads, even with overlapping mates merged.
 const LONGEST_SHORT_READ: f64 = 600.0;
+/// A few long sequences among the reads are not worth a warning.
+const LEAST_LONG_SHARE: f64 = 0.01;
+/// Chimeric fragments and misplaced reads put the mates of a few pairs elsewhere.
+const LEAST_GOOD_INWARD_PERCENT: u64 = 94;
 /// Shorter reads allow no k at which the copies of most transposons differ.
 const LEAST_GOOD_READ: f64 = 90.0;
 /// Below this N50, a choice that is known to shorten contigs is worth a warning.
@@ -43,7 +46,8 @@ impl Run {
             estimate.genome_size = size;
         }
         let causes = [
-            self.long_reads(),
+            self.long_reads(measurements.long_reads),
+            self.distant_mates(),
             self.short_reads(),
             self.noisy_reads(),
             self.low_coverage(),
@@ -85,12 +89,26 @@ impl Run {
         Some(self.contig_bases as f64 / self.estimate?.genome_size as f64)
     }
 
-    fn long_reads(&self) -> Option<String> {
-        (self.read_length() > LONGEST_SHORT_READ).then(|| {
+    fn long_reads(&self, (reads, bases): (u64, u64)) -> Option<String> {
+        let (length, share) = (bases as f64 / reads as f64, bases as f64 / self.bases as f64);
+        (length > LONGEST_SHORT_READ && share >= LEAST_LONG_SHARE).then(|| {
             format!(
-                "the reads are {} long on average, but thresh is made for short reads and uses little of their length; \
-                 try an assembler for long reads, such as hifiasm or Flye",
-                text::bases(self.read_length())
+                "{} of the bases are in long reads, of {} on average; thresh is made for short reads, and only counts the \
+                 k-mers of long ones; try an assembler for long reads, such as hifiasm or Flye",
+                percent(share),
+                text::bases(length)
+            )
+        })
+    }
+
+    /// Lanes of mate pairs are set aside, so these pairs share their files with those of a paired-end library.
+    fn distant_mates(&self) -> Option<String> {
+        let inward = self.pairing.as_ref()?.inward_percent;
+        (inward < LEAST_GOOD_INWARD_PERCENT).then(|| {
+            format!(
+                "the mates of {}% of the placed pairs lie far from each other or face outwards, and may make false joins; \
+                 if mate pairs were put into the same files as paired-end reads, give them in files of their own",
+                100 - inward
             )
         })
     }

@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize, Serializer};
 use thresh_rules::GenomeProfile;
 
+/// Illumina's reads have a few errors in a thousand bases.
+pub(crate) const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
+
 /// What the k-mers say of the genome and the reads.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub struct Estimate {

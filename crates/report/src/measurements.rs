@@ -28,6 +28,8 @@ pub struct Measurements {
     pub profile: Option<GenomeProfile>,
     /// Some of the k-mers of length [`COMPLETENESS_K`] that the reads have more than once.
     pub sampled_kmers: Vec<SampledKmer>,
+    /// The number of the reads of over 512 bases, and their bases.
+    pub long_reads: (u64, u64),
     /// The depth and the GC content of the contigs.
     pub depths: ContigDepths,
 }

@@ -3,6 +3,7 @@
 
 use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, TwoCopies};
 
+use crate::estimate::GREATEST_GOOD_ERROR_RATE;
 use crate::text::{self, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
@@ -21,7 +22,11 @@ impl Run {
             profile.given_twice.map(given_twice),
             profile.contaminant.and_then(|it| thin_contaminant(it, estimate)),
             self.deep_contaminant(profile, estimate, measurements),
-            profile.minor_variant_share.map(second_individual),
+            // The errors of noisy reads recur often enough to pass for such variants.
+            profile
+                .minor_variant_share
+                .filter(|_| profile.error_rate <= GREATEST_GOOD_ERROR_RATE)
+                .map(second_individual),
             ploidy.map(|it| doubtful_ploidy(it, estimate, self.options.haplotypes)),
             self.options.genome_size.and_then(|size| unlikely_size(size, profile, estimate)),
         ];

@@ -167,6 +167,8 @@ fn reference(args: &args::Reference) -> Result<()> {
     let reads = thresh_reference::Reads::from_files(&lanes)?;
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
+    let names: Vec<_> = assembly.lanes_without_pairs.iter().map(|&lane| lanes[lane].to_string()).collect();
+    thresh_rules::pairs::warning_of_lanes(&names).inspect(|warning| tracing::warn!("{warning}"));
     assembly.ensure_contigs(&options)?;
     assembly.write(&args.assembly.out, args.assembly.force)
 }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::Sandbox;
+use common::{Sandbox, reverse_complement};
 use serde_json::Value;
 use thresh_simulate::Score;
 
@@ -85,4 +85,39 @@ fn a_size_that_fits_no_peak_is_reported_and_changes_no_contig() {
     let (run, aung_with_size) = assemble(&sandbox, &format!("--genome-size 100k {reads}"));
     assert_warns(&run, "fits no peak");
     assert_eq!((&run["estimated_genome_size"], aung_with_size), (&100_000.into(), aung));
+}
+
+/// Writes a library of the genome in which three quarters of the pairs face outwards, 3 kb apart, and some long reads.
+fn write_mate_pairs_and_long_reads(sandbox: &Sandbox) {
+    let genome: String = sandbox.read("genome/genome.fa").lines().filter(|line| !line.starts_with('>')).collect();
+    let (mut rng, mut files) = (fastrand::Rng::with_seed(1), [String::new(), String::new()]);
+    for pair in 0..genome.len() / 20 {
+        let (start, is_short) = (rng.usize(..genome.len() - 4000), pair % 4 == 0);
+        let [left, right] = [start, start + if is_short { 200 } else { 3000 }].map(|at| &genome[at..at + 150]);
+        let (forward, reverse) = if is_short { (left, right) } else { (right, left) };
+        files[0] += &format!(">{pair}\n{forward}\n");
+        files[1] += &format!(">{pair}\n{}\n", reverse_complement(reverse));
+    }
+    sandbox.write("mates_1.fa", &files[0]);
+    sandbox.write("mates_2.fa", &files[1]);
+    sandbox.write("singles.fa", files.concat());
+    let long_read = |read| format!(">{read}\n{}\n", &genome[rng.usize(..genome.len() - 8000)..][..8000]);
+    sandbox.write("long.fa", (0..200).map(long_read).collect::<String>());
+}
+
+#[test]
+fn mate_pairs_and_long_reads_among_ordinary_reads_are_named_and_make_no_join() {
+    let sandbox = Sandbox::new();
+    let reads = simulate(&sandbox, "genome", "--genome-size 500k");
+    write_mate_pairs_and_long_reads(&sandbox);
+
+    // Pairs are not trimmed quite as single reads are.
+    let with_mates = format!("--no-trim {reads} mates_1.fa mates_2.fa");
+    let (run, _) = assemble(&sandbox, &with_mates);
+    assert_warns(&run, "mates_2.fa` look like mate pairs");
+    assert_same_as_reference(&sandbox, &with_mates);
+    assert_same_as_reference(&sandbox, &format!("--no-trim {reads} singles.fa"));
+
+    assert_warns(&assemble(&sandbox, "mates_1.fa mates_2.fa").0, "assembled as single reads");
+    assert_warns(&assemble(&sandbox, &format!("{reads} long.fa")).0, "are in long reads");
 }

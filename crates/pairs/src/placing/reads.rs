@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
-use thresh_rules::pairs::{InsertSample, PairRules, Position, needs_last_kmer};
+use thresh_rules::pairs::{InsertSample, Orientation, PairRules, Position, lanes_without_pairs, needs_last_kmer};
 
 use super::index::AnchorIndex;
 use super::questions::{Answers, Question, Questions};
@@ -32,11 +32,17 @@ pub struct Batches<'a> {
     pub all_batches: usize,
     /// The number of pairs in those.
     pub all_pairs: u64,
+    /// The number of the first batch of each lane, ascending.
+    pub lane_starts: &'a [usize],
     /// Reads a batch of the share, given its number.
     pub get: &'a (dyn Fn(usize) -> io::Result<Batch> + Sync),
 }
 
 impl Batches<'_> {
+    fn lane_of(&self, number: usize) -> usize {
+        self.lane_starts.partition_point(|&start| start <= number) - 1
+    }
+
     /// About how many pairs there are in so many batches.
     pub(crate) fn pairs_in(&self, batches: usize) -> usize {
         (self.all_pairs / self.all_batches.max(1) as u64 + 1) as usize * batches
@@ -45,7 +51,9 @@ impl Batches<'_> {
 
 /// Where the pairs of this node's batches lie in the anchors.
 pub(crate) struct PlacedReads {
-    /// One for each batch of the share, with its number.
+    /// The lanes that are not paired-end.
+    pub lanes_without_pairs: Vec<usize>,
+    /// One for each batch of the share that is in another lane, with its number.
     pub batches: Vec<(usize, Arc<PlacedBatch>)>,
 }
 
@@ -143,12 +151,29 @@ impl PlacedReads {
             Ok(())
         })?;
 
-        let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
+        let mut placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
         totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
+        let lanes_without_pairs = find_lanes_without_pairs(team, batches, &placed)?;
+        placed.retain(|(number, _)| !lanes_without_pairs.contains(&batches.lane_of(*number)));
         let own = placed.iter().map(|(_, it)| it.inserts.clone()).fold(InsertSample::default(), InsertSample::merge);
-        Ok((Self { batches: placed }, team.all_reduce(own, InsertSample::merge)?))
+        Ok((Self { batches: placed, lanes_without_pairs }, team.all_reduce(own, InsertSample::merge)?))
     }
+}
+
+/// Finds the lanes that are not paired-end, given this node's batches with their numbers.
+fn find_lanes_without_pairs(
+    team: &Team,
+    batches: &Batches,
+    placed: &[(usize, Arc<PlacedBatch>)],
+) -> Result<Vec<usize>> {
+    let add = |mut lanes: BTreeMap<usize, Orientation>, (lane, more)| {
+        lanes.entry(lane).and_modify(|sum| *sum = *sum + more).or_insert(more);
+        lanes
+    };
+    let own = placed.iter().map(|(number, batch)| (batches.lane_of(*number), batch.inserts.orientation()));
+    let all = team.all_reduce(own.fold(BTreeMap::new(), add), move |some, more| more.into_iter().fold(some, add))?;
+    Ok(lanes_without_pairs(&all))
 }
 
 /// Asks about the first k-mer of each read. It keeps the question about the last, so that the batch is read only once.
@@ -215,9 +240,7 @@ impl PlacedBatch {
                 positions.extend([first, last].into_iter().flatten().map(Position::to_word));
                 rules.placements([first, last], read.both()).next()
             });
-            if let [Some(first), Some(second)] = placed {
-                inserts.add([first, second]);
-            }
+            inserts.add(placed);
         }
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions.clone())?;

@@ -45,7 +45,13 @@ pub fn join_with_memos(
         let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
         let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
-        let batches = Batches { numbers: &share, all_batches: batches.len(), all_pairs: summary.pairs, get: &get };
+        let batches = Batches {
+            numbers: &share,
+            all_batches: batches.len(),
+            all_pairs: summary.pairs,
+            lane_starts: &[0],
+            get: &get,
+        };
         let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
         {
             Ok(joined) => joined,

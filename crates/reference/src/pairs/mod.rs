@@ -5,12 +5,14 @@ mod consensus;
 mod joins;
 mod recruit;
 
+use std::collections::BTreeSet;
+
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::{
     DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable,
-    is_worth_extending_again,
+    is_worth_extending_again, lanes_without_pairs,
 };
 use thresh_rules::{Coverage, Options};
 
@@ -22,13 +24,14 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the contigs and the alternates of a graph, in no particular order, or the reason why the pairs cannot be used.
-/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged.
+/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged. Also gives the lanes that are
+/// not paired-end, whose pairs were not used.
 pub fn contigs(
     graph: &mut UnitigGraph,
     reads: &Reads,
     options: &Options,
     copy_tenths: Option<u64>,
-) -> Result<Sequences, Unusable> {
+) -> Result<(Sequences, Vec<usize>), Unusable> {
     let k = graph.k;
     let mut survey = DepthSurvey::default();
     graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
@@ -41,8 +44,12 @@ pub fn contigs(
 
     with_width!(k, W => {
             let index = AnchorIndex::<W>::new(&anchors);
-            let library = index.sample_inserts(reads).library()?;
-            let recruited = index.recruit(reads, &library);
+        let orientation = |lane| (lane, index.sample_inserts(&reads.of_lanes(|it| it == lane)).orientation());
+        let lanes = BTreeSet::from_iter(reads.lanes.iter().copied());
+        let unused_lanes = lanes_without_pairs(&lanes.into_iter().map(orientation).collect());
+        let batches = reads.of_lanes(|lane| !unused_lanes.contains(&lane));
+        let library = index.sample_inserts(&batches).library()?;
+        let recruited = index.recruit(&batches, &library);
             let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
 
             let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
@@ -54,7 +61,8 @@ pub fn contigs(
                     break;
                 }
             }
-            Ok(Sequences { k, contigs: layout.spell(&anchors, &ends), alternates: layout.alternates(&anchors) })
+            let (contigs, alternates) = (layout.spell(&anchors, &ends), layout.alternates(&anchors));
+            Ok((Sequences { k, contigs, alternates }, unused_lanes))
         })
 }
 

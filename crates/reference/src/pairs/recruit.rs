@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use thresh_dna::Kmer;
-use thresh_reads::PackedRead;
+use thresh_reads::{Batch, PackedRead};
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::{
     InsertSample, LONGEST_READ, Library, MIDDLE_BASES, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES,
@@ -13,7 +13,6 @@ use thresh_rules::pairs::{
 
 use super::consensus::Read;
 use super::{Anchors, pack, reverse_complement};
-use crate::reads::Reads;
 
 pub(super) struct AnchorIndex<'a, const W: usize> {
     anchors: &'a Anchors<'a>,
@@ -76,20 +75,19 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
         self.anchors.rules.placements(found, starts)
     }
 
-    pub fn sample_inserts(&self, reads: &Reads) -> InsertSample {
+    pub fn sample_inserts(&self, batches: &[&Batch]) -> InsertSample {
         let add = |mut sample: InsertSample, pair: [PackedRead; 2]| {
-            if let [Some(first), Some(second)] = pair.map(|read| self.placements(&usable_bases(read)).next()) {
-                sample.add([first, second]);
-            }
+            sample.add(pair.map(|read| self.placements(&usable_bases(read)).next()));
             sample
         };
-        pairs(reads).fold(InsertSample::default, add).reduce(InsertSample::default, InsertSample::merge)
+        let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
+        pairs.fold(InsertSample::default, add).reduce(InsertSample::default, InsertSample::merge)
     }
 
     /// Gives the reads of each end.
-    pub fn recruit<'r>(&self, reads: &'r Reads, library: &Library) -> Vec<Vec<Recruited<'r>>> {
+    pub fn recruit<'r>(&self, batches: &[&'r Batch], library: &Library) -> Vec<Vec<Recruited<'r>>> {
         let mut by_end: Vec<Vec<_>> = self.anchors.ends().map(|_| Vec::new()).collect();
-        for batches in reads.batches.chunks(256) {
+        for batches in batches.chunks(256) {
             let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
             let both_ways = pairs.flat_map_iter(|[first, second]| [[first, second], [second, first]]);
             let found: Vec<_> = both_ways.flat_map_iter(|pair| self.recruits(pair, library)).collect();
@@ -143,10 +141,6 @@ impl Recruited<'_> {
 /// Whether the first k-mer of some bases is one of those that are indexed.
 pub(super) fn has_indexed_kmer(bases: &[u8], k: usize) -> bool {
     is_indexed(pack(&bases[middle_start(k)..][..MIDDLE_BASES]) as u32)
-}
-
-fn pairs(reads: &Reads) -> impl ParallelIterator<Item = [PackedRead<'_>; 2]> {
-    reads.batches.par_iter().flat_map_iter(|batch| batch.pairs())
 }
 
 /// The first of the longest runs of ACGT in a read, as far as it is used.

@@ -1,6 +1,10 @@
 //! Estimates the sizes and the orientation of the inserts from the pairs that lie within one anchor.
+//!
+//! All lanes make one library, except those that plainly are [not paired-end](lanes_without_pairs) while the others are.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
@@ -18,13 +22,67 @@ const LEAST_PAIRS: u64 = 10;
 /// The range of inserts that are expected is wider than that of the sample by this much on each side.
 const MARGIN: u64 = 20;
 
-/// The pairs whose mates were both found in the anchors.
+/// The pairs that were found in the anchors.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct InsertSample {
     /// The reads with room for the longest insert ahead of them in their anchor. These favour no size.
     unbiased: Measured,
     /// The reads whose mate is in the same anchor. Short anchors hold only short inserts, so these favour them.
     same_anchor: Measured,
+    /// The reads with room for the longest insert ahead of them, whose mate was not found at all.
+    without_mate: u64,
+}
+
+/// Where the mates are of the reads that have room for the longest insert ahead of them in their anchor.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Orientation {
+    /// The number of such reads.
+    reads: u64,
+    /// Those that face their mate.
+    inward: u64,
+    /// Those whose mate was found anywhere else.
+    elsewhere: u64,
+}
+
+impl Add for Orientation {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            reads: self.reads + other.reads,
+            inward: self.inward + other.inward,
+            elsewhere: self.elsewhere + other.elsewhere,
+        }
+    }
+}
+
+impl Orientation {
+    /// A quarter of the pairs of a mate-pair library are short and face inwards. The mates of the others are kilobases
+    /// away, mostly where the anchors are not indexed. Errors also keep mates from being found, but put none elsewhere.
+    fn is_not_paired_end(self) -> bool {
+        self.reads >= AMPLE_PAIRS && 3 * self.inward < self.reads && 40 * self.elsewhere > self.inward
+    }
+}
+
+/// The lanes whose reads are taken as single reads, given the orientation of each lane by its number.
+///
+/// The mates of a mate-pair library would be placed an insert away from their reads, and make false joins. There is a wide
+/// margin between such a lane and the others, so that it never matters how one library is divided into lanes.
+pub fn lanes_without_pairs(lanes: &BTreeMap<usize, Orientation>) -> Vec<usize> {
+    let (without, with): (Vec<_>, Vec<_>) = lanes.iter().partition(|(_, lane)| lane.is_not_paired_end());
+    let others = with.iter().fold(Orientation::default(), |sum, (_, lane)| sum + **lane);
+    let are_others_paired_end = others.reads >= AMPLE_PAIRS && 2 * others.inward > others.reads;
+    without.iter().map(|(number, _)| **number).filter(|_| are_others_paired_end).collect()
+}
+
+/// The warning about those lanes, if there are any, given their names.
+pub fn warning_of_lanes(names: &[String]) -> Option<String> {
+    let more = if names.len() > 1 { format!(", and in {} more lanes,", names.len() - 1) } else { String::new() };
+    Some(format!(
+        "the pairs in {}{more} look like mate pairs, since few of them face each other within {LONGEST_INSERT} bases, so they \
+         were used as single reads and make no join; if they are not mate pairs, check that the files are in step",
+        names.first()?
+    ))
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,9 +113,13 @@ impl Measured {
 }
 
 impl InsertSample {
-    /// Adds a pair, given the first placement of each mate.
+    /// Adds a pair, given the first placement of each mate that has one.
     #[inline]
-    pub fn add(&mut self, [first, second]: [Placement; 2]) {
+    pub fn add(&mut self, placements: [Option<Placement>; 2]) {
+        let [Some(first), Some(second)] = placements else {
+            let has_room = |read: Placement| (LONGEST_INSERT..FARTHEST_START).contains(&(-read.from_end as usize));
+            return self.without_mate += u64::from(placements[0].or(placements[1]).is_some_and(has_room));
+        };
         for (read, mate) in [(first, second), (second, first)] {
             // Both distances are from the end that the read points towards.
             let (to_start, to_mate) = (-read.from_end, mate.from_start);
@@ -76,7 +138,14 @@ impl InsertSample {
     pub fn merge(mut self, other: Self) -> Self {
         self.unbiased.merge(other.unbiased);
         self.same_anchor.merge(other.same_anchor);
+        self.without_mate += other.without_mate;
         self
+    }
+
+    /// Where the mates lie, whatever the sizes of the inserts.
+    pub fn orientation(&self) -> Orientation {
+        let (found, elsewhere) = (self.unbiased.reads(), self.unbiased.other);
+        Orientation { reads: found + self.without_mate, inward: found - elsewhere, elsewhere }
     }
 
     /// Describes the library, or says why its reads cannot be used as pairs.
@@ -85,6 +154,10 @@ impl InsertSample {
         let (reads, inward) = (measured.reads(), measured.reads() - measured.other);
         if reads < LEAST_PAIRS {
             return Err(Unusable::TooFew);
+        }
+        let all = self.orientation();
+        if all.is_not_paired_end() {
+            return Err(Unusable::NotInward { inward_percent: 100 * all.inward / all.reads });
         }
         if 2 * inward < reads {
             return Err(Unusable::NotInward { inward_percent: 100 * inward / reads });

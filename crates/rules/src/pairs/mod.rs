@@ -56,7 +56,9 @@ pub use self::anchors::{Depth, DepthSurvey, Position};
 pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
 pub use self::gc_bias::GcBias;
 pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
-pub use self::library::{InsertSample, LONGEST_INSERT, Library, Unusable};
+pub use self::library::{
+    InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_without_pairs, warning_of_lanes,
+};
 pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, is_worth_extending_again};
 pub use self::recruit::{
     LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature, needs_last_kmer,

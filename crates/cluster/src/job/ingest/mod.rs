@@ -43,6 +43,8 @@ pub(super) struct Reads {
     pub summary: Summary,
     /// How many batches there are in all.
     pub batches: usize,
+    /// The sources, in the order of their batches.
+    pub lanes: Vec<thresh_assembly::Lane>,
     /// This member's share, each with its number among all.
     pub to_scan: Vec<(usize, BatchId)>,
     /// Batches of other members' shares that it holds too: the scanner's rank, the number, and the batch.
@@ -272,8 +274,14 @@ fn number_batches(context: &EpochContext, replicas: &[Replica], reconciled: Reco
         first_numbers.insert(source, batches);
         batches += checksum.batches as usize;
     }
+    let names: BTreeMap<_, _> = context.node.sources().iter().map(|source| (source.id, source.to_string())).collect();
+    let lane = |(source, &first_batch)| thresh_assembly::Lane {
+        name: names.get(source).cloned().unwrap_or_default(),
+        first_batch,
+    };
+    let lanes = first_numbers.iter().map(lane).collect();
     let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
     let to_scan = reconciled.to_scan.into_iter().map(|id| (number(id), id)).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
-    Ok(Reads { manifest: hash_of(&reconciled.totals.checksums), summary, batches, to_scan, to_assist })
+    Ok(Reads { manifest: hash_of(&reconciled.totals.checksums), summary, batches, lanes, to_scan, to_assist })
 }

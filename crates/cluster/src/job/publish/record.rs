@@ -25,6 +25,7 @@ pub(super) fn describe(
 ) -> Result<(Run, Measurements)> {
     let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
     let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
+    let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
