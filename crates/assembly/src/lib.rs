@@ -31,7 +31,6 @@ mod checkpoint;
 mod context;
 mod contigs;
 mod count;
-mod filter;
 mod measure;
 mod memory;
 mod pairs;
@@ -44,7 +43,7 @@ mod stage;
 mod trim;
 
 use thresh_exchange::Result;
-use thresh_graph::Sequences;
+use thresh_graph::{Filter, Sequences};
 use thresh_rules::RoundSpec;
 
 use crate::carry::Carried;
@@ -109,16 +108,16 @@ fn build_graph<'a>(
     let mut carried = Stage::first(context, Carried::default());
     for (&spec, next) in rounds.iter().zip(&rounds[1..]) {
         carried = carried
-            .then("round", (spec, next.k, options), move |carried| round::run(context, tables, carried, spec))
+            .then("round", (spec, next.k, options), move |carried| round::run(context, tables, carried, spec, None))
             .checkpoint(move |assembly, slot| carry::save(assembly, next.k, slot), carry::load);
     }
     let last = *rounds.last().expect("there is at least one round");
-    let graph = carried.then("last round", (last, options), move |carried| round::run(context, tables, carried, last));
+    let run = move |carried| round::run(context, tables, carried, last, Some(Filter { min_len }));
+    let graph = carried.then("last round", (last, options, min_len), run);
     if context.options.unitigs {
         return graph;
     }
     graph
-        .then("filter", min_len, move |assembly| filter::run(context, assembly, min_len))
         .checkpoint(contigs::save, contigs::load)
         .then("free the table", (), |assembly| tables.free().map(|()| assembly))
 }

@@ -7,7 +7,7 @@ use std::io;
 use serde::Serialize;
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, KmerChecksum, KmerTable, UnitigGraph};
+use thresh_graph::{Changes, Filter, KmerChecksum, KmerTable, UnitigGraph};
 use thresh_report::Round;
 use thresh_rules::{JunctionCounts, Options, RoundSpec};
 use thresh_table::{Place, Plan};
@@ -36,12 +36,19 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
 
 /// Assembles the reads and the carried contigs at one k. The whole team must call this.
 ///
-/// The graph that it returns still has its short unitigs and its likely errors, since later stages can make use of them.
-pub(crate) fn run(context: &Context, tables: &Tables, carried: Carried, spec: RoundSpec) -> Result<Assembly> {
+/// Only the last round has a filter, since a later round can make use of short unitigs and likely errors. `--unitigs`
+/// neither cleans nor filters.
+pub(crate) fn run(
+    context: &Context,
+    tables: &Tables,
+    carried: Carried,
+    spec: RoundSpec,
+    filter: Option<Filter>,
+) -> Result<Assembly> {
     let input = Input { context, carried: carried.contigs.as_ref() };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
-    let (graph, kmers, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted))?;
+    let (graph, kmers, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, filter))?;
 
     let mut statistics = carried.statistics;
     if statistics.rounds.is_empty() {
@@ -56,19 +63,19 @@ fn build_graph<const W: usize>(
     context: &Context,
     table: &Table,
     counted: &Counted,
+    filter: Option<Filter>,
 ) -> Result<(UnitigGraph, KmerChecksum, Round)> {
     let (team, Counted { rules, tally, .. }) = (context.team, counted);
     context.enter(rules.k, Phase::LINK);
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
     context.enter(rules.k, Phase::JOIN);
-    let (mut graph, join_rounds) = thresh_graph::join::<W>(team, linked)?;
-
-    let mut changes = Changes::default();
-    if !context.options.unitigs {
+    let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
+    let (graph, changes) = if context.options.unitigs {
+        (unitigs.into_graph::<W>(team)?, Changes::default())
+    } else {
         context.enter(rules.k, Phase::CLEAN);
-        let kmer_table = CountedTable { table, plan: table.plan(), counted };
-        (graph, changes) = thresh_graph::clean::<W>(team, graph, rules, &kmer_table)?;
-    }
+        thresh_graph::clean::<W>(team, unitigs, rules, &CountedTable { table, plan: table.plan(), counted }, filter)?
+    };
 
     let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
     let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };

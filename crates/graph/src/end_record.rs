@@ -1,8 +1,8 @@
 //! Brings together the ends of unitigs that are at the same junction.
 //!
 //! Each end is sent to the bucket that the hash of its junction picks. The node that holds the bucket then sees all
-//! ends at that junction, and can reply to the buckets that hold their unitigs. Cleaning, finding links and flagging
-//! likely errors all work this way.
+//! ends at that junction, and can reply to the buckets that hold their unitigs. Cleaning and finding links both work
+//! this way.
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
@@ -11,6 +11,13 @@ use crate::graph::{Unitig, UnitigGraph};
 use crate::junction::JunctionSide;
 use crate::piece::Piece;
 use crate::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Word};
+
+/// The first word of a record holds five bits of flags, and then `reply_to` and `end` in so many bits each.
+const BUCKET_BITS: u32 = 24;
+const END_BITS: u32 = 35;
+/// The word after the junction holds the number of k-mers in so many bits, and then their total count. If either does not fit, the
+/// word is zero, and the two numbers follow in a word each.
+const KMERS_BITS: u32 = 24;
 
 /// What the owner of a junction is told about one unitig end that is there.
 #[derive(Clone, Copy)]
@@ -28,8 +35,8 @@ pub(crate) struct EndRecord<const W: usize> {
 }
 
 impl<const W: usize> EndRecord<W> {
-    /// The length of a record in words.
-    pub const WORDS: usize = 4 + W;
+    /// The length of a record in words, unless its unitig is extremely long or deep.
+    pub const WORDS: usize = 2 + W;
 
     /// Sends the records of both ends of a unitig to their junctions. Replies will identify the unitig by `number`.
     #[inline]
@@ -82,22 +89,29 @@ impl<const W: usize> Record<'_> for EndRecord<W> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
         let Self { side, base, is_removed, reply_to, end, coverage } = *self;
-        let [a, b, c, d] = reply_to.to_le_bytes();
-        let small =
-            u64::from_le_bytes([a, b, c, d, base, is_removed.into(), side.enters.into(), side.palindrome.into()]);
-        ([small, end, coverage.kmers, coverage.total_count], side.junction).write(out);
+        assert!(reply_to >> BUCKET_BITS == 0 && end >> END_BITS == 0, "a graph has fewer than 2^34 unitigs");
+        let flags = base | u8::from(is_removed) << 2 | u8::from(side.enters) << 3 | u8::from(side.palindrome) << 4;
+        ((end << BUCKET_BITS | u64::from(reply_to)) << 5 | u64::from(flags), side.junction).write(out);
+        if coverage.kmers >> KMERS_BITS == 0 && coverage.total_count >> (64 - KMERS_BITS) == 0 {
+            (coverage.total_count << KMERS_BITS | coverage.kmers).write(out);
+        } else {
+            [0, coverage.kmers, coverage.total_count].write(out);
+        }
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let ([small, end, kmers, total_count], junction): ([u64; 4], _) = Record::take(words);
-        let [a, b, c, d, base, is_removed, enters, palindrome] = small.to_le_bytes();
+        let (small, junction, coverage): (u64, _, u64) = Record::take(words);
+        let [kmers, total_count] = match coverage {
+            0 => Record::take(words),
+            both => [both & ((1 << KMERS_BITS) - 1), both >> KMERS_BITS],
+        };
         Self {
-            side: JunctionSide { junction, enters: enters != 0, palindrome: palindrome != 0 },
-            base,
-            is_removed: is_removed != 0,
-            reply_to: BucketId::from_le_bytes([a, b, c, d]),
-            end,
+            side: JunctionSide { junction, enters: small & 8 != 0, palindrome: small & 16 != 0 },
+            base: small as u8 & 3,
+            is_removed: small & 4 != 0,
+            reply_to: (small >> 5) as BucketId & ((1 << BUCKET_BITS) - 1),
+            end: small >> (5 + BUCKET_BITS),
             coverage: Coverage { kmers, total_count },
         }
     }
@@ -127,4 +141,24 @@ pub(crate) fn for_each_junction<const W: usize>(
                 .try_for_each(|ends| reply(ends, outbox))
         })?;
     Ok(replies)
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_dna::Kmer;
+
+    use super::*;
+
+    #[test]
+    fn the_greatest_numbers_come_back_as_they_were_written() {
+        for (kmers, total_count) in [(1, 0), ((1 << 24) - 1, (1 << 40) - 1), (1 << 24, 5), (7, 1 << 40)] {
+            let side = JunctionSide { junction: Kmer([3, 4]), enters: true, palindrome: false };
+            let (reply_to, end, coverage) =
+                ((1 << BUCKET_BITS) - 1, (1 << END_BITS) - 2, Coverage { kmers, total_count });
+            let mut words = Vec::new();
+            EndRecord { side, base: 2, is_removed: false, reply_to, end, coverage }.write(&mut words);
+            let read = EndRecord::<2>::read_all(&words).map(|it| (it.side, it.base, it.reply_to, it.end, it.coverage));
+            assert_eq!(read.collect::<Vec<_>>(), [(side, 2, reply_to, end, coverage)]);
+        }
+    }
 }

@@ -34,7 +34,7 @@ impl Record<'_> for Option<UnitigEnd> {
 
 /// Says where each id is held. Every bucket holds a contiguous range of ids, and so does every node.
 ///
-/// Each node knows the first id of all buckets in the team, which takes at most half a megabyte. It can therefore
+/// Each node knows the first id of all buckets in the team, which takes a megabyte for a graph of 25 GB. It can therefore
 /// address a record to any unitig without asking another node. Cloning this is cheap.
 #[derive(Clone, Debug)]
 pub struct IdRanges {

@@ -5,7 +5,7 @@ use thresh_exchange::{Result, Team};
 use crate::fragments::Fragments;
 use crate::glue::{Gluing, OverlapLength};
 use crate::graph::UnitigGraph;
-use crate::storage::Source;
+use crate::storage::{RecordBuckets, Source};
 
 /// Fragments that have been sent to meet their neighbours, and that [`join`] can now glue.
 pub struct Linked<'a> {
@@ -22,9 +22,26 @@ pub fn link<'a, const W: usize>(team: &Team, k: usize, shards: &[&'a Fragments])
     Ok(Linked { k, gluing, whole: shards.iter().flat_map(|shard| shard.whole.sources()).collect() })
 }
 
-/// Glues the fragments into maximal unitigs. Returns their graph, and the number of rounds that the gluing took.
-pub fn join<const W: usize>(team: &Team, Linked { k, gluing, whole }: Linked) -> Result<(UnitigGraph, u32)> {
+/// One node's share of the maximal unitigs, in no order.
+pub struct Unitigs<'a> {
+    pub(crate) k: usize,
+    whole: Vec<Source<'a>>,
+    glued: RecordBuckets,
+}
+
+/// Glues the fragments into maximal unitigs. Returns them, and the number of rounds that the gluing took.
+pub fn join<'a, const W: usize>(team: &Team, Linked { k, gluing, whole }: Linked<'a>) -> Result<(Unitigs<'a>, u32)> {
     let (glued, rounds) = gluing.finish::<W>(team)?;
-    let sources = whole.into_iter().chain(glued.sources()).collect();
-    Ok((UnitigGraph::new::<W>(team, k, sources)?, rounds))
+    Ok((Unitigs { k, whole, glued }, rounds))
+}
+
+impl Unitigs<'_> {
+    /// Sorts and numbers the unitigs as they are.
+    pub fn into_graph<const W: usize>(self, team: &Team) -> Result<UnitigGraph> {
+        UnitigGraph::new::<W>(team, self.k, self.sources())
+    }
+
+    pub(crate) fn sources(&self) -> Vec<Source<'_>> {
+        self.whole.iter().copied().chain(self.glued.sources()).collect()
+    }
 }

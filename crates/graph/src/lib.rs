@@ -5,10 +5,10 @@
 //!
 //! 1. A [`Compactor`] turns the k-mers of one partition into [`Fragments`] of unitigs.
 //! 2. [`link`] sends each fragment to the node where it meets its neighbour from another partition.
-//! 3. [`join()`] glues the fragments together, in a logarithmic number of rounds. The result is a [`UnitigGraph`].
-//! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections.
-//! 5. [`UnitigGraph::flags`] marks the unitigs that are too short or too likely to be errors to be written, and
-//!    [`UnitigGraph::subgraph`] leaves them out.
+//! 3. [`join()`] glues the fragments together, in a logarithmic number of rounds. The result is the [`Unitigs`].
+//! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
+//!    also leaves out the unitigs that are too short or too likely to be errors to be written.
+//! 5. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
 //! 6. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
 //!    named, and give the [`Text`] of each file.
 //!
@@ -27,7 +27,6 @@ mod clean;
 mod compact;
 mod contigs;
 mod end_record;
-mod filter;
 mod fragments;
 mod glue;
 mod graph;
@@ -35,6 +34,7 @@ mod ids;
 mod join;
 mod junction;
 mod links;
+mod outbox;
 mod partners;
 mod piece;
 mod record;
@@ -45,14 +45,13 @@ mod storage;
 
 pub use alleles::{Merged, merge_alleles};
 pub use checksum::KmerChecksum;
-pub use clean::{Changes, KmerTable, clean};
+pub use clean::{Changes, Filter, KmerTable, clean};
 pub use compact::Compactor;
 pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
-pub use filter::Flags;
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};
-pub use join::{Linked, join, link};
+pub use join::{Linked, Unitigs, join, link};
 pub use links::{BucketLinks, Links};
 pub use sequence::{Sequence, SequenceBuf};
 pub use sorted::{Chunk, StoredChunk};

@@ -23,35 +23,24 @@
 //! assert_eq!(sums.into_iter().flat_map(Result::unwrap).sum::<u64>(), 300);
 //! ```
 //!
-//! Each sending thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into
-//! messages. A message is a series of *runs*. A run is a header word, which holds a bucket's id and the run's length,
-//! followed by records for that bucket. The receiver appends each run to its bucket, which spills to disk if the
-//! node's pool of memory is full.
+//! A bucket spills to disk if its node's pool of memory is full.
 //!
 //! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
 //! than a reduction.
 
-use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Sink, Team};
+use thresh_exchange::{Result, Shares, Sink, Team};
 
+use crate::outbox::Sender;
+pub use crate::outbox::{BucketId, Outbox};
 pub use crate::record::{Record, Word};
 use crate::storage::Source;
 pub use crate::storage::{Bucket, RecordBuckets, RecordList};
 
 /// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.
 const BUCKET_WORDS: u64 = 24 << 10;
-/// The most buckets in a team. With more, a sender's counters would be larger than the block that they sort.
-const BUCKETS_MAX: u64 = 1 << 16;
-/// A thread sorts and sends its records when they fill this many words.
-const BLOCK_WORDS: usize = 128 << 10;
-/// A message is sent once it has this many words.
-const MESSAGE_WORDS: usize = 24 << 10;
-
-/// The number of a bucket among the buckets of all nodes. Each node has a contiguous range of them.
-pub type BucketId = u32;
 
 /// How many buckets there are, and which kind of exchange fills them. All nodes must use the same layout in a shuffle.
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +58,7 @@ impl BucketLayout {
 
     /// Chooses a layout for records that take about `words` words on all nodes together. See [`total`].
     pub fn for_words(team: &Team, words: u64) -> Self {
-        let buckets = (words / BUCKET_WORDS).min(BUCKETS_MAX) as usize;
+        let buckets = (words / BUCKET_WORDS) as usize;
         Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false }
             .with_volume(team, words)
     }
@@ -94,12 +83,6 @@ impl BucketLayout {
         Ok(Self::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?))
     }
 
-    /// Maps a uniformly distributed hash to a bucket. The mapping keeps order: a greater hash never gets a lesser id.
-    #[inline]
-    fn bucket_of_hash(self, hash: u64) -> BucketId {
-        ((u128::from(hash) * self.bucket_count() as u128) >> 64) as BucketId
-    }
-
     /// The id of one of the buckets of the node with this rank.
     #[inline]
     pub fn bucket_id(self, rank: usize, bucket: usize) -> BucketId {
@@ -112,97 +95,15 @@ impl BucketLayout {
         bucket_id as usize / self.buckets_per_node
     }
 
-    fn bucket_count(self) -> usize {
-        self.nodes * self.buckets_per_node
+    fn outbox<'a>(self, team: &Team, send: Sender<'a>) -> Outbox<'a> {
+        let shares = if self.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
+        Outbox::new(self.nodes, self.buckets_per_node, shares, send)
     }
 }
 
 /// Adds up one number from each node, and returns the sum on all of them.
 pub fn total(team: &Team, own: usize) -> Result<u64> {
     team.all_reduce(own as u64, |left, right| left + right)
-}
-
-/// A function that sends a message to the node with the given rank.
-type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
-
-/// Collects the records that one thread sends. All of them are delivered before the shuffle ends.
-pub struct Outbox<'a> {
-    layout: BucketLayout,
-    send: Sender<'a>,
-    words: Vec<Word>,
-    /// The destination and the length in words of each record in `words`.
-    records: Vec<(BucketId, u32)>,
-    sorted: Vec<Word>,
-}
-
-impl<'a> Outbox<'a> {
-    fn new(layout: BucketLayout, send: Sender<'a>) -> Self {
-        Self { layout, send, words: Vec::new(), records: Vec::new(), sorted: Vec::new() }
-    }
-
-    /// Sends a record to a bucket.
-    #[inline]
-    pub fn send<'r>(&mut self, bucket_id: BucketId, record: &impl Record<'r>) -> Result<()> {
-        let start = self.words.len();
-        record.write(&mut self.words);
-        self.records.push((bucket_id, (self.words.len() - start) as u32));
-        if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
-    }
-
-    /// Sends a record to the bucket that the high bits of a uniformly distributed hash pick.
-    #[inline]
-    pub fn send_by_hash<'r>(&mut self, hash: u64, record: &impl Record<'r>) -> Result<()> {
-        self.send(self.layout.bucket_of_hash(hash), record)
-    }
-
-    #[inline(never)]
-    fn flush(&mut self) -> Result<()> {
-        if self.records.is_empty() {
-            return Ok(());
-        }
-        let ends = self.sort();
-        let mut start = 0;
-        for (rank, ends) in ends.chunks(self.layout.buckets_per_node).enumerate() {
-            for (bucket, &end) in ends.iter().enumerate() {
-                if end - start >= MESSAGE_WORDS || (bucket + 1 == ends.len() && end > start) {
-                    (self.send)(rank, self.sorted[start..end].as_flattened())?;
-                    start = end;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Moves the records into runs in `sorted`, and returns the offset at which the run of each bucket ends.
-    fn sort(&mut self) -> Vec<usize> {
-        // This is a counting sort. Each entry first counts the words for its bucket, and then says where the bucket's
-        // next record goes.
-        let mut places = vec![0; self.layout.bucket_count()];
-        for &(bucket_id, len) in &self.records {
-            places[bucket_id as usize] += len as usize;
-        }
-        let needed = self.words.len() + self.records.len().min(places.len());
-        self.sorted.resize(needed.max(self.sorted.len()), Word::default());
-        let mut next = 0;
-        for (bucket_id, place) in places.iter_mut().enumerate() {
-            let len = *place;
-            if len > 0 {
-                self.sorted[next] = ((bucket_id as u64) << 32 | len as u64).to_le_bytes();
-                next += 1;
-            }
-            *place = next;
-            next += len;
-        }
-        let mut words = &self.words[..];
-        for (bucket_id, len) in self.records.drain(..) {
-            let (record, place) =
-                (words.split_off(..len as usize).expect("it was pushed"), &mut places[bucket_id as usize]);
-            self.sorted[*place..][..record.len()].copy_from_slice(record);
-            *place += record.len();
-        }
-        self.words.clear();
-        places
-    }
 }
 
 /// The records that one node received in a shuffle.
@@ -270,24 +171,11 @@ impl Inbox {
     }
 }
 
-/// Appends each run of a message to its bucket.
-impl Sink for RecordBuckets {
-    fn accept(&self, _: usize, _: u64, message: &[u8]) -> io::Result<()> {
-        let (mut words, _) = message.as_chunks();
-        while let Some(&header) = words.split_off_first() {
-            let header = u64::from_le_bytes(header);
-            let run = words.split_off(..header as u32 as usize).expect("a message holds whole runs");
-            self.append((header >> 32) as usize % self.count(), run)?;
-        }
-        Ok(())
-    }
-}
-
 /// Runs a shuffle that involves only this node, and delivers all records to a single bucket.
 pub(crate) fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>) -> Result<Inbox> {
     let inbox = Inbox::new(team, BucketLayout::ONE_BUCKET);
     let send = |_, message: &[u8]| Ok(inbox.buckets.accept(team.rank(), 0, message)?);
-    let mut outbox = Outbox::new(BucketLayout::ONE_BUCKET, &send);
+    let mut outbox = BucketLayout::ONE_BUCKET.outbox(team, &send);
     produce(&mut outbox)?;
     outbox.flush()?;
     Ok(inbox)
@@ -307,7 +195,7 @@ pub fn all_to_all<I: Send, T: Send>(
     let fill = |send: Sender| {
         let idle = Mutex::new(Vec::new());
         results = team.map(items, |item| {
-            let mut outbox = idle.lock().pop().unwrap_or_else(|| Outbox::new(layout, send));
+            let mut outbox = idle.lock().pop().unwrap_or_else(|| layout.outbox(team, send));
             let result = produce(item, &mut outbox);
             idle.lock().push(outbox);
             result

@@ -110,6 +110,15 @@ impl<const W: usize> JunctionTable<W> {
         Ok(())
     }
 
+    /// Sends the number of each end at which its unitig looks like an error to the store that holds the unitig.
+    pub fn send_likely_errors(&self, rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+        self.ends.chunk_by(EndRecord::is_at_same_junction).try_for_each(|ends| {
+            ends.iter()
+                .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
+                .try_for_each(|end| outbox.send(end.reply_to, &end.end))
+        })
+    }
+
     /// Returns the junctions that have unitigs on one side only. Each is on the strand that points away from them.
     pub fn dead_ends(&self, k: usize) -> Vec<Kmer<W>> {
         let dead_ends = self.ends.chunk_by(EndRecord::is_at_same_junction).filter(|ends| ends[0].is_dead_end(ends));
@@ -132,8 +141,9 @@ impl<const W: usize> Spill for JunctionTable<W> {
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let records = bytes.as_chunks().0.chunks_exact(EndRecord::<W>::WORDS);
-        Self { ends: records.map(|mut words| EndRecord::take(&mut words)).collect() }
+        let mut ends = Vec::with_capacity(bytes.len() / size_of::<Word>() / EndRecord::<W>::WORDS);
+        ends.extend(EndRecord::read_all(bytes.as_chunks().0));
+        Self { ends }
     }
 }
 

@@ -2,21 +2,21 @@
 //!
 //! The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
 //!
-//! Ids are positions in a sorted order, so they would all change whenever a unitig is added, removed or glued. While
-//! it is being cleaned, the graph is therefore kept in a form that can be edited. Each unitig is in a [`UnitigStore`],
-//! and each of its ends is registered in the [`JunctionTable`] that owns its junction. The stores announce which
-//! unitigs have been added or removed, and the tables reply only for the junctions that this affects. So only the first
-//! announcement takes time in proportion to the whole graph. The unitigs are sorted and numbered again at the end.
+//! While it is being cleaned, the graph is kept in a form that can be edited. Each unitig is in a [`UnitigStore`] on the
+//! node that made it, and each of its ends is registered in the [`JunctionTable`] that owns its junction. The stores
+//! announce which unitigs have been added or removed, and the tables reply only for the junctions that this affects. So
+//! only the first announcement takes time in proportion to the whole graph. Ids are positions in a sorted order, and
+//! would change with every edit, so the unitigs are sorted and numbered only at the end.
 //!
 //! Every decision is made after a barrier, from all that was announced before it. No decision depends on the order in
 //! which records arrive, or on which node holds a unitig.
 
+mod bridges;
 mod junction_table;
 mod rescue;
 mod unitig_store;
 
 use std::ops::Add;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
@@ -30,8 +30,9 @@ use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::glue::{Gluing, OverlapLength};
 use crate::graph::UnitigGraph;
-use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets};
-use crate::sorted::SortedSequences;
+use crate::join::Unitigs;
+use crate::piece::Piece;
+use crate::shuffle::{self, BucketLayout, Inbox, Record, RecordBuckets};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal the k-mers after cleaning plus the removed ones.
@@ -39,7 +40,7 @@ use crate::sorted::SortedSequences;
 pub struct Changes {
     /// The k-mers that were added to bridge gaps.
     pub rescued: KmerChecksum,
-    /// The k-mers that were removed.
+    /// The k-mers that were removed, or that the filter left out.
     pub removed: KmerChecksum,
 }
 
@@ -51,20 +52,31 @@ impl Add for Changes {
     }
 }
 
-/// Returns the cleaned graph, whose unitigs are maximal again, and what this node changed. Short unitigs and likely
-/// errors are still in it: see [`UnitigGraph::flags`].
+/// Leaves out the unitigs that are likely errors, and those of fewer than `min_len` bases. The others are not compacted
+/// again, so a unitig still stops where it branched into one that has been left out.
+#[derive(Clone, Copy, Debug)]
+pub struct Filter {
+    /// The least length of a unitig that stays.
+    pub min_len: usize,
+}
+
+/// Returns the cleaned graph, and what this node changed. Without a filter, the graph's unitigs are maximal again.
 pub fn clean<const W: usize>(
     team: &Team,
-    graph: UnitigGraph,
+    unitigs: Unitigs,
     rules: &Rules,
     table: &impl KmerTable<W>,
+    filter: Option<Filter>,
 ) -> Result<(UnitigGraph, Changes)> {
-    let mut graph = EditableGraph::<W>::new(team, graph, rules)?;
+    let mut graph = EditableGraph::<W>::new(team, unitigs, rules)?;
     let mut changes = Changes { rescued: graph.bridge_gaps(table)?, removed: KmerChecksum::default() };
     graph.compact()?;
     for _ in 0..CLEANING_PASSES {
         changes.removed = changes.removed + graph.remove_artifacts()?;
         graph.compact()?;
+    }
+    if let Some(filter) = filter {
+        changes.removed = changes.removed + graph.leave_out(filter)?;
     }
     Ok((graph.finish()?, changes))
 }
@@ -82,29 +94,39 @@ struct EditableGraph<'a, const W: usize> {
 }
 
 impl<'a, const W: usize> EditableGraph<'a, W> {
-    fn new(team: &'a Team, graph: UnitigGraph, rules: &'a Rules) -> Result<Self> {
-        let SortedSequences { k, ids, chunks } = Arc::unwrap_or_clone(graph.unitigs);
-        assert_eq!(k, rules.k, "the rules are those of this graph's round");
-        let stores = team.map(chunks.into_iter().enumerate().collect(), |(bucket, chunk)| {
-            StoreCell::new(UnitigStore::new(ids.local_bucket_id(bucket), chunk.into_records()?), team.pool())
+    fn new(team: &'a Team, unitigs: Unitigs, rules: &'a Rules) -> Result<Self> {
+        assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
+        let sources = unitigs.sources();
+        let store_layout = BucketLayout::for_sources(team, &sources)?;
+        let stores = team.map((0..store_layout.buckets_per_node).collect(), |index| {
+            let mut store = UnitigStore::new(store_layout.bucket_id(team.rank(), index));
+            for source in sources.iter().skip(index).step_by(store_layout.buckets_per_node) {
+                source.for_each_slice(|records| {
+                    store.add(records);
+                    Ok(())
+                })?;
+            }
+            StoreCell::new(store, team.pool())
         })?;
-        let junction_layout = BucketLayout::for_words(team, 2 * ids.total() * EndRecord::<W>::WORDS as u64);
+        let count = shuffle::total(team, stores.iter().map(|store| store.unannounced).sum())?;
+        let junction_layout = BucketLayout::for_words(team, 2 * count * EndRecord::<W>::WORDS as u64);
         let junctions = (0..junction_layout.buckets_per_node)
             .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
             .collect::<Result<_, _>>()?;
-        Ok(Self { team, rules, stores, store_layout: ids.bucket_layout(), junctions, junction_layout })
+        Ok(Self { team, rules, stores, store_layout, junctions, junction_layout })
     }
 
-    /// Finds the paths of rare k-mers that connect two dead ends, and adds each of their k-mers as a unitig of its own.
+    /// Finds the paths of rare k-mers that connect two dead ends, and adds them to the graph.
     fn bridge_gaps(&mut self, table: &impl KmerTable<W>) -> Result<KmerChecksum> {
         let (team, k) = (self.team, self.rules.k);
         self.update_junctions(Purpose::ClassifyEnds)?;
         let dead_ends = |bucket: usize| Ok(self.junctions[bucket].read()?.dead_ends(k));
         let starts = rescue::Starts { layout: self.junction_layout, dead_ends };
-        let found = rescue::bridges(team, self.rules, table, starts, self.store_layout)?;
+        let found = rescue::find_bridges(team, self.rules, table, starts, self.store_layout)?;
         let added = team.map(with_records(&mut self.stores, &found), |(bucket, store)| {
-            let bucket = found.take(bucket)?;
-            store.update(|store| store.add_distinct::<W>(&bucket, k))
+            let paths = bridges::compact::<W>(team, &found.take(bucket)?, k)?;
+            store.update(|store| store.add(&paths))?;
+            Ok(KmerChecksum::of::<W>(Piece::read_all(&paths), k))
         })?;
         Ok(added.into_iter().sum())
     }
@@ -115,6 +137,21 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let stores = self.stores.iter_mut().collect();
         let removed = self.team.map(stores, |store| store.update(|store| store.remove_artifacts::<W>(self.rules)))?;
         Ok(removed.into_iter().sum())
+    }
+
+    /// Takes the unitigs that are not fit to be written out of their stores. No other change may follow.
+    fn leave_out(&mut self, Filter { min_len }: Filter) -> Result<KmerChecksum> {
+        self.update_junctions(Purpose::ClassifyEnds)?;
+        let (team, rules) = (self.team, &Rules { min_contig_len: min_len, ..*self.rules });
+        let layout = self.store_layout.with_exchange_of(self.junction_layout);
+        let (_, errors) = shuffle::all_to_all(team, layout, self.junctions.iter().collect(), |table, outbox| {
+            table.read()?.send_likely_errors(rules, outbox)
+        })?;
+        let left_out = team.map(self.stores.iter_mut().enumerate().collect(), |(index, store)| {
+            let errors = errors.take(index)?;
+            store.update(|store| store.leave_out::<W>(&errors, rules))
+        })?;
+        Ok(left_out.into_iter().sum())
     }
 
     /// Glues unitigs together at each junction where the latest changes have left just one on either side.

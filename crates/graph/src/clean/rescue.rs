@@ -6,16 +6,16 @@
 //! junctions the table spreads over many partitions, every step is a hop. So there can be dozens of hops, but few walks
 //! last that long, and the later exchanges are light.
 //!
-//! Walks only read the table, so they cannot conflict. Walks that find the same k-mer send it to the same bucket, which
-//! keeps one copy.
+//! Walks only read the table, so they cannot conflict. Several may find the same k-mer, of which
+//! [`bridges`](super::bridges) keeps one copy.
 
 use std::io;
 
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
-use thresh_rules::{JunctionCounts, RescueStep, Rules, sort_key};
+use thresh_rules::{JunctionCounts, RescueStep, Rules};
 
-use crate::piece::{self, Piece};
+use super::bridges;
 use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// How many partitions ahead of the walks the table is asked to prefetch.
@@ -45,9 +45,9 @@ pub(super) struct Starts<F> {
     pub layout: BucketLayout,
 }
 
-/// Walks from each dead end. Returns the k-mers of the bridges that the walks find, each as a piece of its
-/// own in canonical form, in the buckets of `layout`. A k-mer that several walks found is in its bucket several times.
-pub(super) fn bridges<const W: usize>(
+/// Walks from each dead end. Returns the bridges that the walks find, in the buckets of `layout` and in the form that
+/// [`bridges::compact`] takes.
+pub(super) fn find_bridges<const W: usize>(
     team: &Team,
     rules: &Rules,
     table: &impl KmerTable<W>,
@@ -63,29 +63,19 @@ pub(super) fn bridges<const W: usize>(
             })
         })?;
 
-    let (found, mut steps) = (RecordBuckets::new(layout.buckets_per_node, team.pool()), 0);
+    let found = RecordBuckets::new(layout.buckets_per_node, team.pool());
     while let words @ 1.. = arrived.team_words(team)? {
-        let hop = |index, outbox: &mut Outbox| {
-            let bridges = walker.hop(&arrived.take(index)?, outbox)?;
-            found.append(index, &bridges)?;
-            Ok(Walk::<W>::read_all(&bridges).map(|walk| walk.steps.len()).sum::<usize>())
-        };
-        let (new_steps, next) = shuffle::all_to_all(team, layout.with_volume(team, words), arrived.non_empty(), hop)?;
-        steps += new_steps.into_iter().sum::<usize>();
-        arrived = next;
+        let hop = |index, outbox: &mut Outbox| Ok(found.append(index, &walker.hop(&arrived.take(index)?, outbox)?)?);
+        (_, arrived) = shuffle::all_to_all(team, layout.with_volume(team, words), arrived.non_empty(), hop)?;
     }
 
-    let words = shuffle::total(team, steps * (1 + W))?;
-    let (_, kmers) = shuffle::all_to_all(team, layout.with_volume(team, words), found.non_empty(), |index, outbox| {
-        let hash = |piece: &Piece| mix(piece.inward::<W>(0, rules.k).digest());
-        let mut kmers = Vec::new();
-        found.take(index)?.records::<Walk<W>>().try_for_each(|bridge| {
-            kmers.clear();
-            write_kmers(bridge.start, bridge.steps, rules.k, &mut kmers);
-            Piece::read_all(&kmers).try_for_each(|piece| outbox.send_by_hash(hash(&piece), &piece))
-        })
+    // A bridge takes a few times as many words at most when it is cut into runs.
+    let layout = layout.with_volume(team, 2 * shuffle::total(team, found.words())?);
+    let (_, runs) = shuffle::all_to_all(team, layout, found.non_empty(), |index, outbox| {
+        let send = |bridge: Walk<W>| bridges::send(bridge.start, bridge.steps, rules.k, table, outbox);
+        found.take(index)?.records().try_for_each(send)
     })?;
-    Ok(kmers)
+    Ok(runs)
 }
 
 /// A walk that is being sent to a partition.
@@ -175,16 +165,6 @@ impl<T: KmerTable<W>, const W: usize> Walker<'_, T, W> {
 }
 
 /// The k-mer that consists of a junction and one more base.
-fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
+pub(super) fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
     junction.predecessor(0, k).successor(base, k)
-}
-
-/// Appends each k-mer of a walk as a unitig of its own, on its canonical strand.
-fn write_kmers<const W: usize>(mut junction: Kmer<W>, steps: &[Word], k: usize, out: &mut Vec<Word>) {
-    for step in u64::read_all(steps) {
-        let kmer = extended(junction, step as u8 & 3, k);
-        let written = std::cmp::min_by_key(kmer, kmer.reverse_complement(k), |&strand| sort_key(strand));
-        piece::write(out, [false; 2], step >> 2, k, written.0.into_iter());
-        junction = kmer.suffix();
-    }
 }

@@ -22,16 +22,15 @@ pub(super) struct StoreCell {
 }
 
 impl StoreCell {
-    pub fn new(store: UnitigStore, pool: &Arc<Pool>) -> Result<Self> {
+    pub fn new(mut store: UnitigStore, pool: &Arc<Pool>) -> Result<Self> {
+        store.shrink_to_fit();
         Ok(Self { unannounced: store.unannounced(), cell: SpillCell::new(store, pool)? })
     }
 
     pub fn update<T>(&mut self, change: impl FnOnce(&mut UnitigStore) -> T) -> Result<T> {
         Ok(self.cell.update(|store| {
             let result = change(store);
-            // The pool would count unused capacity, which can be as large as the records.
-            store.records.shrink_to_fit();
-            store.entries.shrink_to_fit();
+            store.shrink_to_fit();
             self.unannounced = store.unannounced();
             result
         })?)
@@ -63,10 +62,8 @@ struct Entry {
 }
 
 impl UnitigStore {
-    pub fn new(bucket_id: BucketId, records: Vec<Word>) -> Self {
-        let mut store = Self { bucket_id, records, entries: Vec::new(), announced: 0, removed: Vec::new() };
-        store.add_entries_from(0);
-        store
+    pub fn new(bucket_id: BucketId) -> Self {
+        Self { bucket_id, records: Vec::new(), entries: Vec::new(), announced: 0, removed: Vec::new() }
     }
 
     /// Adds the records of whole unitigs.
@@ -74,15 +71,6 @@ impl UnitigStore {
         let start = self.records.len();
         self.records.extend_from_slice(records);
         self.add_entries_from(start);
-    }
-
-    /// Adds one copy of each distinct unitig in a bucket, and returns the checksum of their k-mers.
-    pub fn add_distinct<const W: usize>(&mut self, bucket: &Bucket, k: usize) -> KmerChecksum {
-        let mut pieces: Vec<Piece> = bucket.records().collect();
-        pieces.sort_unstable_by_key(|piece| piece.record);
-        pieces.dedup_by_key(|piece| piece.record);
-        pieces.iter().for_each(|piece| self.add(piece.record));
-        KmerChecksum::of::<W>(pieces, k)
     }
 
     /// The number of unitigs that have been added or removed since the last announcement.
@@ -136,12 +124,28 @@ impl UnitigStore {
         KmerChecksum::of::<W>(self.removed.iter().map(|&index| self.piece(index)), rules.k)
     }
 
+    /// Removes the unitigs that are too short, and those of which `errors` names an end. Returns the checksum of their
+    /// k-mers. The junction tables are never told of this.
+    pub fn leave_out<const W: usize>(&mut self, errors: &Bucket, rules: &Rules) -> KmerChecksum {
+        let is_short = |&index: &usize| !rules.is_long_enough(self.piece(index).coverage(rules.k));
+        let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_short).collect();
+        unfit.extend(errors.records::<u64>().map(|end| end as usize / 2));
+        unfit.retain(|&index| std::mem::take(&mut self.entries[index].is_present));
+        KmerChecksum::of::<W>(unfit.into_iter().map(|index| self.piece(index)), rules.k)
+    }
+
     /// Returns the records of the unitigs that are still present.
     pub fn into_records(self) -> Vec<Word> {
         let mut records = Vec::new();
         let present = (0..self.entries.len()).filter(|&index| self.entries[index].is_present);
         present.for_each(|index| self.piece(index).write(&mut records));
         records
+    }
+
+    /// The pool would count unused capacity, which can be as large as the records.
+    fn shrink_to_fit(&mut self) {
+        self.records.shrink_to_fit();
+        self.entries.shrink_to_fit();
     }
 
     fn piece(&self, index: usize) -> Piece<'_> {

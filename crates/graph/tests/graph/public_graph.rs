@@ -4,7 +4,7 @@ use fastrand::Rng;
 use thresh_dna::{Kmer, Spectrum, with_width};
 use thresh_exchange::Team;
 use thresh_graph::shuffle::all_to_all;
-use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
+use thresh_graph::{Filter, Sequence, UnitigEnd, UnitigGraph};
 use thresh_reference::{End, Reads};
 use thresh_rules::Rules;
 
@@ -25,13 +25,11 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
     table.values().for_each(|&(count, _)| spectrum.add(count, 1));
     let rules = Rules::new(&options, k, &spectrum);
 
-    let saved = toy::with_cleaned_graph(&table, &rules, layout, |team, graph| {
-        let (links, flags) = (graph.links(team).unwrap(), graph.flags(team, &rules).unwrap());
+    let saved = toy::with_cleaned_graph(&table, &rules, None, layout, |team, graph| {
+        let links = graph.links(team).unwrap();
         assert_same_unitigs(team, &graph, &expected);
         let links: Vec<_> = graph.buckets().into_iter().map(|bucket| links.bucket(bucket).unwrap()).collect();
-        for (id, flags) in graph.ids().local().zip(&flags) {
-            let wanted = expected_flags[id as usize];
-            assert_eq!((flags.is_short, flags.is_likely_error), (wanted.is_short, wanted.is_likely_error));
+        for id in graph.ids().local() {
             let links = &links[local_bucket(&graph, id)];
             for (end, expected_end) in UnitigEnd::both(id).into_iter().zip(End::both(id as usize)) {
                 let wanted: Vec<_> = expected_links.of(expected_end).iter().map(|to| to.index() as u64).collect();
@@ -52,6 +50,14 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
             &expected,
         );
     });
+
+    // Without a least length, the filter leaves out just the likely errors.
+    for min_len in [0, rules.min_contig_len] {
+        let whole = thresh_reference::UnitigGraph { k, unitigs: expected.unitigs.clone() };
+        let filtered = whole.without_flagged(&Rules { min_contig_len: min_len, ..expected_rules });
+        let inspect = |team: &Team, graph| assert_same_unitigs(team, &graph, &filtered);
+        toy::with_cleaned_graph(&table, &rules, Some(Filter { min_len }), layout, inspect);
+    }
     expected_flags.iter().filter(|flags| flags.is_likely_error).count()
 }
 

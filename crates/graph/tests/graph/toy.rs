@@ -7,7 +7,7 @@ use std::io;
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Compactor, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, clean, join, link,
+    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, Unitigs, clean, join, link,
 };
 use thresh_pool::Pool;
 use thresh_rules::{JunctionCounts, Options, Rules};
@@ -86,18 +86,14 @@ pub struct Assembly {
 
 /// The unitigs of distinct canonical k-mers.
 pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layout) -> Assembly {
-    run(kmers, k, layout, false, |_, unitigs| (unitigs, Changes::default()))
+    run(kmers, k, layout, false, |team, unitigs| (unitigs.into_graph::<W>(team).unwrap(), Changes::default()))
 }
 
 /// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
-    run(&graph_kmers(table, rules), rules.k, layout, true, |team, graph| {
-        let (graph, changes) = clean_on_node(team, graph, table, rules, layout);
-        if !last {
-            return (graph, changes);
-        }
-        let (graph, left_out) = graph.without_flagged(team, rules).unwrap();
-        (graph, Changes { removed: changes.removed + left_out, ..changes })
+    let filter = last.then_some(Filter { min_len: rules.min_contig_len });
+    run(&graph_kmers(table, rules), rules.k, layout, true, |team, unitigs| {
+        clean_on_node(team, unitigs, table, rules, filter, layout)
     })
 }
 
@@ -105,11 +101,12 @@ pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: boo
 pub fn with_cleaned_graph<const W: usize, T: Send>(
     table: &Table<W>,
     rules: &Rules,
+    filter: Option<Filter>,
     layout: Layout,
     inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
 ) -> Vec<T> {
-    with_graph(&graph_kmers(table, rules), rules.k, layout, |team, graph, _| {
-        inspect(team, clean_on_node(team, graph, table, rules, layout).0)
+    with_graph(&graph_kmers(table, rules), rules.k, layout, |team, unitigs, _| {
+        inspect(team, clean_on_node(team, unitigs, table, rules, filter, layout).0)
     })
 }
 
@@ -120,12 +117,13 @@ fn graph_kmers<const W: usize>(table: &Table<W>, rules: &Rules) -> Vec<(Kmer<W>,
 
 fn clean_on_node<const W: usize>(
     team: &Team,
-    graph: UnitigGraph,
+    unitigs: Unitigs,
     table: &Table<W>,
     rules: &Rules,
+    filter: Option<Filter>,
     layout: Layout,
 ) -> (UnitigGraph, Changes) {
-    clean(team, graph, rules, &NodeTable { table, k: rules.k, layout, rank: team.rank() }).unwrap()
+    clean(team, unitigs, rules, &NodeTable { table, k: rules.k, layout, rank: team.rank() }, filter).unwrap()
 }
 
 /// Builds the graph of distinct canonical k-mers, and calls `next` on each node with its share and the rounds of gluing.
@@ -133,7 +131,7 @@ fn with_graph<const W: usize, T: Send>(
     kmers: &[(Kmer<W>, u64)],
     k: usize,
     layout: Layout,
-    next: impl Fn(&Team, UnitigGraph, u32) -> T + Sync,
+    next: impl Fn(&Team, Unitigs, u32) -> T + Sync,
 ) -> Vec<T> {
     let pool = Pool::unlimited();
     let mut shards: Vec<_> = (0..3 * layout.nodes).map(|_| Fragments::new(&pool)).collect();
@@ -149,8 +147,8 @@ fn with_graph<const W: usize, T: Send>(
         let own = shards.iter().skip(team.rank()).step_by(team.size());
         let own: Vec<_> = own.map(|bytes| Fragments::from_bytes(bytes, team.pool()).unwrap()).collect();
         let own: Vec<_> = own.iter().collect();
-        let (graph, join_rounds) = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
-        next(team, graph, join_rounds)
+        let (unitigs, join_rounds) = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
+        next(team, unitigs, join_rounds)
     })
 }
 
@@ -160,10 +158,10 @@ fn run<const W: usize>(
     k: usize,
     layout: Layout,
     with_paths: bool,
-    refine: impl Fn(&Team, UnitigGraph) -> (UnitigGraph, Changes) + Sync,
+    refine: impl Fn(&Team, Unitigs) -> (UnitigGraph, Changes) + Sync,
 ) -> Assembly {
-    let nodes = with_graph(kmers, k, layout, |team, graph, join_rounds| {
-        let (graph, changes) = refine(team, graph);
+    let nodes = with_graph(kmers, k, layout, |team, unitigs, join_rounds| {
+        let (graph, changes) = refine(team, unitigs);
         let sequences =
             if with_paths { Sequences::of_unitigs(team, &graph).unwrap() } else { Sequences::plain_unitigs(&graph) };
         assert_eq!(sequences.accounted_for, sequences.listed);

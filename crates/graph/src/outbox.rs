@@ -1,0 +1,172 @@
+//! The two ends of a shuffle: an [`Outbox`] packs records into messages, and the receiver unpacks them into its buckets.
+//!
+//! Each sending thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into
+//! messages. A message is a series of *runs*. A run is two numbers of variable length, followed by records for one
+//! bucket. The numbers say how far that bucket lies beyond the one of the run before, and how many words follow.
+//!
+//! In a large team a block has fewer records than there are buckets, so most runs hold one record. Nothing here
+//! therefore takes time or memory for each bucket of the team, and the two numbers usually take a byte each.
+
+use std::io;
+use std::sync::Arc;
+
+use thresh_exchange::{Result, Shares, Sink};
+
+use crate::record::{Record, Word};
+use crate::storage::RecordBuckets;
+
+/// A thread sorts and sends its records when they fill this many words.
+const BLOCK_WORDS: usize = 128 << 10;
+/// A message is sent once it has this many bytes.
+const MESSAGE_BYTES: usize = 192 << 10;
+
+/// The number of a bucket among the buckets of all nodes. Each node has a contiguous range of them.
+pub type BucketId = u32;
+
+/// A function that sends a message to the node with the given rank.
+pub(crate) type Sender<'a> = &'a (dyn Fn(usize, &[u8]) -> Result<()> + Sync);
+
+/// Where a record lies in its block, and where it goes.
+#[derive(Clone, Copy, Default)]
+struct Address {
+    rank: u32,
+    /// The position of the bucket among those of its node.
+    bucket: u32,
+    start: u32,
+    end: u32,
+}
+
+/// Collects the records that one thread sends. All of them are delivered before the shuffle ends.
+pub struct Outbox<'a> {
+    nodes: usize,
+    buckets_per_node: u32,
+    shares: Arc<Shares>,
+    send: Sender<'a>,
+    words: Vec<Word>,
+    addresses: Vec<Address>,
+    half_sorted: Vec<Address>,
+    message: Vec<u8>,
+}
+
+impl<'a> Outbox<'a> {
+    pub(crate) fn new(nodes: usize, buckets_per_node: usize, shares: Arc<Shares>, send: Sender<'a>) -> Self {
+        let (words, addresses, half_sorted, message) = Default::default();
+        Self { nodes, buckets_per_node: buckets_per_node as u32, shares, send, words, addresses, half_sorted, message }
+    }
+
+    /// Sends a record to a bucket.
+    #[inline]
+    pub fn send<'r>(&mut self, bucket_id: BucketId, record: &impl Record<'r>) -> Result<()> {
+        self.send_to(bucket_id / self.buckets_per_node, bucket_id % self.buckets_per_node, record)
+    }
+
+    /// Sends a record to the bucket that the high bits of a uniformly distributed hash pick. The buckets of a slow node
+    /// get fewer hashes. A greater hash never gets a lesser bucket.
+    #[inline]
+    pub fn send_by_hash<'r>(&mut self, hash: u64, record: &impl Record<'r>) -> Result<()> {
+        let (rank, bucket) = self.shares.locate(hash, self.buckets_per_node);
+        self.send_to(rank as u32, bucket, record)
+    }
+
+    #[inline]
+    fn send_to<'r>(&mut self, rank: u32, bucket: u32, record: &impl Record<'r>) -> Result<()> {
+        let start = self.words.len() as u32;
+        record.write(&mut self.words);
+        let end = u32::try_from(self.words.len()).expect("a record is far smaller than 32 GiB");
+        self.addresses.push(Address { rank, bucket, start, end });
+        if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
+    }
+
+    #[inline(never)]
+    pub(crate) fn flush(&mut self) -> Result<()> {
+        let Self { nodes, buckets_per_node, send, words, addresses, half_sorted, message, .. } = self;
+        counting_sort(addresses, half_sorted, *buckets_per_node as usize, |address| address.bucket);
+        counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
+        for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
+            let (mut runs, mut before) = (for_node.chunk_by(|a, b| a.bucket == b.bucket).peekable(), 0);
+            while let Some(run) = runs.next() {
+                let len: u32 = run.iter().map(|address| address.end - address.start).sum();
+                postcard::to_io(&(run[0].bucket - before, len), &mut *message).expect("a list can grow");
+                for address in run {
+                    message.extend_from_slice(words[address.start as usize..address.end as usize].as_flattened());
+                }
+                before = run[0].bucket;
+                if message.len() >= MESSAGE_BYTES || runs.peek().is_none() {
+                    send(run[0].rank as usize, message)?;
+                    message.clear();
+                    before = 0;
+                }
+            }
+        }
+        words.clear();
+        addresses.clear();
+        Ok(())
+    }
+}
+
+/// Sorts addresses by a key that is less than `keys`. Those with equal keys keep their order.
+fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, key: impl Fn(&Address) -> u32) {
+    let (mut places, mut next) = (vec![0; keys], 0);
+    unsorted.iter().for_each(|address| places[key(address) as usize] += 1);
+    for place in &mut places {
+        next += std::mem::replace(place, next);
+    }
+    sorted.resize(unsorted.len(), Address::default());
+    for address in unsorted {
+        let place = &mut places[key(address) as usize];
+        sorted[*place] = *address;
+        *place += 1;
+    }
+}
+
+/// Appends each run of a message to its bucket.
+impl Sink for RecordBuckets {
+    fn accept(&self, _: usize, _: u64, mut message: &[u8]) -> io::Result<()> {
+        let mut bucket = 0;
+        while !message.is_empty() {
+            let ((skipped, words), rest): ((u32, u32), _) =
+                postcard::take_from_bytes(message).expect("a message holds whole runs");
+            let run;
+            (run, message) = rest.split_at(words as usize * size_of::<Word>());
+            bucket += skipped as usize;
+            self.append(bucket, run.as_chunks().0)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use thresh_dna::mix;
+
+    use super::*;
+
+    /// The graph of a 16 Gb genome has some hundreds of thousands of buckets.
+    #[test]
+    fn a_million_buckets_cost_about_two_bytes_a_record_and_a_slow_node_gets_less() {
+        const RECORDS: u64 = 200_000;
+        let (shares, buckets_per_node) = (Arc::new(Shares::new(&[[2; 499].as_slice(), &[1]].concat())), 2000);
+        let pool = thresh_pool::Pool::unlimited();
+        let (slow, bytes) = (RecordBuckets::new(buckets_per_node, &pool), AtomicUsize::new(0));
+        let send = |rank, message: &[u8]| {
+            bytes.fetch_add(message.len(), Relaxed);
+            if rank == 499 { Ok(slow.accept(0, 0, message)?) } else { Ok(()) }
+        };
+        let mut outbox = Outbox::new(500, buckets_per_node, shares.clone(), &send);
+        (0..RECORDS).for_each(|key| outbox.send_by_hash(mix(key), &[key; 4]).unwrap());
+        outbox.flush().unwrap();
+        assert!(bytes.into_inner() < RECORDS as usize * 65 / 2 + 2 * RECORDS as usize);
+
+        let mut arrived = 0;
+        for bucket in slow.non_empty() {
+            for [key, ..] in slow.take(bucket).unwrap().records::<[u64; 4]>() {
+                assert_eq!(shares.locate(mix(key), buckets_per_node as u32), (499, bucket as u32));
+                arrived += 1;
+            }
+        }
+        assert_eq!(arrived, (0..RECORDS).filter(|&key| shares.rank_of(mix(key)) == 499).count());
+        assert!((150..250).contains(&arrived), "{arrived} records, where other nodes get 400");
+    }
+}
