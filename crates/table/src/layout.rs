@@ -42,7 +42,7 @@ pub const LANES: usize = 16;
 pub const MMER_HASH_SALT: u32 = 0x5bd1_e995;
 pub const MMER_HASH_FACTOR: u32 = 0x2c1b_3c6d << 1;
 /// The number of high bits of an m-mer's hash that hold its grade.
-pub const GRADE_BITS: u32 = 6;
+const GRADE_BITS: u32 = 6;
 pub const HOME_FACTOR: u32 = 0x9e37_79b1;
 
 /// The dimensions of the table, which follow from k, the size of the input and the number of nodes.
@@ -176,7 +176,7 @@ impl Layout {
     #[inline(always)]
     pub fn mmer_hash(&self, forward: u32, reverse: u32) -> u32 {
         let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
-        let hash = (forward.min(reverse) ^ MMER_HASH_SALT).wrapping_mul(MMER_HASH_FACTOR) >> GRADE_BITS;
+        let hash = (forward.min(reverse) ^ MMER_HASH_SALT).wrapping_mul(MMER_HASH_FACTOR) >> self.hash_shift();
         (grade | hash | 1) - u32::from(forward <= reverse)
     }
 
@@ -185,6 +185,16 @@ impl Layout {
     #[inline(always)]
     pub fn graded_bits(&self) -> u32 {
         if self.k <= GRADED_K_MAX { 0b10_1010 << (self.m - 6) } else { 0 }
+    }
+
+    /// The number of high bits of an m-mer's hash that the multiplicative hash leaves free: those of the grade, or else
+    /// one, so that no m-mer has the greatest hash.
+    ///
+    /// A minimizer is the least of its window, so its hash has some six bits fewer than an m-mer's. Without a grade to
+    /// take those, all others are needed to tell the millions of partitions of a large job apart.
+    #[inline(always)]
+    pub fn hash_shift(&self) -> u32 {
+        if self.k <= GRADED_K_MAX { GRADE_BITS } else { 1 }
     }
 
     /// The shift that moves the sum of both strands' graded bits to the top of a word.
@@ -230,12 +240,30 @@ mod tests {
         assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
 
+    /// Of n random junctions, about n^2 / 2p pairs share a partition if p partitions are equally likely. With a hash of 25
+    /// bits, eight times as many did at k = 83.
+    #[test]
+    fn the_junctions_of_a_sixteen_gigabase_genome_use_all_partitions() {
+        const JUNCTIONS: usize = 100_000;
+        let mut rng = fastrand::Rng::with_seed(1);
+        for k in [31, 63, 83, 101, 127] {
+            let layout = Layout::new(k, 640_000_000_000 / 150 * (151 - k as u64), 240);
+            let mut homes: Vec<u32> = thresh_dna::with_width!(k, W => (0..JUNCTIONS)
+                .map(|_| layout.home(Kmer([0; W].map(|_| rng.u64(..))).prefix(k - 1)))
+                .collect());
+            homes.sort_unstable();
+            let pairs: usize = homes.chunk_by(|a, b| a == b).map(|same| same.len() * (same.len() - 1) / 2).sum();
+            let crowding = pairs as f64 * 2.0 * f64::from(layout.nowhere()) / (JUNCTIONS * JUNCTIONS) as f64;
+            assert!(crowding < 2.0, "a junction's partition has {crowding:.1} times the mean at {layout:?}");
+        }
+    }
+
     /// The scan uses the greatest hash to mark the end of a read, so no real m-mer may have it.
     #[test]
     fn no_mmer_has_the_greatest_hash() {
         for (k, scale) in (15..=127).step_by(2).flat_map(|k| (10..44).map(move |scale| (k, scale))) {
             let layout = Layout::new(k, 1 << scale, 8);
-            let top_grade = layout.mmer_hash(u32::MAX, u32::MAX) | u32::MAX >> GRADE_BITS;
+            let top_grade = layout.mmer_hash(u32::MAX, u32::MAX) | u32::MAX >> layout.hash_shift();
             assert!(top_grade < u32::MAX, "{layout:?}");
         }
     }

@@ -1,7 +1,8 @@
 //! The message that carries the super-k-mers of one batch of reads to one destination.
 //!
-//! For each shard that has any records, it holds the number of the shard in two bytes, the length of the records in
-//! four bytes, and then the records.
+//! For each shard that has any records, it holds the number of the shard in two bytes, the length of the records as a
+//! number of variable length, and then the records. In the largest jobs a batch has only two or three records for each
+//! shard.
 
 use std::io;
 
@@ -9,7 +10,7 @@ use std::io;
 pub fn append(message: &mut Vec<u8>, shard: u32, records: &[u8]) {
     if !records.is_empty() {
         message.extend_from_slice(&u16::try_from(shard).expect("at most 2^16 shards").to_le_bytes());
-        message.extend_from_slice(&u32::try_from(records.len()).expect("a batch of under 4 GiB").to_le_bytes());
+        postcard::to_io(&records.len(), &mut *message).expect("a list can grow");
         message.extend_from_slice(records);
     }
 }
@@ -18,8 +19,8 @@ pub fn append(message: &mut Vec<u8>, shard: u32, records: &[u8]) {
 pub fn take<'a>(message: &mut &'a [u8]) -> io::Result<(u32, &'a [u8])> {
     let cut_short = || io::Error::new(io::ErrorKind::InvalidData, "a message of super-k-mers is cut short");
     let (shard, rest) = message.split_first_chunk().ok_or_else(cut_short)?;
-    let (len, rest) = rest.split_first_chunk().ok_or_else(cut_short)?;
-    let (records, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize).ok_or_else(cut_short)?;
+    let (len, rest) = postcard::take_from_bytes(rest).map_err(|_| cut_short())?;
+    let (records, rest) = rest.split_at_checked(len).ok_or_else(cut_short)?;
     *message = rest;
     Ok((u16::from_le_bytes(*shard).into(), records))
 }

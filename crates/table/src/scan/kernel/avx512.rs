@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::{Kernel, Strands};
-use crate::layout::{GRADE_BITS, HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
+use crate::layout::{HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
 
 pub const LANES: usize = 16;
 /// The windows that start in one vector reach at most this many positions from its first.
@@ -60,7 +60,7 @@ fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
         let others = _mm512_shldv_epi32(reverse, reverse_earlier, multiples(2));
         let others = _mm512_srlv_epi32(others, splat(32 - 2 * layout.m as u32));
         let salted = _mm512_xor_si512(_mm512_min_epu32(mmers, others), splat(MMER_HASH_SALT));
-        let hashes = _mm512_srli_epi32::<GRADE_BITS>(_mm512_mullo_epi32(salted, splat(MMER_HASH_FACTOR)));
+        let hashes = _mm512_srlv_epi32(_mm512_mullo_epi32(salted, splat(MMER_HASH_FACTOR)), splat(layout.hash_shift()));
         let graded = [mmers, others].map(|strand| _mm512_and_si512(strand, splat(layout.graded_bits())));
         let grades = _mm512_sllv_epi32(_mm512_add_epi32(graded[0], graded[1]), splat(layout.grade_shift()));
         let even = _mm512_or_si512(grades, _mm512_andnot_si512(splat(1), hashes));
