@@ -41,7 +41,7 @@ const PEAK_BYTES_PER_BASE: f64 = 0.85;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
-const MOST_SEND_BYTES: usize = 16 << 20;
+const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 
 /// What the memory of a node depends on.
 #[derive(Clone, Debug)]
@@ -63,7 +63,7 @@ pub struct Workload {
 impl Workload {
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
     pub fn usual_send_budget(&self) -> usize {
-        (self.threads * SEND_BYTES_PER_THREAD).max(self.links * SEND_BYTES_PER_LINK).min(MOST_SEND_BYTES)
+        (self.threads * SEND_BYTES_PER_THREAD).min(MOST_SEND_BYTES_FOR_THREADS).max(self.links * SEND_BYTES_PER_LINK)
     }
 
     /// The least memory with which a node can assemble this input.

@@ -50,6 +50,14 @@ impl JobSpec {
         spec.into_iter().map(|(name, value)| (name, value.to_string())).collect()
     }
 
+    /// The links of a team of so many of the job's nodes.
+    pub(crate) fn grid(&self, members: usize) -> Grid {
+        let mut hosts: Vec<&str> = self.peers.iter().map(|peer| host_part(peer)).collect();
+        hosts.sort_unstable();
+        let nodes_per_host = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
+        Grid::new(members, self.routing.on_hosts(self.peers.len(), nodes_per_host))
+    }
+
     /// The copies kept of each batch.
     pub(crate) fn copies(&self) -> usize {
         self.peers.len().min(2)
@@ -125,7 +133,7 @@ impl Config {
     /// What this node's need for memory depends on, if the reads of the job have so many bases.
     pub fn workload(&self, bases: u64) -> Workload {
         let nodes = self.spec.peers.len();
-        let links = Grid::new(nodes, self.spec.routing).peers(0).len();
+        let links = self.spec.grid(nodes).peers(0).len();
         Workload { bases, share_spared: 0.0, nodes, links, threads: self.threads, send_budget: self.send_budget }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures_util::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
-use thresh_exchange::{Grid, Interrupted, Setup, Team};
+use thresh_exchange::{Interrupted, Setup, Team};
 use thresh_transport::Stream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -129,7 +129,7 @@ impl Epochs {
         let (config, epoch, link_timeout) =
             (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
-        let grid = Grid::new(members.len(), config.spec.routing);
+        let grid = config.spec.grid(members.len());
         let link = |node: usize| async move {
             let linked = async {
                 if node > config.node {

@@ -14,7 +14,8 @@ pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Messages,
-    /// The end mark of an exchange step on this link. It also carries the link's last messages, if any are left.
+    /// The end mark of an exchange step on this link. It also carries the link's last messages, if any are left,
+    /// and after them a number of posted bytes as a `u64`.
     End,
     /// A value of a reduction or a light exchange, on its way up or down the tree of nodes.
     Value,

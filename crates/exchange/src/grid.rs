@@ -1,15 +1,18 @@
 //! Decides which nodes of a team are connected, and which way a message takes.
 //!
-//! The nodes fill a grid row by row. A message goes along its sender's row to its receiver's column, and then along
-//! that column. With a single row, every message is sent directly. With a square grid, each of n nodes has only about
-//! 2√n links. If the last row is short, its nodes use a full row to reach the columns that theirs lacks.
+//! The nodes fill a grid row by row. Reductions and light exchanges go through the head of each row. A small team is a
+//! single row, and a large one is square.
+//!
+//! The messages of a full exchange go directly, unless they are *relayed*. A relayed message goes along its sender's
+//! row to its receiver's column, and then along that column, so each of n nodes has only about 2√n links. If the last
+//! row is short, its nodes use a full row to reach the columns that theirs lacks.
 
 use serde::{Deserialize, Serialize};
 
 /// How messages travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
-    /// Small teams send directly, and large ones in two hops.
+    /// Messages are relayed only if a host would otherwise have too many links: see [`Routing::on_hosts`].
     #[default]
     Auto,
     /// Every node is linked to every other.
@@ -18,8 +21,26 @@ pub enum Routing {
     TwoHop,
 }
 
-/// The largest team that sends directly: see `journal/routing.md`.
-const MOST_DIRECT: usize = 100;
+/// The largest team that is a single row. It sends directly even if it shares one host: see `journal/routing.md`.
+const LONGEST_ROW: usize = 100;
+/// A larger team sends directly if the nodes of no host would then have more links than this, all together.
+const LINKS_PER_HOST_MAX: usize = 2000;
+/// A full exchange costs a frame, its end mark, on every link. In the time that each such frame takes, the head of a row
+/// can pass on about this many bytes of a light exchange, if all nodes share the same cores.
+const LIGHT_BYTES_PER_END_MARK: usize = 64;
+/// The same for each end mark of a single node, which is what counts if every node has cores of its own.
+const LIGHT_BYTES_PER_LINK: usize = 8 << 10;
+
+impl Routing {
+    /// Settles [`Routing::Auto`] for a job of so many nodes, of which at most `nodes_per_host` share a host. Without
+    /// this, all nodes are taken to share one.
+    ///
+    /// A link costs a handshake, some memory and a frame in every step, whatever the input. A second hop costs by the
+    /// byte. Between hosts the bytes cost more, and among very many nodes on one host the links do.
+    pub fn on_hosts(self, nodes: usize, nodes_per_host: usize) -> Self {
+        if self == Self::Auto && nodes * nodes_per_host <= LINKS_PER_HOST_MAX { Self::Direct } else { self }
+    }
+}
 
 /// Which of a message's two hops a link is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +56,7 @@ pub(crate) enum Hop {
 pub struct Grid {
     size: usize,
     columns: usize,
+    is_relayed: bool,
     /// The node at which reductions end.
     root: usize,
 }
@@ -42,8 +64,9 @@ pub struct Grid {
 impl Grid {
     /// Lays out `size` nodes.
     pub fn new(size: usize, routing: Routing) -> Self {
-        let direct = routing == Routing::Direct || routing == Routing::Auto && size <= MOST_DIRECT;
-        Self { size, columns: if direct { size } else { (size - 1).isqrt() + 1 }, root: 0 }
+        let is_square = routing == Routing::TwoHop || size > LONGEST_ROW;
+        let is_relayed = is_square && routing != Routing::Direct;
+        Self { size, columns: if is_square { (size - 1).isqrt() + 1 } else { size }, is_relayed, root: 0 }
     }
 
     /// The same grid, with the root whose turn it is in this step.
@@ -69,7 +92,7 @@ impl Grid {
     /// The node to which `from` hands a message for `to`.
     pub(crate) fn next(&self, from: usize, to: usize) -> usize {
         let column = to % self.columns;
-        if from % self.columns == column {
+        if !self.is_relayed || from % self.columns == column {
             return to;
         }
         let in_row = from - from % self.columns + column;
@@ -78,7 +101,7 @@ impl Grid {
     }
 
     pub(crate) fn hop(&self, from: usize, to: usize) -> Hop {
-        if from % self.columns == to % self.columns { Hop::Second } else { Hop::First }
+        if self.is_relayed && from % self.columns == to % self.columns { Hop::Second } else { Hop::First }
     }
 
     /// The parent of a node in the tree along which reductions go. The nodes of a row report to its head, and the heads
@@ -117,15 +140,24 @@ impl Grid {
         }
     }
 
-    /// Roughly the number of frames that a full exchange takes even if it carries no message.
-    pub(crate) fn end_marks(&self) -> usize {
-        self.size * (self.columns + self.size / self.columns)
+    /// The bytes that one node can handle in the time that a full exchange takes even if it carries no message.
+    pub(crate) fn light_bytes(&self) -> usize {
+        let links = if self.is_relayed { self.columns + self.size / self.columns } else { self.size + 1 };
+        let on_shared_cores = LIGHT_BYTES_PER_END_MARK * self.size * links;
+        if self.is_relayed { on_shared_cores } else { on_shared_cores.min(LIGHT_BYTES_PER_LINK * links) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_team_on_few_hosts_relays() {
+        let links = |nodes, per_host| Grid::new(nodes, Routing::Auto.on_hosts(nodes, per_host)).peers(0).len();
+        assert_eq!([(100, 100), (400, 1), (400, 4), (1000, 1)].map(|it| links(it.0, it.1)), [99, 399, 399, 999]);
+        assert_eq!([(121, 121), (900, 125)].map(|it| links(it.0, it.1)), [20, 58]);
+    }
 
     #[test]
     fn every_message_arrives_in_two_hops_over_links_that_exist() {

@@ -100,6 +100,19 @@ mod tests {
     }
 
     #[test]
+    fn every_node_learns_the_bytes_that_the_team_has_sent() {
+        for grid in grids().chain([Grid::new(105, Routing::Direct)]) {
+            let totals = Team::run_on_grid(grid, 1, 1 << 20, u64::MAX, |team| {
+                let send = |post: &crate::Post| post.send(team.rank() / 2, 0, &vec![0; 1 + team.rank()]);
+                let total = team.exchange_counted(Arc::new(parking_lot::Mutex::new(Vec::new())), send).unwrap().1;
+                let light = team.exchange_light(vec![(team.rank() / 2, vec![0; 1 + team.rank()])]).unwrap().1;
+                [total, light, team.all_reduce(1 + team.rank() as u64, |a, b| a + b).unwrap()]
+            });
+            assert_eq!(totals, vec![[(1..=grid.size() as u64).sum::<u64>(); 3]; grid.size()]);
+        }
+    }
+
+    #[test]
     fn messages_that_overfill_a_pipe_arrive_whole_among_small_ones() {
         let content =
             |from: usize, tag: u64| vec![from as u8 + tag as u8; [PIPE_BYTES + 9, 10, 150_000][tag as usize % 3]];

@@ -4,9 +4,9 @@
 //! 2. Each head sends every other head the messages for that head's row.
 //! 3. Each head sends every node of its row the messages for that node.
 //!
-//! A full exchange costs a frame on every link even if nothing is sent, which makes 2√n frames for each of n nodes. A
-//! light one costs three frames for each node, but all of its bytes pass through the √n heads. A team that sends
-//! directly is a single row, and skips the second hop. All that crosses one link in one hop is sent as one *bundle*:
+//! A full exchange costs a frame on every link even if nothing is sent, which makes n or 2√n frames for each of n nodes. A
+//! light one costs three frames for each node, but all of its bytes pass through the √n heads. A small team
+//! is a single row, and skips the second hop. All that crosses one link in one hop is sent as one *bundle*:
 //!
 //! ```text
 //! bundle = bytes posted: u64, messages

@@ -109,15 +109,20 @@ impl Link {
         if *opened.wait_for(|&opened| opened >= step).await.expect("the switch outlives its links") != step {
             return Err(self.broken("the peer is at another step"));
         }
+        let mut posted = None;
+        if kind == Kind::End {
+            let (messages, bytes) = body.split_last_chunk().ok_or_else(|| self.broken("a malformed end mark"))?;
+            (body, posted) = (messages, Some(u64::from_le_bytes(*bytes)));
+        }
         while !body.is_empty() {
             let message =
                 Envelope::read(&mut body).filter(|message| message.from.max(message.to) < self.switch.grid.size());
             self.switch.route(step, message.ok_or_else(|| self.broken("a malformed message"))?).await?;
         }
-        if kind == Kind::End {
+        if let Some(bytes) = posted {
             *ended = step;
             self.switch.ports[self.port].last_frame.arrive(step);
-            self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop));
+            self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop, bytes));
         }
         Ok(())
     }
@@ -144,8 +149,8 @@ mod tests {
         let _within = runtime.enter();
         let (near, mut far): (Vec<_>, Vec<_>) = (0..2).map(|_| tokio::io::duplex(1024)).unzip();
         for number in 0..2 {
-            let mut end = frame::begin(0);
-            frame::seal(&mut end, frame::OVERHEAD, number, 1, Kind::End);
+            let mut end = vec![0; frame::OVERHEAD + size_of::<u64>()];
+            frame::seal(&mut end, frame::OVERHEAD + size_of::<u64>(), number, 1, Kind::End);
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
         let (grid, link_timeout, scheduler) =

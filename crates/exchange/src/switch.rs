@@ -210,15 +210,24 @@ impl Switch {
         let mut termination = self.termination.lock();
         for effect in termination.on(event) {
             match effect {
-                Effect::End(hop) => {
+                Effect::End(hop, bytes) => {
                     for port in self.ports.iter().filter(|port| port.hop == hop) {
-                        let last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
+                        // Beside a short last row, some links carry messages in one direction only.
+                        let bytes = if self.grid.next(self.rank, port.peer) == port.peer { bytes } else { 0 };
+                        let mut last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
+                        last.frame.reserve_exact(size_of::<u64>());
+                        last.frame.extend_from_slice(&bytes.to_le_bytes());
                         port.send(Outgoing { kind: Kind::End, ..last });
                     }
                 }
                 Effect::Finish => drop(self.finished.send_replace(step)),
             }
         }
+    }
+
+    /// The bytes that the whole team has posted in the exchange step that has just ended.
+    pub fn team_bytes(&self) -> u64 {
+        self.termination.lock().team_bytes()
     }
 
     /// Stops the team. The first cause is the one that is kept.

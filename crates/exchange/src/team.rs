@@ -24,10 +24,6 @@ use crate::termination::Event;
 use crate::writer::Writer;
 use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Shares, Sink};
 
-/// A full exchange costs the team one frame, its end mark, on every link. In the time that each such frame takes, the
-/// root of a light exchange can pass on about this many bytes.
-const LIGHT_BYTES_PER_END_MARK: u64 = 64;
-
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
     switch: Arc<Switch>,
@@ -65,12 +61,14 @@ impl Sink for Buckets {
 pub struct Post<'a> {
     team: &'a Team,
     step: u32,
+    bytes: AtomicU64,
 }
 
 impl Post<'_> {
     /// Sends a message to the node of rank `to`. It first waits if the send budget is used up.
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
+        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
         let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
         match routed.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => result,
@@ -186,14 +184,24 @@ impl Team {
     /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`] as the
     /// sink, for any data that grows with the input.
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
+        Ok(self.exchange_counted(sink, produce)?.0)
+    }
+
+    /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent.
+    pub fn exchange_counted<T>(
+        &self,
+        sink: Arc<dyn Sink>,
+        produce: impl FnOnce(&Post) -> Result<T>,
+    ) -> Result<(T, u64)> {
         let step = self.begin_step()?;
         self.switch.open(step, sink);
-        let result = produce(&Post { team: self, step }).and_then(|produced| {
-            self.switch.advance(step, Event::Posted);
+        let post = Post { team: self, step, bytes: AtomicU64::new(0) };
+        let result = produce(&post).and_then(|produced| {
+            self.switch.advance(step, Event::Posted(post.bytes.load(Relaxed)));
             self.switch.ports.iter().for_each(|port| port.last_frame.need(step));
             let mut finished = self.switch.finished.subscribe();
             self.wait_at_barrier(async { drop(finished.wait_for(|&finished| finished == step).await) })?;
-            Ok(produced)
+            Ok((produced, self.switch.team_bytes()))
         });
         self.switch.close();
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
@@ -207,7 +215,7 @@ impl Team {
 
     /// Whether one node can handle so many bytes in less time than a full exchange takes.
     pub fn is_light_for_one(&self, bytes: u64) -> bool {
-        bytes <= LIGHT_BYTES_PER_END_MARK * self.switch.grid.end_marks() as u64
+        bytes <= self.switch.grid.light_bytes() as u64
     }
 
     /// An all-to-all step that costs hardly more frames than a reduction, and is a barrier too. Each message is given with

@@ -92,9 +92,10 @@ impl Gluing {
         let mut layout = self.arrived.layout;
         let mut rounds = 0;
         loop {
-            // A light exchange tells how much it has moved. While that is too much for one node, there is nothing to
-            // decide, and so no need for a reduction.
-            if self.arrived.team_bytes.is_none_or(|bytes| team.is_light_for_one(bytes)) {
+            // An exchange tells how much it has moved. While that is too much for the next cheaper way of going on,
+            // there is nothing to decide, and so no need for a reduction.
+            let moved = self.arrived.team_bytes;
+            if if layout.is_light { team.is_light_for_one(moved) } else { team.is_light(moved) } {
                 let own = (self.arrived.words(), self.waiting.words());
                 let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
                 if moving == 0 {

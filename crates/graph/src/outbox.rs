@@ -19,6 +19,8 @@ use crate::storage::RecordBuckets;
 const BLOCK_WORDS: usize = 128 << 10;
 /// A message is sent once it has this many bytes.
 const MESSAGE_BYTES: usize = 192 << 10;
+/// Most records have no more words than this.
+const SHORT_WORDS: usize = 8;
 
 /// The number of a bucket among the buckets of all nodes. Each node has a contiguous range of them.
 pub type BucketId = u32;
@@ -80,6 +82,7 @@ impl<'a> Outbox<'a> {
     #[inline(never)]
     pub(crate) fn flush(&mut self) -> Result<()> {
         let Self { nodes, buckets_per_node, send, words, addresses, half_sorted, message, .. } = self;
+        words.extend([Word::default(); SHORT_WORDS]);
         counting_sort(addresses, half_sorted, *buckets_per_node as usize, |address| address.bucket);
         counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
         for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
@@ -87,9 +90,7 @@ impl<'a> Outbox<'a> {
             while let Some(run) = runs.next() {
                 let len: u32 = run.iter().map(|address| address.end - address.start).sum();
                 postcard::to_io(&(run[0].bucket - before, len), &mut *message).expect("a list can grow");
-                for address in run {
-                    message.extend_from_slice(words[address.start as usize..address.end as usize].as_flattened());
-                }
+                run.iter().for_each(|address| copy_record(words, address, message));
                 before = run[0].bucket;
                 if message.len() >= MESSAGE_BYTES || runs.peek().is_none() {
                     send(run[0].rank as usize, message)?;
@@ -101,6 +102,20 @@ impl<'a> Outbox<'a> {
         words.clear();
         addresses.clear();
         Ok(())
+    }
+}
+
+/// Appends a record of a block that ends in [`SHORT_WORDS`] spare words. Copying a fixed number of words costs far less
+/// than copying the right number.
+#[inline(always)]
+fn copy_record(words: &[Word], address: &Address, out: &mut Vec<u8>) {
+    let (words, len) = (&words[address.start as usize..], (address.end - address.start) as usize);
+    if len <= SHORT_WORDS {
+        let end = out.len() + len * size_of::<Word>();
+        out.extend_from_slice(words[..SHORT_WORDS].as_flattened());
+        out.truncate(end);
+    } else {
+        out.extend_from_slice(words[..len].as_flattened());
     }
 }
 

@@ -31,7 +31,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Shares, Sink, Team};
+use thresh_exchange::{Post, Result, Shares, Sink, Team};
 
 use crate::outbox::Sender;
 pub use crate::outbox::{BucketId, Outbox};
@@ -110,13 +110,13 @@ pub fn total(team: &Team, own: usize) -> Result<u64> {
 pub struct Inbox {
     pub(crate) layout: BucketLayout,
     buckets: Arc<RecordBuckets>,
-    /// The bytes that all nodes received. Only the light exchange reports this.
-    pub(crate) team_bytes: Option<u64>,
+    /// The bytes that all nodes received.
+    pub(crate) team_bytes: u64,
 }
 
 impl Inbox {
     fn new(team: &Team, layout: BucketLayout) -> Self {
-        Self { layout, buckets: Arc::new(RecordBuckets::new(layout.buckets_per_node, team.pool())), team_bytes: None }
+        Self { layout, buckets: Arc::new(RecordBuckets::new(layout.buckets_per_node, team.pool())), team_bytes: 0 }
     }
 
     /// Whether no record is left on this node.
@@ -129,10 +129,9 @@ impl Inbox {
         self.buckets.words()
     }
 
-    /// About the number of words that all nodes received. All nodes must call this before they take any bucket,
-    /// because it may take a reduction.
-    pub fn team_words(&self, team: &Team) -> Result<u64> {
-        self.team_bytes.map_or_else(|| total(team, self.words()), |bytes| Ok(bytes / size_of::<Word>() as u64))
+    /// About the number of words that all nodes received. It is zero only if they received none.
+    pub fn team_words(&self) -> u64 {
+        self.team_bytes.div_ceil(size_of::<Word>() as u64)
     }
 
     /// Handles each of this node's buckets on the node's threads, and returns the results in the order of the buckets.
@@ -210,8 +209,8 @@ pub fn all_to_all<I: Send, T: Send>(
 fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
     let inbox = Inbox::new(team, layout);
     if !layout.is_light {
-        team.exchange_into(inbox.buckets.clone(), |post| fill(&|rank, bytes| post.send(rank, 0, bytes)))?;
-        return Ok(inbox);
+        let produce = |post: &Post| fill(&|rank, bytes| post.send(rank, 0, bytes));
+        return Ok(Inbox { team_bytes: team.exchange_counted(inbox.buckets.clone(), produce)?.1, ..inbox });
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
@@ -220,5 +219,5 @@ fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Resul
     })?;
     let (messages, bytes) = team.exchange_light(posted.into_inner())?;
     messages.iter().try_for_each(|message| inbox.buckets.accept(message.from, message.tag, &message.bytes))?;
-    Ok(Inbox { team_bytes: Some(bytes), ..inbox })
+    Ok(Inbox { team_bytes: bytes, ..inbox })
 }

@@ -171,7 +171,7 @@ pub struct Cluster {
     #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size, hide_short_help = true)]
     pub batch_size: u64,
 
-    /// Bytes that may wait to be sent from each node [default: 2M to 16M, by its threads and connections]
+    /// Bytes that may wait to be sent from each node [default: 2M for each thread up to 16M, or 128K for each connection]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, hide = true)]
     pub send_buffer: Option<u64>,
 
@@ -189,9 +189,9 @@ pub enum Mechanism {
     Splitting,
     /// Shards are placed by their sampled weight
     Weighing,
-    /// Small teams send directly
+    /// Nodes send directly, unless very many share a host
     DirectSending,
-    /// Large teams send in two hops
+    /// Very many nodes on one host send in two hops
     Relaying,
     /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table
     #[value(name = "relief")]

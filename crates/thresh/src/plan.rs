@@ -85,7 +85,7 @@ impl Plan {
         let (threads, memory) = (args.threads.get(), args.memory.unwrap_or_else(machine::memory));
         let share_spared = share_spared(sizes, &options);
         let workload = |nodes| {
-            let links = Grid::new(nodes, Routing::Auto).peers(0).len();
+            let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
             let workload = Workload { bases, share_spared, nodes, links, threads, send_budget: 0 };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };

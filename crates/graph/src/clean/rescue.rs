@@ -64,7 +64,7 @@ pub(super) fn find_bridges<const W: usize>(
         })?;
 
     let found = RecordBuckets::new(layout.buckets_per_node, team.pool());
-    while let words @ 1.. = arrived.team_words(team)? {
+    while let words @ 1.. = arrived.team_words() {
         let hop = |index, outbox: &mut Outbox| Ok(found.append(index, &walker.hop(&arrived.take(index)?, outbox)?)?);
         (_, arrived) = shuffle::all_to_all(team, layout.with_volume(team, words), arrived.non_empty(), hop)?;
     }
