@@ -193,7 +193,7 @@ pub enum Mechanism {
     DirectSending,
     /// Very many nodes on one host send in two hops
     Relaying,
-    /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table
+    /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table and of the graph
     #[value(name = "relief")]
     WorkStealing,
     /// Counted shards are copied to a second node

@@ -29,6 +29,7 @@ use thresh_graph::{Compactor, Fragments};
 use thresh_pool::{Pool, Priority, SpillCell};
 use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Counter, Plan, Shard, Tally};
+use tokio::time::Instant;
 
 pub(crate) use self::input::Input;
 use self::placement::{InboxInventory, Inventory, ShardSource};
@@ -207,18 +208,21 @@ impl Table {
 
         let table = Mutex::new(&mut *self);
         let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
+        let timings = Mutex::new(Vec::new());
         context.team.for_each(work.len(), tools, |tools, index| {
             let (shard, inbox) = &work[index];
             // Counting takes the shard out of its bins, even if it fails.
             table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
+            let began = Instant::now();
             let sealed = sealer.seal(tools, &inbox.bins, *shard)?;
+            timings.lock().push((sealed.tally.inserts, began.elapsed()));
             table.lock().sealed.insert(*shard, sealed);
             context.progress.advance();
             Ok(())
         })?;
         self.inboxes.clear();
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
-        Ok(())
+        pace::share_hashes(context, timings.into_inner())
     }
 
     /// Finishes the shards that were sealed before the threshold was known.

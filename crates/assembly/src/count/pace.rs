@@ -1,10 +1,16 @@
-//! Gives fewer shards to nodes that are much slower than the rest.
+//! Gives less work to nodes that are much slower than the rest.
 //!
 //! Other nodes can take over a slow node's batches, but every super-k-mer of its shards must still pass through it, and
 //! all senders wait for that. So before shards are placed, each node measures how fast it cuts a few batches.
 //!
+//! Counting then takes seconds, and is a better measure. It decides the team's shares of all that is later spread by a
+//! hash: the graph, and the work on the pairs.
+//!
 //! A wrong measurement costs only time, and not much: no node's share grows by more than an eighth.
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_table::{Cutter, Origin, Plan, Routes};
 use tokio::time::Instant;
@@ -16,8 +22,15 @@ use crate::context::Context;
 const TRIAL_ONE_IN: usize = 8;
 /// So many batches take about a tenth of a second, which is enough to show a shared processor.
 const TRIAL_BATCHES_PER_THREAD_MAX: usize = 24;
+/// The trial has so many parts, and the fastest counts. Otherwise a moment's delay would make a host look slow.
+const TRIAL_PARTS: usize = 3;
 /// A node is slow if it has less than this fraction of the median speed. Trials on equal hosts differ by a quarter.
-const SLOW_BELOW: f64 = 0.75;
+const SLOW_IN_TRIAL: f64 = 0.75;
+const SLOW_IN_COUNTING: f64 = 0.9;
+/// Counting tells a node's speed only if each of its threads has spent this long on it.
+const TELLING_TIME: Duration = Duration::from_millis(250);
+/// The number of the team's slots for hashes that a node of the usual speed gets.
+const FULL_SLOTS: u64 = 32;
 /// At most this fraction of all the work is moved away from slow nodes.
 const SHED_MAX: f64 = 1.0 / 9.0;
 
@@ -34,7 +47,7 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
         return Ok(even);
     }
     let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * threads);
-    let shares = shares_at(&context.team.all_gather(trial(context, plan, batches)?)?);
+    let shares = shares_at(&context.team.all_gather(trial(context, plan, batches)?)?, SLOW_IN_TRIAL);
     let own = shares[context.team.rank()];
     if own < FULL_SHARE {
         let percent = 100 * own / FULL_SHARE;
@@ -45,24 +58,63 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
 
 /// Cuts some batches into super-k-mers, throws those away, and gives the speed in bases per microsecond.
 fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
-    let (routes, began) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Instant::now());
-    let tools = || (0, Cutter::new(plan), Vec::new());
-    let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
-        let number = context.reads.share[index % context.reads.share.len()];
-        let batch = context.reads.store.get(number)?;
-        *bases += batch.summary().bases;
-        cutter.cut(batch.stretches(spans), Origin::Reads, &routes, |_, _| Ok(()))
-    })?;
-    let bases: u64 = workers.iter().map(|worker| worker.0).sum();
-    Ok((1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64)
+    let (routes, idle) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Mutex::new(Vec::new()));
+    let (batches, mut fastest) = (batches.div_ceil(TRIAL_PARTS), 0.0);
+    for part in 0..TRIAL_PARTS {
+        let began = Instant::now();
+        let tools = || (0, idle.lock().pop().unwrap_or_else(|| Cutter::new(plan)), Vec::new());
+        let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
+            let number = context.reads.share[(part * batches + index) % context.reads.share.len()];
+            let batch = context.reads.store.get(number)?;
+            *bases += batch.summary().bases;
+            cutter.cut(batch.stretches(spans), Origin::Reads, &routes, |_, _| Ok(()))
+        })?;
+        let bases: u64 = workers.iter().map(|worker| worker.0).sum();
+        fastest = f64::max(fastest, (1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64);
+        idle.lock().extend(workers.into_iter().map(|worker| worker.1));
+    }
+    Ok(fastest)
+}
+
+/// Sets the team's shares of hashes, given the inserts and the time of each shard that this node has just counted. The
+/// whole team must call this.
+pub(super) fn share_hashes(context: &Context, shards: Vec<(u64, Duration)>) -> Result<()> {
+    if !context.node.spans_hosts || context.tuning.balance_from_batches.is_none() {
+        return Ok(());
+    }
+    let team = context.team;
+    if let Some(slots) = slots_at(&team.all_gather(counting_speed(shards, team.threads()))?) {
+        team.set_shares(&slots);
+    }
+    Ok(())
+}
+
+/// The inserts that a node makes in a second, judging by its median shard.
+fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
+    if shards.iter().map(|&(_, time)| time).sum::<Duration>() < TELLING_TIME * threads as u32 {
+        return None;
+    }
+    let speed = |(inserts, time): (u64, Duration)| (1 + inserts) as f64 / time.as_secs_f64().max(1e-9);
+    Some(threads as f64 * median(shards.into_iter().map(speed).collect()))
+}
+
+/// Each node's slots for hashes, if the speeds of most nodes are known.
+fn slots_at(speeds: &[Option<f64>]) -> Option<Vec<u8>> {
+    let known: Vec<f64> = speeds.iter().flatten().copied().collect();
+    let usual = (2 * known.len() > speeds.len()).then(|| median(known))?;
+    let shares = shares_at(&speeds.iter().map(|speed| speed.unwrap_or(usual)).collect::<Vec<_>>(), SLOW_IN_COUNTING);
+    Some(shares.into_iter().map(|share| (share * FULL_SLOTS).div_ceil(FULL_SHARE) as u8).collect())
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
 }
 
 /// The share of each node, given the speed of each.
-fn shares_at(paces: &[f64]) -> Vec<u64> {
-    let mut sorted = paces.to_vec();
-    sorted.sort_by(f64::total_cmp);
-    let usual = sorted[sorted.len() / 2];
-    let lag = |pace: &f64| if *pace < SLOW_BELOW * usual { 1.0 - pace / usual } else { 0.0 };
+fn shares_at(paces: &[f64], slow_below: f64) -> Vec<u64> {
+    let usual = median(paces.to_vec());
+    let lag = |pace: &f64| if *pace < slow_below * usual { 1.0 - pace / usual } else { 0.0 };
     let granted = (SHED_MAX * paces.len() as f64 / paces.iter().map(lag).sum::<f64>()).min(1.0);
     paces.iter().map(|pace| (FULL_SHARE - (FULL_SHARE as f64 * lag(pace) * granted) as u64).max(1)).collect()
 }
@@ -72,13 +124,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_that_counted_slowly_gets_fewer_hashes_and_one_that_counted_nothing_does_not() {
+        let second = Duration::from_secs(1);
+        // One giant shard does not make its node slow.
+        let speeds = [vec![(99, second), (99, second), (99, 9 * second)], vec![(49, second)], Vec::new()];
+        let [usual, slow, unknown] = speeds.map(|shards| counting_speed(shards, 1));
+        assert_eq!(slots_at(&[usual, usual, slow, unknown, usual]), Some(vec![32, 32, 16, 32, 32]));
+        assert_eq!(slots_at(&[slow, usual, unknown, unknown, unknown]), None);
+    }
+
+    #[test]
     fn only_the_much_slower_shed_work_and_the_rest_gain_an_eighth_at_most() {
-        assert_eq!(shares_at(&[8.0, 10.0, 30.0]), [FULL_SHARE; 3]);
+        assert_eq!(shares_at(&[8.0, 10.0, 30.0], SLOW_IN_TRIAL), [FULL_SHARE; 3]);
         let mut paces = [10.0; 20];
         paces[3] = 2.5;
-        assert_eq!(shares_at(&paces)[2..5], [FULL_SHARE, FULL_SHARE / 4, FULL_SHARE]);
+        assert_eq!(shares_at(&paces, SLOW_IN_TRIAL)[2..5], [FULL_SHARE, FULL_SHARE / 4, FULL_SHARE]);
         paces[..9].fill(1e-9);
-        let shares = shares_at(&paces);
+        let shares = shares_at(&paces, SLOW_IN_TRIAL);
         assert!(shares[0] < FULL_SHARE && 9 * shares.iter().sum::<u64>() >= 8 * 20 * FULL_SHARE);
     }
 }
