@@ -30,6 +30,8 @@ pub(crate) struct Socket {
 impl Socket {
     pub(crate) fn new(tcp: TcpStream, sent: Arc<AtomicU64>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        retransmit_soon(&tcp);
         Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent })
     }
 
@@ -51,6 +53,22 @@ impl Socket {
         self.allowance = self.allowance.map(|allowance| allowance - received);
         Poll::Ready(Ok(()))
     }
+}
+
+/// Lowers the least time for which TCP waits before it sends a lost packet again, from 200 ms to 20.
+///
+/// A step of a large team ends with one small packet on each of many thousands of connections, and no later packet
+/// reveals the loss of one of those. The whole team then waits for that time-out. On a slow path the measured round trip
+/// still decides. Kernels before 6.15 refuse the option, which costs only time.
+#[cfg(target_os = "linux")]
+fn retransmit_soon(tcp: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let microseconds: libc::c_int = 20_000;
+    let (value, size) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the call only reads the `size` bytes of `microseconds`.
+    unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
 }
 
 impl AsyncRead for Socket {
