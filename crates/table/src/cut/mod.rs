@@ -1,14 +1,16 @@
 //! The sender's side of counting. It cuts a batch of reads into super-k-mers, sorts them by shard, and packs the shards
 //! of each destination into one message.
 
+mod buffers;
 mod hot;
+mod routes;
 
 use thresh_dna::{Stretches, with_width};
 
+use self::buffers::Buffers;
 use self::hot::Combiner;
+pub use self::routes::Routes;
 use crate::instructions::Instructions;
-use crate::layout::wire_bytes;
-use crate::message;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
 use crate::scan::{BLOCK, Block};
@@ -35,64 +37,15 @@ impl Origin {
     }
 }
 
-/// A shard's buffer starts with this many times the room that it is expected to need.
-const ROOM_FACTOR: f64 = 1.5;
-
-const SKIPPED: u8 = 0;
-const COLD: u8 = 1;
-const HOT: u8 = 2;
-
-/// Says which shards are wanted, and which destination each of them is sent to.
-#[derive(Clone, Debug)]
-pub struct Routes {
-    shards_of_destination: Vec<Vec<u32>>,
-    routed: Vec<bool>,
-    /// What to do with the super-k-mers of each slot of the plan: [`SKIPPED`], [`COLD`] (send them at once) or [`HOT`]
-    /// (combine them first). The last entry is for the gaps between reads.
-    fates: Vec<u8>,
-}
-
-impl Routes {
-    /// Shards whose destination is `None` are skipped.
-    pub fn new(plan: &Plan, destination_of_shard: &[Option<u32>], destinations: usize) -> Self {
-        assert_eq!(destination_of_shard.len(), plan.shards(), "every shard has a destination or is skipped");
-        let mut shards_of_destination = vec![Vec::new(); destinations];
-        for (shard, destination) in (0..).zip(destination_of_shard) {
-            destination.inspect(|&destination| shards_of_destination[destination as usize].push(shard));
-        }
-        let routed: Vec<bool> = destination_of_shard.iter().map(Option::is_some).collect();
-        let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
-            (Heat::Cold, true) => COLD,
-            (Heat::Combined, true) | (Heat::Split { .. }, _) => HOT,
-            (_, false) => SKIPPED,
-        };
-        let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
-        Self { shards_of_destination, routed, fates }
-    }
-
-    /// Lists the numbers of the cold and of the hot super-k-mers of a block. The loop has no branches, and is all that
-    /// a skipped super-k-mer costs.
-    fn select<'a>(&self, block: &Block, lists: &'a mut [[u16; BLOCK]; 2]) -> [&'a [u16]; 2] {
-        let ([cold, hot], fates, mut lens) = (lists, &*self.fates, [0; 2]);
-        for (number, home) in block.homes().enumerate() {
-            let fate = fates[block.layout.slot_of(home)];
-            (cold[lens[0] % cold.len()], hot[lens[1] % hot.len()]) = (number as u16, number as u16);
-            lens = [lens[0] + usize::from(fate & COLD), lens[1] + usize::from(fate / HOT)];
-        }
-        [&cold[..lens[0]], &hot[..lens[1]]]
-    }
-}
-
 /// One thread's buffers for cutting batches.
 pub struct Cutter {
     sorter: Box<dyn Sort>,
-    message: Vec<u8>,
 }
 
 impl Cutter {
     /// The buffers grow with the first batch, to two or three times the size of its messages.
     pub fn new(plan: &Plan) -> Self {
-        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), message: Vec::new() }
+        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))) }
     }
 
     /// Emits exactly one message, possibly empty, for each destination in ascending order. Stops at the first error.
@@ -103,57 +56,51 @@ impl Cutter {
         routes: &Routes,
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let buffers = self.sorter.sort(stretches, origin.weight(), routes);
-        for (destination, shards) in (0..).zip(&routes.shards_of_destination) {
-            self.message.clear();
-            for &shard in shards {
-                message::append(&mut self.message, shard, &buffers[shard as usize]);
-            }
-            emit(destination, &self.message)?;
-        }
-        Ok(())
+        self.sorter.sort(stretches, origin.weight(), routes);
+        let mut destinations = 0..routes.shards_of_destination.len();
+        destinations.try_for_each(|destination| emit(destination as u32, self.sorter.message(routes, destination)))
     }
 }
 
 /// Hides the width of a k-mer from the callers of a [`Cutter`].
 trait Sort: Send {
-    /// Cuts a batch, and gives the records of each shard.
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>];
+    /// Cuts a batch.
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes);
+    /// The message that this batch has for a destination.
+    fn message(&mut self, routes: &Routes, destination: usize) -> &[u8];
 }
 
 struct Sorter<const W: usize> {
     block: Box<Block>,
     /// The numbers of the present block's super-k-mers that are wanted: first the cold ones, then the hot ones.
     wanted: [[u16; BLOCK]; 2],
-    output: ShardBuffers<W>,
+    output: Output<W>,
 }
 
-/// The records of the present batch, in one buffer for each shard.
-struct ShardBuffers<const W: usize> {
+/// Makes the records of the present batch.
+struct Output<const W: usize> {
     plan: Plan,
     combiner: Combiner<W>,
-    buffers: Vec<Vec<u8>>,
-    batch_bytes_max: usize,
+    buffers: Buffers<W>,
 }
 
 impl<const W: usize> Sorter<W> {
     fn new(plan: &Plan) -> Self {
-        let buffers = vec![Vec::new(); plan.shards()];
-        let output = ShardBuffers { plan: plan.clone(), combiner: Combiner::default(), buffers, batch_bytes_max: 0 };
+        let output = Output { plan: plan.clone(), combiner: Combiner::default(), buffers: Buffers::new(plan) };
         Self { block: Block::new(plan.layout, Instructions::best()), wanted: [[0; _]; _], output }
     }
 }
 
 impl<const W: usize> Sort for Sorter<W> {
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) -> &[Vec<u8>] {
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) {
         let Self { block, wanted, output } = self;
-        output.clear();
-        output.make_room(stretches, routes);
+        let kmers = || stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(output.plan.k())).sum();
+        output.buffers.begin(&output.plan, routes, kmers);
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted);
             block.instructions.run(
                 #[inline(always)]
-                || output.send_cold(block, cold, weight),
+                || output.send_cold(block, cold, weight, routes),
             );
             block.instructions.run(
                 #[inline(always)]
@@ -161,50 +108,31 @@ impl<const W: usize> Sort for Sorter<W> {
             );
         });
         output.flush(weight, routes, true);
-        &output.buffers
+    }
+
+    fn message(&mut self, routes: &Routes, destination: usize) -> &[u8] {
+        self.output.buffers.message(routes, destination)
     }
 }
 
-impl<const W: usize> ShardBuffers<W> {
-    /// Empties the buffers, and shrinks them if they have grown too large. With sorted reads every shard is in turn the
-    /// heavy one of some batch, and would otherwise keep the room for that.
-    fn clear(&mut self) {
-        let room: usize = self.buffers.iter().map(Vec::capacity).sum();
-        self.batch_bytes_max = self.batch_bytes_max.max(self.buffers.iter().map(Vec::len).sum());
-        for buffer in &mut self.buffers {
-            if room > 3 * self.batch_bytes_max {
-                buffer.shrink_to_fit();
-            }
-            buffer.clear();
-        }
-    }
-
-    /// Sizes the buffers for the first batch. With thousands of shards, growing them would cost as much as filling
-    /// them.
-    fn make_room(&mut self, stretches: Stretches, routes: &Routes) {
-        if self.batch_bytes_max > 0 {
-            return;
-        }
-        let (k, weights) = (self.plan.k(), &self.plan.weights);
-        let kmers: usize = stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(k)).sum();
-        let bytes_per_weight = ROOM_FACTOR * wire_bytes(k, kmers as u64) as f64 / weights.iter().sum::<u64>() as f64;
-        for (shard, buffer) in self.buffers.iter_mut().enumerate().filter(|&(shard, _)| routes.routed[shard]) {
-            buffer.reserve_exact((bytes_per_weight * weights[shard] as f64) as usize);
-        }
-    }
-
+impl<const W: usize> Output<W> {
     #[inline(always)]
-    fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64) {
-        let (layout, buffers) = (block.layout, &mut *self.buffers);
-        let kmers_max = kmers_max(layout.k);
+    fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64, routes: &Routes) {
+        let (layout, kmers_max) = (block.layout, kmers_max(block.layout.k));
         for &number in numbers {
             let run = block.run(number.into());
-            let buffer = &mut buffers[layout.shard_of(run.home) as usize];
             if run.kmers <= kmers_max {
-                block.record::<W>(run).encode(weight, layout.k, buffer);
+                self.buffers.add(routes, layout.shard_of(run.home), block.record(run), weight);
             } else {
-                send_chopped::<W>(block, number.into(), weight, buffer);
+                self.send_chopped(block, number.into(), weight, routes);
             }
+        }
+    }
+
+    #[cold]
+    fn send_chopped(&mut self, block: &Block, number: usize, weight: u64, routes: &Routes) {
+        for run in block.run(number).chopped(kmers_max(block.layout.k)) {
+            self.buffers.add(routes, block.layout.shard_of(run.home), block.record(run), weight);
         }
     }
 
@@ -222,7 +150,7 @@ impl<const W: usize> ShardBuffers<W> {
                     #[inline(always)]
                     |shard, piece| {
                         if routes.routed[shard as usize] {
-                            piece.encode(weight, k, &mut self.buffers[shard as usize]);
+                            self.buffers.add(routes, shard, piece, weight);
                         }
                     },
                 );
@@ -238,14 +166,8 @@ impl<const W: usize> ShardBuffers<W> {
     fn flush(&mut self, weight: u64, routes: &Routes, is_last: bool) {
         self.combiner.flush(&self.plan, is_last, |shard, record, times| {
             if routes.routed[shard as usize] {
-                record.encode(times * weight, self.plan.k(), &mut self.buffers[shard as usize]);
+                self.buffers.add(routes, shard, record, times * weight);
             }
         });
     }
-}
-
-#[cold]
-fn send_chopped<const W: usize>(block: &Block, number: usize, weight: u64, buffer: &mut Vec<u8>) {
-    let k = block.layout.k;
-    block.run(number).chopped(kmers_max(k)).for_each(|run| block.record::<W>(run).encode(weight, k, buffer));
 }
