@@ -270,6 +270,26 @@ fn counts_are_exact_in_many_partitions_with_no_sample() {
     check_each_k(2, u64::MAX, 1, |_, k| plan_from(&[], k, 30_000_000, 3, Remedies::default()));
 }
 
+/// Senders then sort their records in two steps.
+#[test]
+fn counts_are_exact_in_the_many_shards_of_a_large_job() {
+    let (k, batches) = (83, hostile_batches(83, &mut Rng::with_seed(9)));
+    let plan = plan_from(&batches, k, 100_000_000_000, 240, Remedies::default());
+    assert!(plan.shards() > 4096);
+    let all_bins = scatter::<3>(&plan, &batches, &Pool::unlimited());
+    let (mut counter, mut counted) = (Counter::<3>::new(&plan), Twin::new());
+    for (shard, bins) in (0..).zip(&all_bins) {
+        let note = |solids: &[Solid<3>]| {
+            for solid in solids.iter().filter(|solid| solid.owned) {
+                assert_eq!(counted.insert(solid.kmer, (solid.count, solid.carried)), None);
+            }
+            Ok(())
+        };
+        counter.count(bins, shard, 1, Keep::Nothing, note).unwrap();
+    }
+    assert!(counted == twin_of(&batches, k));
+}
+
 #[test]
 fn counts_are_exact_on_disk() {
     check_each_k(3, 0, 3, |batches, k| plan_from(batches, k, 100_000, 2, Remedies::default()));
