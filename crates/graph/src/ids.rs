@@ -135,8 +135,4 @@ impl IdRanges {
     pub(crate) fn local_bucket_id(&self, bucket: usize) -> BucketId {
         self.layout.bucket_id(self.rank, bucket)
     }
-
-    pub(crate) fn bucket_layout(&self) -> BucketLayout {
-        self.layout
-    }
 }

@@ -74,14 +74,6 @@ impl StoredChunk {
     pub fn read(&self) -> io::Result<Loaded<'_, Chunk>> {
         self.cell.read()
     }
-
-    /// Gives the records, without copying them unless the chunk is shared.
-    pub(crate) fn into_records(self) -> io::Result<Vec<Word>> {
-        match Arc::try_unwrap(self.cell) {
-            Ok(cell) => Ok(cell.into_inner()?.records),
-            Err(shared) => Ok(shared.read()?.records.clone()),
-        }
-    }
 }
 
 /// The consecutive sequences that one bucket holds. They take a few hundred kilobytes, and are one thread's task.
