@@ -7,7 +7,8 @@ use std::io;
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, Unitigs, clean, join, link,
+    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, Unitigs, clean, join,
+    link,
 };
 use thresh_pool::Pool;
 use thresh_rules::{JunctionCounts, Options, Rules};
@@ -144,6 +145,9 @@ fn with_graph<const W: usize, T: Send>(
     // One seed in three gives the nodes no memory at all, so that everything spills, and another gives them little.
     let pool_bytes = [u64::MAX, 0, 20_000][layout.seed as usize % 3];
     Team::run_with_pools(layout.nodes, layout.threads, pool_bytes, |team| {
+        if layout.seed % 2 == 1 {
+            team.set_shares(&[32, 5, 20, 1].repeat(team.size())[..team.size()]);
+        }
         let own = shards.iter().skip(team.rank()).step_by(team.size());
         let own: Vec<_> = own.map(|bytes| Fragments::from_bytes(bytes, team.pool()).unwrap()).collect();
         let own: Vec<_> = own.iter().collect();
