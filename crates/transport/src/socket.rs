@@ -31,7 +31,10 @@ impl Socket {
     pub(crate) fn new(tcp: TcpStream, sent: Arc<AtomicU64>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        retransmit_soon(&tcp);
+        {
+            retransmit_soon(&tcp);
+            avoid_bbr(&tcp);
+        }
         Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent })
     }
 
@@ -69,6 +72,20 @@ fn retransmit_soon(tcp: &TcpStream) {
     let (value, size) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the call only reads the `size` bytes of `microseconds`.
     unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
+}
+
+/// Takes CUBIC for congestion control on a host whose default is BBR, if that is permitted.
+///
+/// BBR sends at the rate that it has lately measured. An exchange uses each of its connections in short bursts, and after
+/// a burst of losses BBR can hold one of them at a hundredth of its speed for seconds, while the whole team waits.
+#[cfg(target_os = "linux")]
+fn avoid_bbr(tcp: &TcpStream) {
+    use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+
+    if tcp_congestion(tcp).is_ok_and(|name| name.starts_with("bbr")) {
+        // If the system refuses, the connection only stays as it is.
+        let _ = set_tcp_congestion(tcp, "cubic");
+    }
 }
 
 impl AsyncRead for Socket {
