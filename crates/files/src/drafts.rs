@@ -4,12 +4,16 @@
 //! unable to harm their files. So every step by which a writer changes a visible name needs something of its own: it
 //! renames one of its drafts into place, or it moves an old file into its private folder. Deleting a writer's drafts
 //! and its folder therefore fences it off, without a lock that a paused process could hold for ever.
+//!
+//! In a folder without the sticky bit, another user can give a draft's name to any file of this user's, such as the
+//! contigs of an earlier sample. So a draft is known by its inode, and its name only says where to look.
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::collections::BTreeMap;
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use crate::folder::{Folder, READABLE};
 use crate::receipt::{Entry, REMEDY, Receipt};
@@ -25,6 +29,8 @@ pub struct Drafts {
     path: PathBuf,
     /// It is opened at the first use, since a node that writes nothing need not have it.
     folder: OnceLock<Folder>,
+    /// The inode of each draft that this writer has made, by the name of its result.
+    inodes: Mutex<BTreeMap<String, u64>>,
     pub(crate) id: u64,
     pub(crate) epoch: u64,
     writer: u64,
@@ -34,7 +40,7 @@ impl Drafts {
     /// `id` names the result. Of two attempts at it, the one with the greater `epoch` prevails. `writer` must differ
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
-        Self { path: folder.to_owned(), folder: OnceLock::new(), id, epoch, writer }
+        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes: Mutex::default(), id, epoch, writer }
     }
 
     /// The drafts of a result that one process makes in one attempt.
@@ -57,26 +63,31 @@ impl Drafts {
 
     /// Makes an empty draft, open for reading and writing.
     pub fn create(&self, name: &str) -> io::Result<File> {
-        self.folder()?.create(&self.draft_of(name), READABLE, &[])
+        let file = self.folder()?.create(&self.draft_of(name), READABLE, &[])?;
+        self.inodes().insert(name.to_owned(), file.metadata()?.ino());
+        Ok(file)
+    }
+
+    /// The inode of a draft, if this writer has made it. Other writers need that for [`Drafts::open_by`].
+    pub fn inode_of(&self, name: &str) -> Option<u64> {
+        self.inodes().get(name).copied()
     }
 
     /// Opens, for reading and writing, the draft that another writer of the same attempt has made.
-    pub fn open_by(&self, writer: u64, name: &str) -> io::Result<File> {
-        let (folder, draft) = (self.folder()?, self.draft_by(writer, name));
-        let file = folder.open(&draft, File::options().read(true).write(true), REMEDY)?;
-        // Some systems let another user put a hard link to any of this user's files in the draft's place.
-        if file.metadata()?.nlink() == 1 { Ok(file) } else { Err(folder.refusal(&draft, REMEDY)) }
+    pub fn open_by(&self, writer: u64, name: &str, inode: u64) -> io::Result<File> {
+        let file = self.folder()?.open(&self.draft_by(writer, name), File::options().read(true).write(true), REMEDY)?;
+        if file.metadata()?.ino() == inode { Ok(file) } else { Err(exchanged(name)) }
     }
 
     /// Describes a draft that is complete and has this checksum.
     pub fn entry(&self, name: &str, crc32: u32) -> io::Result<Entry> {
-        let draft = self.folder()?.open(&self.draft_of(name), File::options().read(true), REMEDY)?;
-        Ok(Entry::new(name, &draft.metadata()?, crc32))
+        Ok(Entry::new(name, &self.find(name)?, crc32))
     }
 
     /// Writes and syncs a whole draft.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<Entry> {
-        self.folder()?.create(&self.draft_of(name), READABLE, content)?.sync_data()?;
+        let mut draft = self.create(name)?;
+        draft.write_all(content).and_then(|()| draft.sync_data())?;
         self.entry(name, crc32fast::hash(content))
     }
 
@@ -84,10 +95,19 @@ impl Drafts {
     pub(crate) fn rename_into_place(&self, name: &str) -> io::Result<()> {
         let (folder, draft) = (self.folder()?, self.draft_of(name));
         // Another user may have exchanged the draft, or taken the name, since they were last looked at.
-        for name in [&draft, name] {
-            folder.ensure_free_or_own(name, REMEDY)?;
-        }
+        self.find(name)?;
+        folder.ensure_free_or_own(name, REMEDY)?;
         destructive::rename((folder, &draft), (folder, name))
+    }
+
+    /// Describes a draft. Fails if its name now leads to another file than the one that this writer has made.
+    fn find(&self, name: &str) -> io::Result<Metadata> {
+        let found = self.folder()?.open(&self.draft_of(name), File::options().read(true), REMEDY)?.metadata()?;
+        if self.inode_of(name) == Some(found.ino()) { Ok(found) } else { Err(exchanged(name)) }
+    }
+
+    fn inodes(&self) -> MutexGuard<'_, BTreeMap<String, u64>> {
+        self.inodes.lock().expect("nothing panics under this lock")
     }
 
     /// Takes a file out of sight. It is deleted with the private folder.
@@ -138,6 +158,12 @@ impl Drop for Drafts {
         let is_own = |owner| owner == [self.epoch, self.id, self.writer];
         let _ = self.folder.get().map(|folder| remove_drafts(folder, is_own));
     }
+}
+
+fn exchanged(name: &str) -> io::Error {
+    io::Error::other(format!(
+        "the draft of {name} has been exchanged for another file; see who can write to the folder"
+    ))
 }
 
 pub(crate) fn is_draft(name: &str) -> bool {

@@ -213,7 +213,8 @@ impl Folder {
     }
 
     fn is_own(&self, found: &Metadata) -> bool {
-        let is_out_of_reach = || self.file.metadata().is_ok_and(|folder| folder.mode() & OTHERS_ENTER == 0);
+        let is_private = |folder: Metadata| folder.mode() & OTHERS_ENTER == 0 && self.has_own_uid(&folder);
+        let is_out_of_reach = || self.file.metadata().is_ok_and(is_private);
         let has_no_modes = || self.new_file().is_some_and(|new| new.mode() & OTHERS_WRITE != 0);
         self.has_own_uid(found) && (found.mode() & OTHERS_WRITE == 0 || is_out_of_reach() || has_no_modes())
     }

@@ -16,7 +16,12 @@ pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let file = folder.open(&name, File::options().read(true), "name another --secret-file")?;
     let found = file.metadata()?;
     if found.mode() & 0o077 != 0 {
-        return refuse(format!("other users have access to it; run `chmod 600 {}`", path.display()));
+        // Another user may have put this file here, so that the user's own `chmod` turns it into a secret that they know.
+        return refuse(format!(
+            "other users have access to it; if you made it and none can have read it, run `chmod 600 {0}`; or else \
+             move it away, and make one with `(umask 077; openssl rand -hex 32 > {0})`",
+            path.display()
+        ));
     }
     // Files in /proc look private, though everybody can guess them. They claim to be empty, and are taken at their word.
     let mut content = Vec::new();

@@ -99,3 +99,22 @@ fn a_filesystem_that_gives_files_another_owner_is_usable() {
     std::thread::scope(|scope| scope.spawn(publish_twice).join().unwrap());
     assert!(out::request(out).unwrap_err().to_string().contains("belongs to another user"));
 }
+
+/// Another user can do this in a folder without the sticky bit, at any moment.
+#[test]
+fn another_file_under_the_name_of_a_draft_is_neither_written_to_nor_published() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    publish(out, 1, 1, &[CONTIGS], "old", false).unwrap();
+    let (drafts, files) = draft(out, 2, 1, &[CONTIGS], "new");
+    let open = || Drafts::new(out, 2, 1, 1).open_by(0, CONTIGS, drafts.inode_of(CONTIGS).unwrap());
+    open().unwrap();
+
+    let is_its_draft = |name: &str| name.starts_with(DRAFT_PREFIX) && name.ends_with(CONTIGS);
+    let draft = fs::read_dir(out).unwrap().flatten().find(|it| is_its_draft(&it.file_name().to_string_lossy()));
+    fs::rename(out.join(CONTIGS), draft.unwrap().path()).unwrap();
+    for error in [open().err(), drafts.entry(CONTIGS, 0).err(), drafts.publish(&files, "new".into(), true).err()] {
+        assert!(error.unwrap().to_string().contains("has been exchanged"));
+    }
+    assert!(!out.join(CONTIGS).exists());
+}

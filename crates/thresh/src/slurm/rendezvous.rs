@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use thresh_files::{Mark, MarkedFolder};
+use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
 use super::Step;
 use crate::args::NOWHERE;
@@ -23,6 +23,7 @@ use crate::state::{StateDir, read_json};
 
 const FOLDER_PREFIX: &str = "rendezvous-";
 const PEER_LIST: &str = "peer-list";
+const PROPOSAL_PREFIX: &str = "proposal-";
 /// The job starts without the rest once no task has come for this long, or for half the pause limit if that is less.
 const LONGEST_GAP: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
@@ -96,7 +97,7 @@ impl Rendezvous {
     }
 
     fn propose(&self, list: &PeerList) -> Result<()> {
-        let (draft, folder) = (format!("proposal-{}", self.task), self.folder.path());
+        let (draft, folder) = (format!("{PROPOSAL_PREFIX}{}", self.task), self.folder.path());
         self.folder.write(&draft, &serde_json::to_vec(list)?)?;
         let is_first = self.folder.link(&draft, PEER_LIST);
         if !is_first.with_context(|| format!("cannot make a hard link in {}", folder.display()))? {
@@ -113,7 +114,15 @@ impl Rendezvous {
     pub fn clear(self) {
         let entries = fs::read_dir(self.shared.path()).into_iter().flatten().flatten();
         let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
-        folders.for_each(|folder| drop(MarkedFolder::at(folder.path()).remove(|_| true)));
+        // Another user may have given such a name to a node's folder, whose saved reads must then stay.
+        let is_ours = |name: &str| {
+            name == PEER_LIST || name.starts_with(PROPOSAL_PREFIX) || Registration::from_file_name(name).is_some()
+        };
+        for folder in folders.map(|entry| MarkedFolder::at(entry.path())) {
+            if folder.list().is_ok_and(|names| !names.iter().any(|name| NodeFiles::is_ours(name))) {
+                let _ = folder.remove(is_ours);
+            }
+        }
     }
 }
 
@@ -150,6 +159,21 @@ impl PeerList {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_nodes_folder_is_not_cleared_under_the_name_of_a_rendezvous() {
+        let (folder, mark) = (tempfile::tempdir().unwrap(), Mark { build: 1, job: 2 });
+        let shared = StateDir::create(folder.path()).unwrap();
+        let [saved, earlier, own] = ["1.0.0", "2.0.0", "3.0.0"].map(|name| {
+            let folder = MarkedFolder::at(shared.path().join(format!("{FOLDER_PREFIX}{name}")));
+            folder.create(mark).map(|()| folder).unwrap()
+        });
+        saved.write("batches-0000000000000001-0", b"reads").unwrap();
+        [PEER_LIST, "proposal-0", "0@host:1@"].iter().for_each(|name| earlier.write(name, b"").unwrap());
+        Rendezvous { shared, folder: own, task: 0, tasks: 1, limit: Duration::ZERO }.clear();
+        assert_eq!((saved.mark().unwrap(), saved.list().unwrap().len()), (Some(mark), 2));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
 
     #[test]
     fn a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams() {

@@ -1,7 +1,7 @@
 //! Promise 5 at the last step: what has gone wrong unseen is not published, and what is published is durable.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_dna::{LETTERS, Spectrum};
@@ -128,4 +128,19 @@ fn every_result_is_synced_before_the_last_one_gets_its_name() {
             assert!(in_time.iter().any(has_name), "the name {name} is not synced in time");
         }
     }
+}
+
+/// Whoever can write to OUT can give a draft's name to another of the user's files, such as an earlier sample's contigs.
+#[test]
+fn a_file_that_has_taken_the_name_of_a_draft_is_not_published() {
+    let mut job = Setup::nodes(3).start();
+    job.run_until([0], Spot::PUBLISH);
+    let is_draft = |file: &fs::DirEntry| file.file_name().to_string_lossy().ends_with(CONTIGS);
+    let draft = eventually("there is a draft", || fs::read_dir(job.out(0)).unwrap().flatten().find(is_draft));
+    fs::write(job.path("earlier.fa"), ">ctg1\nACGT\n").unwrap();
+    fs::set_permissions(job.path("earlier.fa"), PermissionsExt::from_mode(0o644)).unwrap();
+    fs::rename(job.path("earlier.fa"), draft.path()).unwrap();
+    job.release_all();
+    job.gives_up_saying(&["has been exchanged", "run the same command again"]);
+    assert!(!job.out(0).join(CONTIGS).exists());
 }

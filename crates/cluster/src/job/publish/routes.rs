@@ -38,14 +38,16 @@ pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
     let make = |(name, _): &(&str, _)| (team.rank() == 0).then(|| create(context, drafts, name)).transpose();
     let made = texts.iter().map(make).collect::<Result<Vec<_>>>()?;
     let own: Vec<u64> = texts.iter().map(|(_, text)| text.sizes.iter().sum()).collect();
-    let (sizes, incarnations): (Vec<_>, Vec<_>) = team.all_gather((own, config.incarnation))?.into_iter().unzip();
+    let inodes: Vec<u64> = texts.iter().filter_map(|(name, _)| drafts.inode_of(name)).collect();
+    let (sizes, writers): (Vec<_>, Vec<_>) = team.all_gather((own, (config.incarnation, inodes)))?.into_iter().unzip();
+    let (first_writer, inodes) = &writers[0];
 
     let route = |(number, made): (usize, Option<Arc<File>>)| {
         let start: u64 = sizes[..team.rank()].iter().map(|of_rank| of_rank[number]).sum();
         let (name, end) = (texts[number].0, start + sizes[team.rank()][number]);
         let alignment = if context.locations[0].host == config.location.host { 1 } else { BLOCK_BYTES };
         let direct = start.next_multiple_of(alignment)..end / alignment * alignment;
-        let draft = (!direct.is_empty()).then(|| drafts.open_by(incarnations[0], name).ok()).flatten();
+        let draft = (!direct.is_empty()).then(|| drafts.open_by(*first_writer, name, inodes[number]).ok()).flatten();
         Route {
             range: start..end,
             direct: draft.map(|draft| (Arc::new(draft), direct)),
