@@ -55,6 +55,7 @@ scenarios! {
     either_of_two_nodes_may_return_with_any_disk: 4,
     voters_are_spread_so_that_a_host_may_be_lost: 3,
     a_closing_is_not_acknowledged_until_full_disks_recover: 3,
+    a_lone_node_answers_the_closing_before_it_exits: 40,
     slow_disks_cause_no_elections: 6,
     slow_disks_of_all_followers_do_not_unseat_a_fast_leader: 6,
     delays_longer_than_the_election_time_out_cause_no_storm: 3,
@@ -299,6 +300,14 @@ fn a_closing_is_not_acknowledged_until_full_disks_recover() -> Script {
     let recovered = job.judge().now();
     job.close();
     assert!(job.judge().now() < recovered + seconds(3), "it took {:?}", job.judge().now() - recovered);
+    job
+}
+
+/// Work takes no simulated time, so the whole assembly can be over before the answer has been sent.
+fn a_lone_node_answers_the_closing_before_it_exits() -> Script {
+    let mut job = Script::with_latency(&[0], Duration::from_millis(1));
+    job.start_all();
+    job.await_whole_team();
     job
 }
 
