@@ -151,6 +151,22 @@ fn a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late() 
     job.succeeds();
 }
 
+/// The other fault tests give `--use-saved-pipes`, so they would not notice if a mere restart were taken for a resume.
+#[test]
+fn up_to_half_of_the_nodes_may_restart_after_a_closing_without_any_option() {
+    for nodes in [2, 3, 4, 5] {
+        let mut job = Setup { args: vec![FILE, "--stream", STREAM], ..Setup::nodes(nodes) }.start();
+        job.run_until(job.all(), Spot::SCATTER);
+        let leader = job.leader();
+        let victims = Vec::from_iter((0..nodes / 2).map(|after| (leader + after) % nodes));
+        job.kill(victims.clone());
+        victims.iter().for_each(|&node| job.start_node(node));
+        victims.iter().for_each(|&node| drop(job.await_role(node, Role::Member)));
+        job.release_all();
+        job.succeeds();
+    }
+}
+
 #[test]
 fn a_closed_stream_is_resumed_under_the_same_job_name() {
     let mut job = interrupted_after_closing(&[FILE, "--stream", STREAM, "--job-name", "sample"]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
 use rustix::process::Signal;
@@ -203,8 +203,8 @@ impl Job {
     }
 
     /// Gives each node that has ended by itself since the last call, with its exit code and its log.
-    pub fn take_exits(&mut self) -> Vec<(usize, Option<i32>, String)> {
-        let exits = self.nodes.iter_mut().filter_map(|(&node, it)| Some((node, it.exit()?.code(), it.output())));
+    pub fn take_exits(&mut self) -> Vec<(usize, ExitStatus, String)> {
+        let exits = self.nodes.iter_mut().filter_map(|(&node, it)| Some((node, it.exit()?, it.output())));
         let exits: Vec<_> = exits.collect();
         self.killed.extend(exits.iter().filter_map(|(node, ..)| self.nodes.remove(node)));
         exits

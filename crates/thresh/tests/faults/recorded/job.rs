@@ -278,8 +278,11 @@ impl Nodes {
     }
 
     fn record_exits(&mut self) {
-        for (node, code, log) in self.job.take_exits() {
-            let error = last_error(&log);
+        for (node, exit, log) in self.job.take_exits() {
+            let (code, mut error) = (exit.code(), last_error(&log));
+            if code.is_none() {
+                error += &format!(" ({exit})");
+            }
             // A node that finds finished results and no job to rejoin asks for another output folder. It gets one, and
             // must then rejoin.
             let needs_new_out = self.clients.expected.serves && error.contains(FINISHED_OUT);
