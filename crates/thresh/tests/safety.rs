@@ -351,3 +351,11 @@ fn no_reads_of_an_earlier_simulation_stay_beside_new_ones() {
     sandbox.write("reads/L3.fq", "edited");
     assert_eq!(sandbox.simulate("--genome-size 10k --files 1 --seed 2"), ["reads/L1.fq", "reads/L3.fq"]);
 }
+
+#[test]
+fn files_in_place_of_a_saved_pipe_are_refused_without_waiting_for_a_node_that_names_it() {
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --keep-state --state-dir s"));
+    let mut first = sandbox.command(&format!("{args} -o first -"));
+    assert!(sandbox.spawn(first.stdin(fs::File::open(sandbox.path("0.fq")).unwrap())).0.wait().unwrap().success());
+    assert!(sandbox.fail(&format!("{args} --pause-limit 10 -o second 1.fq")).contains("does not name"));
+}

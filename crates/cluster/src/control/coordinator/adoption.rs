@@ -137,6 +137,10 @@ impl Coordinator {
         };
         match closed().find(|source| !self.followers.values().any(|it| is_meant(source, &it.hello))) {
             None => Ok(Command::Adopt(manifest.clone())),
+            Some(source) if self.unheard_commands().is_none() => Ok(Command::End(Outcome::Refused(format!(
+                "an earlier run has saved and closed {source}, which this command does not name; name it again, or \
+                 remove the state folder on every host to start afresh"
+            )))),
             Some(source) => Err(format!(
                 "an earlier run has saved and closed {source}, and no node that is here names it; start the one that \
                  does, or add --use-saved-pipes to assemble the saved reads"
