@@ -51,3 +51,9 @@ OUT hold there too, so without `--force` nothing is lost. Anybody who can open a
 
 All ten tests in `neighbours.rs` fail on `8f81d83`. With a hostile neighbour, 32 of 40 random sequences fail on it; in four of those a file
 of the user's was overwritten or deleted first. On `ca0c569`, seeds 1000 to 1499 pass, each alone and beside the neighbour.
+
+Seeds 2000 to 2499 then failed 8 times on `0847027`, for a reason that had come in since: files that were named in place of a saved pipe
+made the job wait two minutes for a node that names the pipe. That is now refused at once, and on `d9f7c6c` they all pass.
+
+The first version also failed under a umask of 002, since it refused an empty folder that the user had made for a node. Such a
+folder is now closed to others, and looked at again.
