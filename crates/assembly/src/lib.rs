@@ -57,6 +57,7 @@ pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
+pub use crate::series::LocalSample;
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
 

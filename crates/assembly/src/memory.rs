@@ -36,8 +36,6 @@ const LEAST_POOL_BYTES: u64 = 4 * MIB;
 /// Data that has been spilled still needs write buffers, and a list of where it is. A node must have a byte for those
 /// for so many bases of its share of the reads.
 const BASES_PER_LEAST_BYTE: u64 = 128;
-/// About the most that the table and the graph hold at one time, for each base of the reads.
-const PEAK_BYTES_PER_BASE: f64 = 0.85;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
@@ -48,8 +46,8 @@ const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,
-    /// The share of their super-k-mers that senders spare by combining. Nodes do not count on any.
-    pub share_spared: f64,
+    /// About the most that the table and the graph hold at one time, for each of those bases.
+    pub peak_bytes_per_base: f64,
     /// The size of the team.
     pub nodes: usize,
     /// The connections of each node.
@@ -61,6 +59,9 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// What nodes assume for [`Self::peak_bytes_per_base`], which suits a slightly heterozygous genome at 40x.
+    pub const USUAL_PEAK_BYTES_PER_BASE: f64 = 0.85;
+
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
     pub fn usual_send_budget(&self) -> usize {
         (self.threads * SEND_BYTES_PER_THREAD).min(MOST_SEND_BYTES_FOR_THREADS).max(self.links * SEND_BYTES_PER_LINK)
@@ -73,7 +74,7 @@ impl Workload {
 
     /// About the memory with which a node spills next to nothing.
     pub fn liked(&self) -> u64 {
-        let peak = self.own_bases() as f64 * PEAK_BYTES_PER_BASE * (1.0 - self.share_spared);
+        let peak = self.own_bases() as f64 * self.peak_bytes_per_base;
         self.minimum().max(self.overhead() + self.with_slack(peak as u64))
     }
 

@@ -5,12 +5,15 @@
 //! Each node counts what it has received, and the team adds up the spectra.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_pool::Buckets;
-use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, ReadFacts, Sampling, Series};
+use thresh_reads::{Batch, Summary};
+use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, Sampling, Series};
 use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::{load_value, save_value};
@@ -36,14 +39,7 @@ pub(crate) struct Sample {
 pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
     let (options, summary) = (context.options, context.reads.summary);
     let choose = |(spectra, sketch): (Spectra, Sketch)| {
-        let facts = ReadFacts {
-            reads: summary.reads,
-            pairs: summary.pairs,
-            occurrences: &|k| summary.kmers(k),
-            sampled_spectrum: &|k| spectra.at(k).clone(),
-            variant_pairs: Some(&sketch.variant_pairs),
-        };
-        let series = Series::choose(options, &facts);
+        let series = choose_from(options, summary, &spectra, &sketch);
         let sample = options.needs_sample().then(|| Sample {
             centre_occurrences: summary.kmers(CENTRE_LENGTH),
             profile: series.profile,
@@ -60,6 +56,17 @@ pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
         })
         .checkpoint(save_value, load_value)
         .run()
+}
+
+fn choose_from(options: &Options, summary: &Summary, spectra: &Spectra, sketch: &Sketch) -> Series {
+    let facts = ReadFacts {
+        reads: summary.reads,
+        pairs: summary.pairs,
+        occurrences: &|k| summary.kmers(k),
+        sampled_spectrum: &|k| spectra.at(k).clone(),
+        variant_pairs: Some(&sketch.variant_pairs),
+    };
+    Series::choose(options, &facts)
 }
 
 fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
@@ -95,6 +102,38 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
     let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
     let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);
     team.all_reduce(own, merge)
+}
+
+/// The same sample as one process takes it by itself, to foresee what a job will need.
+pub struct LocalSample {
+    sampling: Sampling,
+    taken: Mutex<(Summary, Vec<Window>, CentreCounts)>,
+}
+
+impl LocalSample {
+    /// An empty sample of reads that will hold about so many bases.
+    pub fn new(bases: u64) -> Self {
+        Self { sampling: Sampling::new(bases), taken: Mutex::default() }
+    }
+
+    /// Samples more reads.
+    pub fn add(&self, batch: &Batch) {
+        let mut found = Vec::new();
+        let Ok(()) = Window::find_all(batch.stretches(&mut Vec::new()), self.sampling, |window| {
+            found.push(window);
+            Ok::<_, Infallible>(())
+        });
+        let (more, (summary, windows, kept)) = (batch.summary(), &mut *self.taken.lock());
+        summary.merge(&more);
+        windows.extend(found.into_iter().filter(|window| kept.is_needed(window)));
+    }
+
+    /// Profiles the genome, if the reads cover it well enough.
+    pub fn profile(self) -> Option<GenomeProfile> {
+        let (summary, mut windows, _) = self.taken.into_inner();
+        let spectra = Spectra::of(&mut windows);
+        choose_from(&Options::DEFAULT, &summary, &spectra, &Sketch::of(&windows)).profile
+    }
 }
 
 /// Bounds the traffic and the memory that a very frequent centre takes.

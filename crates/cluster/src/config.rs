@@ -134,6 +134,13 @@ impl Config {
     pub fn workload(&self, bases: u64) -> Workload {
         let nodes = self.spec.peers.len();
         let links = self.spec.grid(nodes).peers(0).len();
-        Workload { bases, share_spared: 0.0, nodes, links, threads: self.threads, send_budget: self.send_budget }
+        Workload {
+            bases,
+            peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
+            nodes,
+            links,
+            threads: self.threads,
+            send_budget: self.send_budget,
+        }
     }
 }

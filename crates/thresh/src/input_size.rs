@@ -1,6 +1,7 @@
 //! Estimates the size of an input file in bases, k-mers and packed bytes, from a sample at its start.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -44,6 +45,24 @@ impl InputSize {
         // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
         let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
         Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0), is_divisible })
+    }
+
+    /// Visits the batches of about this share of the file, from its start.
+    pub fn read_share(&self, path: &Path, share: f64, threads: usize, visit: impl Fn(&Batch) + Sync) -> Result<()> {
+        let (wanted, bases) = (share * self.bases() as f64, AtomicU64::new(0));
+        let visit = |_, batch: Batch| {
+            visit(&batch);
+            let more = batch.summary().bases;
+            if share < 1.0 && (bases.fetch_add(more, Relaxed) + more) as f64 >= wanted {
+                Err(Stop::Enough)
+            } else {
+                Ok(())
+            }
+        };
+        match thresh_reads::for_each_batch(path, SAMPLE_BYTES, threads, visit) {
+            Err(Stop::Unreadable(error)) => Err(error.into()),
+            Ok(_) | Err(Stop::Enough) => Ok(()),
+        }
     }
 
     pub fn sample(&self) -> &Batch {

@@ -15,6 +15,7 @@
 mod allocation;
 mod args;
 mod client;
+mod demand;
 mod exit;
 mod input_size;
 mod inputs;
@@ -84,7 +85,7 @@ enum Command {
     Assemble(args::Job),
     /// Exit with 0 if OUT holds the result of `assemble` with the same arguments, whole and unchanged
     Check(args::Job),
-    /// Estimate the nodes, memory and disk that an assembly will need
+    /// Estimate the nodes, memory, disk and network traffic that an assembly will need
     Plan(plan::Args),
     /// Assemble reads in one process, plainly: the definition of the right answer
     Reference(args::Reference),

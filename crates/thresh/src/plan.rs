@@ -1,4 +1,4 @@
-//! `thresh plan`: estimates the nodes, memory and disk that a job will need.
+//! `thresh plan`: estimates the nodes, memory, disk and network traffic that a job will need.
 //!
 //! It samples the start of each file, and applies the same model of memory that the nodes use.
 
@@ -14,6 +14,7 @@ use thresh_rules::Options;
 use thresh_table::Sample;
 
 use crate::args::{Assembly, MOST_NODES, parse_size};
+use crate::demand::Genome;
 use crate::input_size::InputSize;
 use crate::{inputs, machine};
 
@@ -23,8 +24,8 @@ const FEWEST_NODES: usize = 3;
 const SAMPLED_FILES: usize = 32;
 
 const DETAILS: &str = "\
-Give it the reads and the options that `assemble` will be given. It looks only at the start of each file. Memory is \
-reckoned for a repetitive genome at 40x: with less coverage, the same amount of reads needs more.
+Give it the reads and the options that `assemble` will be given. It reads up to 4 Gbases from the starts of the files, to find \
+the coverage, on which memory and traffic depend. For a genome of over 500 Mb that is too little, so give --genome-size.
 
 Example:
   thresh plan --threads 16 --memory 60G --list files.txt";
@@ -59,6 +60,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Plan {
     bases: u64,
+    genome: Genome,
     nodes: usize,
     threads: usize,
     /// With this much, little is spilled to disk.
@@ -66,6 +68,8 @@ struct Plan {
     least_memory_bytes: u64,
     /// The saved batches, and what is spilled.
     disk_bytes: u64,
+    /// What each node sends in all. It receives as much.
+    sent_bytes: u64,
     /// The smallest job that can run at all.
     fewest_nodes: usize,
 }
@@ -74,19 +78,20 @@ pub fn run(args: &Args) -> Result<()> {
     let paths = args.assembly.paths()?;
     inputs::ensure_any(&paths)?;
     let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
-    let plan = Plan::new(args, &sizes)?;
+    let plan = Plan::new(args, &sizes, Genome::of(&paths, &sizes, &args.assembly.options()?)?)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
 
 impl Plan {
-    fn new(args: &Args, sizes: &[InputSize]) -> Result<Self> {
+    fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
         let (threads, memory) = (args.threads.get(), args.memory.unwrap_or_else(machine::memory));
-        let share_spared = share_spared(sizes, &options);
+        let share_sent = 1.0 - share_spared(sizes, &options);
+        let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
-            let workload = Workload { bases, share_spared, nodes, links, threads, send_budget: 0 };
+            let workload = Workload { bases, peak_bytes_per_base, nodes, links, threads, send_budget: 0 };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
         let fewest = |need: fn(&Workload) -> u64| (1..=MOST_NODES).find(|&nodes| need(&workload(nodes)) <= memory);
@@ -102,8 +107,12 @@ impl Plan {
         };
         let (liked, least_memory_bytes) = (workload(nodes).liked(), workload(nodes).minimum());
         let disk_bytes = most_saved(sizes, nodes) + workload(nodes).spilled(memory);
+        let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
+        let copies = if nodes > 1 { sizes.iter().map(InputSize::packed_bytes).sum() } else { 0 };
         Ok(Self {
             bases,
+            genome,
+            sent_bytes: (to_owners as u64 + copies) / nodes as u64,
             nodes,
             threads,
             memory_bytes: liked.min(memory),
@@ -116,14 +125,32 @@ impl Plan {
     fn describe(&self) -> String {
         let Self { nodes, threads, fewest_nodes, .. } = *self;
         let [memory, least, disk] = [self.memory_bytes, self.least_memory_bytes, self.disk_bytes].map(mebibytes);
+        let coverage = match self.genome {
+            Genome { coverage, is_assumed: false, .. } => format!("which cover the genome about {coverage:.0} times"),
+            Genome { coverage, .. } => {
+                format!("taken to cover the genome {coverage:.0} times; --genome-size would tell")
+            }
+        };
+        let sent = self.sent_bytes as f64;
         [
-            format!("input    about {:.3} Gbases", self.bases as f64 / 1e9),
+            format!("input    about {:.3} Gbases, {coverage}", self.bases as f64 / 1e9),
             format!("nodes    {nodes} of {threads} threads; the job can run on as few as {fewest_nodes}"),
             format!("memory   {memory} for each node; down to {least}, it spills to disk"),
             format!("disk     {disk} for each node, in its --state-dir"),
+            format!(
+                "network  {} from each node and as much to it, which takes {:.1} s at 1 Gbit/s; {:.1} bytes for each base",
+                mebibytes(self.sent_bytes),
+                8.0 * sent / 1e9,
+                sent * nodes as f64 / self.bases.max(1) as f64,
+            ),
         ]
         .join("\n")
     }
+}
+
+/// The links that a message crosses on average: none to its own node, one to a peer, and two to any other node.
+fn mean_hops(workload: &Workload) -> f64 {
+    (2 * (workload.nodes - 1) - workload.links) as f64 / workload.nodes as f64
 }
 
 /// The bytes of saved batches on the fullest node. A node keeps the batches that it reads, and its share of the other

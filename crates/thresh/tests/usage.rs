@@ -202,6 +202,24 @@ fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory()
 }
 
 #[test]
+fn a_plan_finds_the_coverage_and_foresees_the_bytes_that_are_sent() {
+    let mut memory = Vec::new();
+    for (simulation, coverage) in [("--profile plant --genome-size 2M", 40.0), ("--genome-size 1M --coverage 80", 80.0)]
+    {
+        let sandbox = Sandbox::new();
+        let reads = sandbox.simulate(simulation).join(" ");
+        let plan: serde_json::Value = sandbox.run(&format!("plan --json --nodes 4 -t 1 {reads}")).parse().unwrap();
+        sandbox.run(&format!("assemble --nodes 4 -t 4 -o out {reads}"));
+        let run = sandbox.json("out/run.json");
+        let sent: f64 = run["sent_bytes"].as_object().unwrap().values().map(|bytes| bytes.as_f64().unwrap()).sum();
+        assert!((plan["genome"]["coverage"].as_f64().unwrap() / coverage - 1.0).abs() < 0.15, "{plan}");
+        assert!((4.0 * plan["sent_bytes"].as_f64().unwrap() / sent - 1.0).abs() < 0.3, "{sent} were sent: {plan}");
+        memory.push(plan["memory_bytes"].as_u64());
+    }
+    assert!(memory[1] < memory[0]);
+}
+
+#[test]
 fn completions_know_the_options() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(Sandbox::new().run(&format!("completions {shell}")).contains("min-count"));

@@ -1,0 +1,80 @@
+//! What a job needs of memory and of the network for each base of its reads. `journal/plan.md` has the measurements.
+//!
+//! Part of either need goes with the reads, and the rest with the size of the graph. That grows with the genome and with its
+//! heterozygosity, so the same amount of reads needs more if it covers a larger genome less deeply.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde::Serialize;
+use thresh_cluster::LocalSample;
+use thresh_rules::Options;
+
+use crate::input_size::InputSize;
+
+/// At most about so many bases are read to profile the genome, which takes seconds.
+const MOST_PROFILED_BASES: f64 = 4e9;
+/// The spectrum has no peak below this coverage.
+const LEAST_PROFILED_COVERAGE: f64 = 6.0;
+/// If a smaller share of the reads could be read, it would hardly ever have that coverage.
+const LEAST_PROFILED_SHARE: f64 = 0.1;
+const USUAL_COVERAGE: f64 = 40.0;
+const USUAL_HETEROZYGOSITY: f64 = 0.0025;
+/// At this heterozygosity, the graph takes twice as much as that of an inbred genome. It grows no further beyond twice this.
+const DOUBLING_HETEROZYGOSITY: f64 = 0.005;
+
+/// Bytes for each base of the reads, and for each base of an inbred genome.
+struct Rates(f64, f64);
+
+const MEMORY: Rates = Rates(0.3, 12.5);
+const MEMORY_FOR_UNITIGS: Rates = Rates(0.2, 10.0);
+/// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
+const TRAFFIC: Rates = Rates(0.45, 25.0);
+const TRAFFIC_FOR_UNITIGS: Rates = Rates(0.63, 9.5);
+
+/// What is known or assumed of the genome.
+#[derive(Clone, Copy, Serialize)]
+pub struct Genome {
+    pub coverage: f64,
+    pub heterozygosity: f64,
+    /// Whether the coverage is only a guess.
+    pub is_assumed: bool,
+}
+
+impl Genome {
+    /// Profiles the genome from the starts of the files, unless they are too large for that.
+    pub fn of(paths: &[PathBuf], sizes: &[InputSize], options: &Options) -> Result<Self> {
+        let bases = sizes.iter().map(InputSize::bases).sum::<u64>().max(1) as f64;
+        let share = (MOST_PROFILED_BASES / bases).min(1.0);
+        let sample = LocalSample::new((share * bases) as u64);
+        if share >= LEAST_PROFILED_SHARE {
+            let threads = rayon::current_num_threads().div_ceil(paths.len());
+            let read =
+                |(path, size): (&PathBuf, &InputSize)| size.read_share(path, share, threads, |it| sample.add(it));
+            paths.par_iter().zip(sizes).try_for_each(read)?;
+        }
+        let profile = sample.profile();
+        let size = profile.map(|it| it.size / it.share_of_reads()).or(options.genome_size.map(|size| size as f64));
+        Ok(Self {
+            coverage: size.map_or(USUAL_COVERAGE.min(LEAST_PROFILED_COVERAGE / share), |size| bases / size),
+            heterozygosity: profile.map_or(USUAL_HETEROZYGOSITY, |it| it.heterozygosity),
+            is_assumed: size.is_none(),
+        })
+    }
+
+    /// The most that the nodes hold at one time, for each base of the reads.
+    pub fn memory_per_base(self, options: &Options) -> f64 {
+        self.per_base(if options.unitigs { MEMORY_FOR_UNITIGS } else { MEMORY })
+    }
+
+    /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.
+    pub fn traffic_per_base(self, options: &Options) -> f64 {
+        self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
+    }
+
+    fn per_base(self, Rates(of_reads, of_genome): Rates) -> f64 {
+        let alleles = (self.heterozygosity / DOUBLING_HETEROZYGOSITY).min(2.0);
+        of_reads + of_genome * (1.0 + alleles) / self.coverage.max(LEAST_PROFILED_COVERAGE)
+    }
+}
