@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::thresholds::SpectrumPeak;
-use crate::{GenomeProfile, Options, VariantPairs};
+use crate::{GenomeProfile, Haplotypes, Options, VariantPairs};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -29,6 +29,8 @@ const PAIRED_COVERAGE_TENTHS: u64 = 20;
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 /// The least k-mer coverage, in tenths, whose gaps can be filled.
 const LAST_COVERAGE_TENTHS: u64 = 40;
+/// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
+const LEAST_SHARED_KMERS: f64 = 0.4;
 /// A round that raises k by less than this gains too little to be worth its time.
 const LEAST_RISE: usize = 12;
 
@@ -141,7 +143,17 @@ impl Choice<'_> {
         let has_many_gaps = (GAP_FILLING_K + LEAST_RISE..LEAST_K_WITH_FEW_GAPS).contains(&k);
         // In a genome that is mostly repeats, unitigs at a small k are too short to span any gap.
         let fills_gaps = || self.peak(GAP_FILLING_K).is_none_or(|(peak, _)| peak.is_mostly_unique);
+        let k = k.min(self.greatest_k_for_alleles().unwrap_or(k));
         (has_many_gaps && fills_gaps()).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
+    }
+
+    /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves
+    /// too few of those.
+    fn greatest_k_for_alleles(&self) -> Option<usize> {
+        let copies =
+            self.profile?.two_copies.filter(|it| it.are_haplotypes && self.options.haplotypes != Haplotypes::Keep)?;
+        let is_enough_shared = |k| libm::pow(1.0 - copies.divergence, k as f64) >= LEAST_SHARED_KMERS;
+        Some(greatest_k(GREATEST_K, is_enough_shared)?.max(GAP_FILLING_K + LEAST_RISE))
     }
 
     /// The greatest k at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so makes

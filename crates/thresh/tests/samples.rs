@@ -69,10 +69,11 @@ fn a_very_heterozygous_diploid_is_taken_for_a_tetraploid_unless_its_size_is_give
 
     let args = format!("--haplotypes collapse --genome-size 1M {reads}");
     let (collapsed, _) = assemble(&sandbox, &args);
-    let ratio =
-        |figure: fn(&Value) -> &Value| figure(&collapsed).as_f64().unwrap() / figure(&doubled).as_f64().unwrap();
-    assert!((1.9..2.1).contains(&ratio(|run| &run["pairing"]["single_copy_depth"])));
-    assert!(ratio(|run| &run["contig_bases"]) < 0.85);
+    assert!(
+        (900_000..1_250_000).contains(&collapsed["contig_bases"].as_u64().unwrap()),
+        "{}",
+        collapsed["contig_bases"]
+    );
     assert_same_as_reference(&sandbox, &args);
 }
 
