@@ -5,7 +5,7 @@
 An allocation is asked for before the job runs. The aim was estimates within 30% of what a run then uses.
 
 The plan parses the first megabyte of each file, which gives bases and packed bytes, and scales that by the size of the
-text. Memory comes from the model that nodes divide their own memory by (`crates/cluster/src/memory.rs`). What such a
+text. Memory comes from the model that nodes divide their own memory by (`crates/assembly/src/memory.rs`). What such a
 sample cannot show is the coverage or the rate of errors, so the model assumes a repetitive genome at 40x.
 
 ## Wrong guesses
@@ -54,7 +54,14 @@ and the default `skew` had led to the last two mendings. The bases were within 1
 The four figures that had missed are now +20% and +24% (the bacterium), +12% (`skew` at 100 Mb) and -4% (the disk of
 `wheat` at 100 Mb). Memory always errs high, since a node never fills its limit.
 
-## Where it is wrong
+## Coverage, and the network
+
+The model above was up to half too high at 80x, since the graph grows with the genome and not with the reads. The plan now
+[profiles the genome](right-peak.md) from up to 4 Gbases, and takes memory and traffic to be so much for each base of the reads
+and so much for each base of the genome, more if it is heterozygous. The first megabytes alone cannot show the coverage: in so
+thin a sample, nearly all k-mers that recur are those of repeats.
+
+## Where it was wrong before that
 
 At 0.5% errors, kept shards are a third larger than at 0.18% (1.01 bytes a base against 0.75, at k=63), and the rest goes
 to disk. That is the one miss above. Reads unlike those of the model miss too. These are 800 Mbases of `wheat` with the

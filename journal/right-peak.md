@@ -55,13 +55,19 @@ Estimates from reads at 40x, unless another coverage is given. Sizes are in Mb.
 | Two haplotypes of *A. arenosa*, and with `--genome-size 4M` | 4, 7.9 with a warning that gives both sizes; 4.0 | 79 | |
 | `hg002`, `pao1`, `wheat-baxter` | 0.102, 0.099; 0.100, 0.098; 0.150, 0.136 | | |
 
-BARS
+At 20 Mb, inbred `plant` with 10 Mb of `haploid` at 9x has an auNG of 26,544 on seed 31 and 23,819 on seed 77. The clean runs
+have 26,450 and 23,819.
+
+**A 2% diploid** is collapsed only when its size is given. At the k that its coverage allows, 79, a fifth of its k-mers are in both
+haplotypes, and the contigs still made 131% of the genome. So k is now held to where two fifths are shared, which is about 49. That gives
+118%, 119% and 119% on three seeds of 20 Mb, with 19 to 23 cuts a Mb where k=79 has about 12. On the two haplotypes of *A. arenosa*, which
+played no part in the choice, it takes the total from 105% to 102%, and N50 from 22 to 49 kb.
 
 **Completeness** counted every k-mer beyond the first valley as the genome's. In deep or long reads, errors that recur in
 repeats reach far beyond it. A k-mer now counts if the fit makes it more likely true than false, and if its most frequent relative
 is too rare to explain it as an error.
 
-COMPL
+On 5 Mb of `wheat` at 150x it rose from 97.6% to 100.0%, and on `noisy` from 93.1% to 98.3%, which is probably still a point too low.
 
 ## Where it is wrong
 
