@@ -1,19 +1,20 @@
 //! Turns the paths into connections, and brings each connection to the two ends that it connects.
 //!
 //! A path stays with the end that it extends, its *source*. So it is the source that must know which of the anchors on
-//! its path have been set aside.
+//! its path have been set aside. Each connection is sent once, and the end keeps it until the source takes it back. So a
+//! later round of threading costs only the paths that it has changed.
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, Word, all_to_all};
-use thresh_graph::{Sequence, SequenceBuf, UnitigEnd, UnitigId};
+use thresh_graph::shuffle::{Outbox, Record, RecordList, Word, all_to_all};
+use thresh_graph::{Sequence, SequenceBuf, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::pairs::{BothSides, Connection, Depth, Hit, MOST_HITS, Role};
 
+use super::anchors::AnchorBucket;
 use super::extend::Evidence;
-use crate::totals::Conserved;
 
 /// The hits of one path that are stepped over, as a bit for each.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SkippedHits(u64);
 
 impl SkippedHits {
@@ -29,13 +30,36 @@ impl SkippedHits {
     }
 }
 
-/// A connection on its way to one of its ends.
+/// All that the connections of a unitig's two paths depend on, apart from the evidence.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SourceState {
+    pub role: Role,
+    /// For each end, the hits of its path on anchors that have been set aside.
+    pub skipped: [SkippedHits; 2],
+}
+
+/// A unitig whose connections were last sent in another state than it has now.
+pub(crate) struct ChangedSource {
+    pub id: UnitigId,
+    pub before: SourceState,
+    pub now: SourceState,
+}
+
+/// A connection at one of its ends, or on its way there.
+#[derive(Clone, Copy)]
 struct Sent<'a> {
     end: UnitigEnd,
     connection: Connection,
-    /// The bases between the two anchors, on the strand that runs out through `end`. They are sent only when they may
-    /// be needed, for the joins.
+    /// The bases between the two anchors, on the strand that runs out through `end`.
     between: Sequence<'a>,
+    /// Whether this takes back an equal connection that was sent before. It then has no bases.
+    is_withdrawn: bool,
+}
+
+impl Sent<'_> {
+    fn key(&self) -> (UnitigEnd, Connection) {
+        (self.end, self.connection)
+    }
 }
 
 impl<'a> Record<'a> for Sent<'a> {
@@ -43,7 +67,10 @@ impl<'a> Record<'a> for Sent<'a> {
     fn write(&self, out: &mut Vec<Word>) {
         let Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers } = self.connection;
         let short = |distance| u64::from(i16::try_from(distance).expect("it lies within an extension") as u16);
-        let small = u64::from(is_inexact) << 9 | u64::from(is_bridge) << 8 | u64::from(depth.0);
+        let small = u64::from(self.is_withdrawn) << 10
+            | u64::from(is_inexact) << 9
+            | u64::from(is_bridge) << 8
+            | u64::from(depth.0);
         let rest = short(offset) << 48 | short(gap) << 32 | u64::from(kmers) << 16 | small;
         ((self.end, neighbour, source, rest), self.between).write(out);
     }
@@ -52,97 +79,143 @@ impl<'a> Record<'a> for Sent<'a> {
     fn take(words: &mut &'a [Word]) -> Self {
         let ((end, neighbour, source, rest), between): ((_, _, _, u64), _) = Record::take(words);
         let [offset, gap] = [48, 32].map(|shift| i32::from((rest >> shift) as i16));
-        let [is_inexact, is_bridge] = [9, 8].map(|shift| rest >> shift & 1 == 1);
+        let [is_withdrawn, is_inexact, is_bridge] = [10, 9, 8].map(|shift| rest >> shift & 1 == 1);
         let (kmers, depth) = ((rest >> 16) as u16, Depth(rest as u8));
         Self {
             end,
             connection: Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers },
             between,
+            is_withdrawn,
         }
     }
 }
 
-/// The connections of this node's ends.
-pub(crate) struct Connections<'a> {
-    inbox: Inbox,
-    total: &'a Conserved,
-}
+/// The connections of the ends in each of this node's buckets, in order.
+pub(crate) struct Connections(Vec<RecordList>);
 
-impl<'a> Evidence<'a> {
-    /// Sends every connection to both of its ends. `sources` lists the anchors and the alleles of a bucket, each with the
-    /// hits that its two paths step over. The bases between the anchors are sent too if `with_bases` is set.
-    pub fn send_connections(
+impl Evidence<'_> {
+    /// The connections before any has been sent.
+    pub fn no_connections(&self, team: &Team) -> Result<Connections> {
+        let lists = self.buckets.iter().map(|_| Ok(RecordList::new(Vec::new(), team.pool())?));
+        Ok(Connections(lists.collect::<Result<_>>()?))
+    }
+
+    /// Brings the connections up to date with the `changed` sources of each bucket, of which the team has about `count`.
+    pub fn update_connections(
         &self,
         team: &Team,
-        sources: impl Fn(usize) -> Result<Vec<(UnitigId, Role, [SkippedHits; 2])>> + Sync,
-        with_bases: bool,
-    ) -> Result<Connections<'a>> {
-        let (setting, rules, total) = (self.setting, self.setting.rules, &self.setting.totals.connections);
-        let layout = setting.buckets_per_unitig(team, 24);
-        let (_, inbox) = all_to_all(team, layout, setting.graph.buckets(), |bucket, outbox| {
-            let (anchors, mut sent) = (self.buckets[bucket].read()?, 0);
-            let unitigs = with_bases.then(|| setting.graph.bucket(bucket)).transpose()?;
-            for (id, role, skipped) in sources(bucket)? {
-                let (ends, coverage) = (UnitigEnd::both(id), anchors.coverage(id));
-                let path = |end: UnitigEnd| skipped[end.side()].others(&anchors.end(end).path);
-                let extension = |end| anchors.end(end).extension.bases.sequence();
-                for source in ends {
-                    for sides in rules.connections(source, (coverage, role), path(source)) {
-                        sent += self.send_both(sides, with_bases.then(|| (extension(source), 0)), outbox)?;
-                    }
+        Connections(lists): Connections,
+        changed: Vec<impl FnOnce() -> Result<Vec<ChangedSource>> + Send>,
+        count: u64,
+    ) -> Result<Connections> {
+        let (graph, total) = (self.setting.graph, &self.setting.totals.connections);
+        let (layout, tasks) = (graph.ids().layout(team, 24 * count), changed.into_iter().enumerate().collect());
+        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, changed), outbox| {
+            let (anchors, unitigs, mut sent) = (self.buckets[bucket].read()?, graph.bucket(bucket)?, 0);
+            let (mut old, mut new) = (Vec::new(), Vec::new());
+            for ChangedSource { id, before, now } in changed()? {
+                self.list_connections(&anchors, id, before, &mut old);
+                self.list_connections(&anchors, id, now, &mut new);
+                for &sides in old.iter().filter(|sides| !new.contains(sides)) {
+                    sent += self.send_both(sides, None, outbox)?;
                 }
-                if role == Role::Allele
-                    && let Some(sides) = rules.bridge(id, coverage, ends.map(|end| path(end).next()))
-                {
-                    let whole = unitigs.as_ref().map(|unitigs| {
-                        let mut whole = SequenceBuf::default();
-                        let parts =
-                            [extension(ends[0]).reversed_if(true), unitigs.get(id).sequence, extension(ends[1])];
-                        parts.into_iter().for_each(|part| whole.append(part, 0..part.len()));
-                        whole
-                    });
-                    let bases =
-                        whole.as_ref().map(|it| (it.sequence(), it.sequence().len() - extension(ends[1]).len()));
-                    sent += self.send_both(sides, bases, outbox)?;
+                for &sides in new.iter().filter(|sides| !old.contains(sides)) {
+                    let between = bases_between(&anchors, unitigs.get(id), &sides[0].1);
+                    sent += self.send_both(sides, Some(between.sequence()), outbox)?;
                 }
             }
             total.went_in(sent);
             Ok(())
         })?;
-        Ok(Connections { inbox, total })
+
+        let lists = team.map(lists.into_iter().enumerate().collect(), |(bucket, list)| {
+            let arrived = inbox.take(bucket)?;
+            if arrived.is_empty() {
+                return Ok(list);
+            }
+            let mut changes: Vec<Sent> = arrived.records().collect();
+            total.came_out(changes.len());
+            changes.sort_unstable_by_key(Sent::key);
+            Ok(RecordList::new(apply(&list.read()?, &changes), team.pool())?)
+        })?;
+        Ok(Connections(lists))
     }
 
-    /// Sends one connection to its two ends, and gives the number of records. `bases` holds those in between, if they
-    /// are wanted, and comes with the position in it at which the source's extension begins.
-    fn send_both(&self, sides: BothSides, bases: Option<(Sequence, usize)>, outbox: &mut Outbox) -> Result<usize> {
-        let (Connection { offset, gap, .. }, mut between) = (sides[0].1, SequenceBuf::default());
-        if let (Some((bases, origin)), 1..) = (bases, gap) {
-            let start = origin.checked_add_signed(offset as isize).expect("the gap lies within the extensions");
-            between.append(bases, start..start + gap as usize);
+    /// Puts the connections that a unitig makes in some state into `list`.
+    fn list_connections(&self, anchors: &AnchorBucket, id: UnitigId, state: SourceState, list: &mut Vec<BothSides>) {
+        let (rules, ends, coverage) = (self.setting.rules, UnitigEnd::both(id), anchors.coverage(id));
+        let path = |end: UnitigEnd| state.skipped[end.side()].others(&anchors.end(end).path);
+        list.clear();
+        if matches!(state.role, Role::Anchor | Role::Allele) {
+            list.extend(ends.into_iter().flat_map(|end| rules.connections(end, (coverage, state.role), path(end))));
         }
+        if state.role == Role::Allele {
+            list.extend(rules.bridge(id, coverage, ends.map(|end| path(end).next())));
+        }
+    }
+
+    /// Sends one connection to its two ends, or takes it back if there are no `bases`. Gives the number of records.
+    fn send_both(&self, sides: BothSides, bases: Option<Sequence>, outbox: &mut Outbox) -> Result<usize> {
+        let none = SequenceBuf::default();
         for ((end, connection), is_inward) in sides.into_iter().zip([false, true]) {
-            let between = between.sequence().reversed_if(is_inward);
-            self.setting.send(outbox, end.unitig(), &Sent { end, connection, between })?;
+            let (between, is_withdrawn) = (bases.unwrap_or(none.sequence()).reversed_if(is_inward), bases.is_none());
+            self.setting.send(outbox, end.unitig(), &Sent { end, connection, between, is_withdrawn })?;
         }
         Ok(sides.len())
     }
 }
 
-impl Connections<'_> {
-    /// Empties a bucket. It visits each end that has connections, with all of them in order and with the bases of
-    /// each.
-    pub fn drain(&self, bucket: usize, mut visit: impl FnMut(UnitigEnd, &[Connection], &[Sequence])) -> Result<()> {
-        let bucket = self.inbox.take(bucket)?;
-        let mut all: Vec<Sent> = bucket.records().collect();
-        self.total.came_out(all.len());
-        all.sort_unstable_by_key(|sent| (sent.end, sent.connection));
-        let (mut connections, mut bases) = (Vec::new(), Vec::new());
-        for same_end in all.chunk_by(|a, b| a.end == b.end) {
+/// The bases between the two anchors of a connection that `source` makes, on the strand of its extension.
+fn bases_between(anchors: &AnchorBucket, source: Unitig, connection: &Connection) -> SequenceBuf {
+    let (end, gap) = (connection.source, connection.gap.max(0) as usize);
+    let extension = |end| anchors.end(end).extension.bases.sequence();
+    if gap == 0 {
+        return SequenceBuf::default();
+    }
+    if let Ok(start) = usize::try_from(connection.offset) {
+        return extension(end).part(start..start + gap);
+    }
+    let mut whole = SequenceBuf::default();
+    let parts = [extension(end.opposite()).reversed_if(true), source.towards(end), extension(end)];
+    parts.into_iter().for_each(|part| whole.append(part, 0..part.len()));
+    let start = parts[0].len() + parts[1].len() - connection.offset.unsigned_abs() as usize;
+    whole.sequence().part(start..start + gap)
+}
+
+/// Merges changes that are in order into the records of a bucket's connections.
+fn apply(records: &[Word], changes: &[Sent]) -> Vec<Word> {
+    let (mut old, mut updated) = (Sent::read_all(records).peekable(), Vec::with_capacity(records.len()));
+    for change in changes {
+        while let Some(earlier) = old.next_if(|it| it.key() < change.key()) {
+            earlier.write(&mut updated);
+        }
+        if change.is_withdrawn {
+            old.next_if(|it| it.key() == change.key()).expect("only what was sent is taken back");
+        } else {
+            change.write(&mut updated);
+        }
+    }
+    old.for_each(|later| later.write(&mut updated));
+    updated
+}
+
+impl Connections {
+    /// Visits each end of a bucket that has connections, with all of them in order and with the bases of each.
+    pub fn for_each_end(
+        &self,
+        bucket: usize,
+        mut visit: impl FnMut(UnitigEnd, &[Connection], &[Sequence]),
+    ) -> Result<()> {
+        let records = self.0[bucket].read()?;
+        let (mut all, mut connections, mut bases) = (Sent::read_all(&records).peekable(), Vec::new(), Vec::new());
+        while let Some(&Sent { end, .. }) = all.peek() {
+            while let Some(sent) = all.next_if(|it| it.end == end) {
+                connections.push(sent.connection);
+                bases.push(sent.between);
+            }
+            visit(end, &connections, &bases);
             connections.clear();
-            connections.extend(same_end.iter().map(|sent| sent.connection));
             bases.clear();
-            bases.extend(same_end.iter().map(|sent| sent.between));
-            visit(same_end[0].end, &connections, &bases);
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ mod read;
 mod recruit;
 
 pub(crate) use self::anchors::AnchorBucket;
-pub(crate) use self::connections::{Connections, SkippedHits};
+pub(crate) use self::connections::{ChangedSource, Connections, SkippedHits, SourceState};
 pub(crate) use self::extend::{Evidence, Request};
 pub(crate) use self::memo::ExtensionMemo;
 pub(crate) use self::recruit::Recruits;

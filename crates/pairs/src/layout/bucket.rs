@@ -8,7 +8,7 @@ use thresh_pool::Spill;
 use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::Role;
 
-use crate::evidence::{AnchorBucket, SkippedHits};
+use crate::evidence::{AnchorBucket, ChangedSource, SkippedHits, SourceState};
 
 /// The unitigs of one bucket, whose ids are consecutive.
 #[derive(Serialize, Deserialize)]
@@ -19,9 +19,9 @@ pub(super) struct LayoutBucket {
 
 #[derive(Serialize, Deserialize)]
 struct Laid {
-    role: Role,
-    /// For each end, the hits of its path on anchors that have been set aside.
-    skipped: [SkippedHits; 2],
+    state: SourceState,
+    /// The state in which its connections were last sent.
+    sent: SourceState,
     joins: [Option<Box<Join>>; 2],
     /// For each end of an allele, the least of the ends that have set it aside.
     origins: Option<Box<[Option<Origin>; 2]>>,
@@ -49,8 +49,8 @@ impl LayoutBucket {
     pub fn new(anchors: &AnchorBucket) -> Self {
         let role = |id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor };
         let unitigs = anchors.ids().map(|id| Laid {
-            role: role(id),
-            skipped: Default::default(),
+            state: SourceState { role: role(id), skipped: Default::default() },
+            sent: SourceState { role: Role::NoAnchor, skipped: Default::default() },
             joins: [None, None],
             origins: None,
         });
@@ -67,7 +67,7 @@ impl LayoutBucket {
 
     /// The ids of the anchors that have not been set aside.
     pub fn anchors(&self) -> impl Iterator<Item = UnitigId> {
-        (self.first_id..).zip(&self.unitigs).filter(|(_, unitig)| unitig.role == Role::Anchor).map(|(id, _)| id)
+        (self.first_id..).zip(&self.unitigs).filter(|(_, unitig)| unitig.state.role == Role::Anchor).map(|(id, _)| id)
     }
 
     /// The ends of those anchors.
@@ -76,18 +76,23 @@ impl LayoutBucket {
     }
 
     pub fn role(&self, id: UnitigId) -> Role {
-        self.unitig(id).role
+        self.unitig(id).state.role
     }
 
     /// Gives an anchor another role, unless it has one that takes precedence.
     pub fn set_aside(&mut self, id: UnitigId, role: Role) {
-        self.unitig_mut(id).role = self.role(id).max(role);
+        self.unitig_mut(id).state.role = self.role(id).max(role);
     }
 
-    /// The unitigs whose paths make connections, which are the anchors and the alleles, with the hits that those skip.
-    pub fn sources(&self) -> Vec<(UnitigId, Role, [SkippedHits; 2])> {
-        let all = (self.first_id..).zip(&self.unitigs).map(|(id, unitig)| (id, unitig.role, unitig.skipped));
-        all.filter(|(_, role, _)| matches!(role, Role::Anchor | Role::Allele)).collect()
+    /// The unitigs that have changed since the last call, whose connections must now be sent.
+    pub fn take_changes(&mut self) -> Vec<ChangedSource> {
+        let changed = (self.first_id..).zip(&mut self.unitigs).filter(|(_, it)| it.state != it.sent);
+        let change = |(id, it): (_, &mut Laid)| ChangedSource {
+            id,
+            before: std::mem::replace(&mut it.sent, it.state),
+            now: it.state,
+        };
+        changed.map(change).collect()
     }
 
     /// Notes that an end of an allele faces an end that has set it aside.
@@ -101,7 +106,7 @@ impl LayoutBucket {
     }
 
     pub fn skipped_mut(&mut self, end: UnitigEnd) -> &mut SkippedHits {
-        &mut self.unitig_mut(end.unitig()).skipped[end.side()]
+        &mut self.unitig_mut(end.unitig()).state.skipped[end.side()]
     }
 
     pub fn join(&self, end: UnitigEnd) -> Option<&Join> {

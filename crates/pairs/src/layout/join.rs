@@ -9,7 +9,7 @@ use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_pool::SpillCell;
 use thresh_rules::alternates::{Origin, origins};
-use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict};
+use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
 use super::bucket::{Join, LayoutBucket};
 use crate::evidence::{Connections, Evidence};
@@ -23,7 +23,7 @@ pub(crate) struct Layout<'a> {
 
 /// Tells the source of a path that an anchor on it has been set aside.
 struct Notice {
-    source: UnitigEnd,
+    source: UnitigId,
     anchor: UnitigId,
 }
 
@@ -64,42 +64,56 @@ impl<'a> Layout<'a> {
             Ok(SpillCell::new(LayoutBucket::new(&*anchors.read()?), team.pool())?)
         })?;
         let mut layout = Self { evidence, buckets };
+        let (unitigs, own_anchors) = (evidence.setting.graph.ids().total(), layout.own_anchors(team)?);
+        let mut connections = layout.update(team, evidence.no_connections(team)?, unitigs)?;
+        let mut anchors_left = None;
         for _ in 0..THREADING_ROUNDS {
-            if !layout.set_aside_ambiguous_anchors(team)? {
+            layout.set_aside_ambiguous_anchors(team, &connections)?;
+            let notices = layout.notices(team, &connections)?;
+            let own = [own_anchors, layout.own_anchors(team)?, notices.iter().map(|it| it.words() as u64).sum()];
+            let [all, left, words] = team.all_reduce(own, |a, b| std::array::from_fn(|at| a[at] + b[at]))?;
+            let set_aside = anchors_left.replace(left).unwrap_or(all) - left;
+            if set_aside > 0 {
+                layout.step_over_anchors_set_aside(team, notices, words)?;
+                connections = layout.update(team, connections, words)?;
+            }
+            if !is_worth_threading_again(set_aside, all) {
                 break;
             }
         }
-        let offers = layout.exchange_offers(team)?;
+        let offers = layout.exchange_offers(team, connections)?;
         layout.keep_mutual_joins(team, offers)?;
         Ok(layout)
     }
 
-    /// The connections between the anchors that have not been set aside.
-    fn connections(&self, team: &Team, with_bases: bool) -> Result<Connections<'a>> {
-        self.evidence.send_connections(team, |bucket| Ok(self.buckets[bucket].read()?.sources()), with_bases)
+    /// The number of this node's anchors that have not been set aside.
+    fn own_anchors(&self, team: &Team) -> Result<u64> {
+        Ok(team.map(self.buckets.iter().collect(), |it| Ok(it.read()?.anchors().count() as u64))?.into_iter().sum())
     }
 
-    /// Does one round of threading. Gives `false` if it changes no path, so that a further round would change nothing.
-    fn set_aside_ambiguous_anchors(&mut self, team: &Team) -> Result<bool> {
-        let (evidence, connections) = (self.evidence, self.connections(team, false)?);
-        let judged = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let (anchors, mut alleles, mut notices) = (evidence.buckets[bucket].read()?, Vec::new(), Vec::new());
+    /// Sends the connections of the unitigs that have changed, of which the team has at most about `count`.
+    fn update(&mut self, team: &Team, connections: Connections, count: u64) -> Result<Connections> {
+        let buckets = self.buckets.iter_mut().map(|layout| || Ok(layout.update(LayoutBucket::take_changes)?));
+        self.evidence.update_connections(team, connections, buckets.collect(), count)
+    }
+
+    /// Judges every end, and sets aside the repeats and the alleles that they show.
+    fn set_aside_ambiguous_anchors(&mut self, team: &Team, connections: &Connections) -> Result<()> {
+        let evidence = self.evidence;
+        let alleles = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
+            let (anchors, mut alleles) = (evidence.buckets[bucket].read()?, Vec::new());
             layout.update(|layout| {
-                connections.drain(bucket, |end, connections, _| {
-                    let anchor = end.unitig();
-                    match evidence.setting.rules.judge(anchors.coverage(anchor), connections) {
+                connections.for_each_end(bucket, |end, connections, _| {
+                    match evidence.setting.rules.judge(anchors.coverage(end.unitig()), connections) {
                         Verdict::Open | Verdict::Unique(_) => (),
-                        Verdict::Repeat => layout.set_aside(anchor, Role::Repeat),
+                        Verdict::Repeat => layout.set_aside(end.unitig(), Role::Repeat),
                         Verdict::Alleles(ids) => origins(end, connections, &ids).for_each(|it| it.write(&mut alleles)),
                     }
-                    connections.iter().for_each(|it| Notice { source: it.source, anchor }.write(&mut notices));
                 })
             })??;
-            Ok((RecordList::new(alleles, team.pool())?, RecordList::new(notices, team.pool())?))
+            Ok(RecordList::new(alleles, team.pool())?)
         })?;
-        let (alleles, notices) = judged.into_iter().unzip();
-        self.set_aside_alleles(team, alleles)?;
-        self.step_over_anchors_set_aside(team, notices)
+        if evidence.setting.rules.collapses { self.set_aside_alleles(team, alleles) } else { Ok(()) }
     }
 
     /// Tells the owners of some anchors that those are the other allele.
@@ -121,43 +135,49 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
-    /// Sends those of each bucket's notices whose anchor has been set aside. Gives `false` if no node has any.
-    fn step_over_anchors_set_aside(&mut self, team: &Team, notices: Vec<RecordList>) -> Result<bool> {
+    /// The notices of each bucket. There is one for each source that still has a connection to an anchor that is set aside.
+    fn notices(&self, team: &Team, connections: &Connections) -> Result<Vec<RecordList>> {
+        team.map(self.buckets.iter().enumerate().collect(), |(bucket, layout)| {
+            let (layout, mut due, mut records) = (layout.read()?, Vec::new(), Vec::new());
+            connections.for_each_end(bucket, |end, connections, _| {
+                if layout.role(end.unitig()) != Role::Anchor {
+                    due.extend(connections.iter().map(|it| (end.unitig(), it.source.unitig())));
+                }
+            })?;
+            due.sort_unstable();
+            due.dedup();
+            due.into_iter().for_each(|(anchor, source)| Notice { source, anchor }.write(&mut records));
+            Ok(RecordList::new(records, team.pool())?)
+        })
+    }
+
+    /// Sends the notices, which take so many `words` on all nodes together.
+    fn step_over_anchors_set_aside(&mut self, team: &Team, notices: Vec<RecordList>, words: u64) -> Result<()> {
         let (evidence, setting) = (self.evidence, self.evidence.setting);
-        let notices = team.map(self.buckets.iter().zip(notices).collect(), |(layout, all)| {
-            let (layout, all, mut due) = (layout.read()?, all.read()?, Vec::new());
-            let is_due = |notice: &Notice| layout.role(notice.anchor) != Role::Anchor;
-            Notice::read_all(&all).filter(is_due).for_each(|notice| notice.write(&mut due));
-            Ok(RecordList::new(due, team.pool())?)
-        })?;
-        let Some(buckets) = setting.buckets_for(team, notices.iter().map(RecordList::words).sum())? else {
-            return Ok(false);
-        };
-        let (_, inbox) = all_to_all(team, buckets, notices, |notices, outbox| {
-            Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source.unitig(), &it))
+        let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, words), notices, |notices, outbox| {
+            Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source, &it))
         })?;
         team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
             let (anchors, notices) = (evidence.buckets[bucket].read()?, inbox.take(bucket)?);
             Ok(layout.update(|layout| {
                 for Notice { source, anchor } in notices.records() {
-                    // A bridge is made from both paths of its source.
-                    for end in [source, source.opposite()] {
+                    for end in UnitigEnd::both(source) {
                         layout.skipped_mut(end).skip(&anchors.end(end).path, anchor);
                     }
                 }
             })?)
         })?;
-        Ok(true)
+        Ok(())
     }
 
     /// Notes each offer as a join, for now, and sends it to the other end together with the bases that would overlap.
-    fn exchange_offers(&mut self, team: &Team) -> Result<Inbox> {
-        let (evidence, setting, connections) = (self.evidence, self.evidence.setting, self.connections(team, true)?);
+    fn exchange_offers(&mut self, team: &Team, connections: Connections) -> Result<Inbox> {
+        let (evidence, setting) = (self.evidence, self.evidence.setting);
         let (rules, tasks) = (setting.rules, self.buckets.iter_mut().enumerate().collect());
         let (_, offers) = all_to_all(team, setting.buckets_per_unitig(team, 4), tasks, |(bucket, layout), outbox| {
             let (unitigs, anchors) = (setting.graph.bucket(bucket)?, evidence.buckets[bucket].read()?);
             layout.update(|layout| {
-                connections.drain(bucket, |end, connections, between| {
+                connections.for_each_end(bucket, |end, connections, between| {
                     let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
                     if let Verdict::Unique(first) = rules.judge(anchor, connections)
                         && rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)

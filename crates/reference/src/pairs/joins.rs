@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use thresh_rules::UnitigEnd;
 use thresh_rules::alternates::{self, Origin};
 use thresh_rules::format::Visit;
-use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
+use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
 use super::{Anchors, Extended, reverse_complement};
 use crate::contigs::Contig;
@@ -42,7 +42,10 @@ impl Layout {
             anchors.rules.judge(anchors.coverage(end / 2), &connections)
         };
         let mut origins = BTreeMap::<_, Origin>::new();
+        let anchors_left = |roles: &[Role]| roles.iter().filter(|&&role| role == Role::Anchor).count() as u64;
+        let all_anchors = anchors_left(&roles);
         for _ in 0..THREADING_ROUNDS {
+            let before = anchors_left(&roles);
             for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {
                 match judge(end, connections) {
                     Verdict::Open | Verdict::Unique(_) => (),
@@ -55,6 +58,9 @@ impl Layout {
                         }
                     }
                 }
+            }
+            if !is_worth_threading_again(before - anchors_left(&roles), all_anchors) {
+                break;
             }
         }
 

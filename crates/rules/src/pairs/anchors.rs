@@ -84,13 +84,15 @@ impl DepthSurvey {
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
+        let is_highly_heterozygous = is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths);
         let kmers_per_read = (occurrences / reads.max(1)).max(1);
         PairRules {
             k,
             copy_tenths,
-            gc_bias: self.by_gc.bias(copy_tenths, is_heterozygous),
+            gc_bias: self.by_gc.bias(if is_highly_heterozygous { copy_tenths.div_ceil(2) } else { copy_tenths }),
             kmers_per_read,
             is_heterozygous,
+            is_highly_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
         }
@@ -162,7 +164,9 @@ impl PairRules {
     pub fn is_anchor(&self, unitig: Coverage) -> bool {
         // Heterozygous sites cut repeats into short unitigs that three or four haplotypes share, whose depth is too
         // uncertain to tell them from two. A whole allele has k k-mers, and is still an anchor.
-        let least = if self.expects_alleles() { LEAST_ANCHOR_KMERS.max(self.k as u64 / 2) } else { LEAST_ANCHOR_KMERS };
+        // But if the sites are closer together than k, such short unitigs are all that the two haplotypes have in common.
+        let is_doubtful = self.expects_alleles() && !self.is_highly_heterozygous;
+        let least = if is_doubtful { LEAST_ANCHOR_KMERS.max(3 * self.k as u64 / 4) } else { LEAST_ANCHOR_KMERS };
         unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
     }
 }

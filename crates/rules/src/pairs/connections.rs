@@ -11,7 +11,13 @@ use crate::{Coverage, UnitigEnd, UnitigId};
 
 /// The most times that repeats and alleles are set aside before the ends are joined. A round takes one anchor of the other
 /// haplotype from each side of a stretch in which the two differ.
-pub const THREADING_ROUNDS: usize = 4;
+pub const THREADING_ROUNDS: usize = 8;
+
+/// Whether there is a further round, after one that has set aside so many of all the anchors. An inbred sample takes
+/// two rounds, and one that is 0.5% heterozygous about four.
+pub fn is_worth_threading_again(set_aside: u64, anchors: u64) -> bool {
+    100 * set_aside > anchors
+}
 
 /// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
 /// ambiguous end stays open, and its other end can still be joined.

@@ -46,13 +46,14 @@ impl GcSurvey {
         self.0.iter_mut().zip(&other.0).for_each(|(own, more)| own.merge(more));
     }
 
-    /// Measures the bias. If most k-mers of a heterozygous sample belong to one haplotype, the main peak is at half of
-    /// a copy's depth.
-    pub fn bias(&self, copy_tenths: u64, is_heterozygous: bool) -> GcBias {
-        let weight = |bin: &Spectrum, tenths| peak(bin, tenths).map(|(_, weight)| weight).sum::<u64>();
+    /// Whether more k-mers have half of this depth than all of it.
+    pub fn is_mostly_at_half(&self, copy_tenths: u64) -> bool {
         let in_all_bins = |tenths| self.0.iter().map(|bin| weight(bin, tenths)).sum::<u64>();
-        let half = copy_tenths.div_ceil(2);
-        let usual = if is_heterozygous && in_all_bins(half) > in_all_bins(copy_tenths) { half } else { copy_tenths };
+        in_all_bins(copy_tenths.div_ceil(2)) > in_all_bins(copy_tenths)
+    }
+
+    /// Measures the bias, given the `usual` depth of the main peak.
+    pub fn bias(&self, usual: u64) -> GcBias {
         let centred = |bin: &Spectrum, tenths| {
             let (total, mut passed) = (weight(bin, tenths), 0);
             let median = peak(bin, tenths).find(|&(_, weight)| {
@@ -78,6 +79,10 @@ impl GcSurvey {
 /// The rows of a bin that are nearer to this depth than to half or twice of it, with a margin.
 fn peak(bin: &Spectrum, tenths: u64) -> impl Iterator<Item = (u64, u64)> {
     bin.rows().filter(move |&(depth, _)| 3 * depth > 2 * tenths && 2 * depth <= 3 * tenths)
+}
+
+fn weight(bin: &Spectrum, tenths: u64) -> u64 {
+    peak(bin, tenths).map(|(_, weight)| weight).sum()
 }
 
 impl GcBias {

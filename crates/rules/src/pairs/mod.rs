@@ -21,7 +21,7 @@
 //!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
 //!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
 //!    that step over them, or that [bridge](PairRules::bridge) them.
-//!    This is done [`THREADING_ROUNDS`] times. Then two ends are joined if each has the other as
+//!    This is repeated [while it pays](is_worth_threading_again). Then two ends are joined if each has the other as
 //!    its only neighbour.
 //! 6. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
 //!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
@@ -53,7 +53,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::alleles::Bubble;
 pub use self::anchors::{Depth, DepthSurvey, Position};
-pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict};
+pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 pub use self::gc_bias::GcBias;
 pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
 pub use self::library::{
@@ -91,6 +91,8 @@ pub struct PairRules {
     pub kmers_per_read: u64,
     /// Whether the graph shows the sample to be heterozygous.
     pub is_heterozygous: bool,
+    /// Whether the haplotypes differ so much that most k-mers belong to only one of them.
+    pub is_highly_heterozygous: bool,
     /// Whether alleles are collapsed.
     pub collapses: bool,
     /// The least length of a contig that is written.

@@ -24,7 +24,8 @@ pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
 }
 
 /// An extension that has the other allele of a site misses the k-mers that hold it. In a heterozygous sample it runs
-/// through an anchor if this percentage of its probes there are found.
+/// through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is seldom a
+/// merged bubble, and must be found whole, because a part of it may well be another copy's.
 const LEAST_PERCENT_FOUND: usize = 40;
 /// Where a gap in coverage breaks each of two alleles, one anchor ends in the first and the next begins in the second.
 /// They may then have this many positions in common.
@@ -70,8 +71,7 @@ impl PairRules {
     /// A unitig can consist of a single-copy part and a repeat, if the reads lack the branch between the two. The
     /// extensions of the repeat's other copies then match only part of it, and must not count as running through it.
     pub fn path(&self, probes: &[(i32, Option<Position>)]) -> Vec<Hit> {
-        let (indel, least_percent) =
-            if self.expects_alleles() { (LONGEST_SMALL_INDEL, LEAST_PERCENT_FOUND) } else { (0, 100) };
+        let indel = if self.expects_alleles() { LONGEST_SMALL_INDEL } else { 0 };
         let mut path: Vec<Hit> = Vec::new();
         for &(at, position) in probes {
             let Some(Position { end: exit, before, after, depth }) = position else { continue };
@@ -85,6 +85,8 @@ impl PairRules {
                 found.filter(|it| it.end == exit).map(|it| (at - i32::from(it.before) - start).abs())
             });
             let found = shifts.clone().flatten().filter(|&shift| shift <= indel).count();
+            let may_hold_alleles = self.expects_alleles() && kmers >= 2 * self.k as i32;
+            let least_percent = if may_hold_alleles { LEAST_PERCENT_FOUND } else { 100 };
             if 100 * found >= least_percent * shifts.clone().count() {
                 let enters_exactly = start > -(self.k as i32) && shifts.clone().next() == Some(Some(0));
                 let is_exact = [enters_exactly, shifts.next_back() == Some(Some(0))];
