@@ -78,12 +78,12 @@ fn inbred_plant() {
 
 #[test]
 fn slightly_heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.9, exact_aung: 19_600.0, cuts_per_mb: 6.0, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 96.9, exact_aung: 19_200.0, cuts_per_mb: 5.2, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0.001", floor);
 }
 
 #[test]
 fn heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.9, exact_aung: 13_900.0, cuts_per_mb: 9.7, duplication: 1.065 };
+    let floor = Quality { genome_fraction: 97.2, exact_aung: 13_200.0, cuts_per_mb: 6.4, duplication: 1.07 };
     assert_at_least("--profile plant --heterozygosity 0.005", floor);
 }

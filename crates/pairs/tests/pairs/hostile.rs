@@ -29,15 +29,15 @@ fn chromosome(rng: &mut Rng, repeats: &[Letters]) -> Letters {
     letters
 }
 
-/// The other haplotype of a chromosome, with substitutions, indels and perhaps a long insertion.
+/// The other haplotype of a chromosome, with substitutions, indels and a long stretch of its own.
 fn haplotype(rng: &mut Rng, chromosome: &[u8]) -> Letters {
     let mut letters = mutated(rng, chromosome, 300);
     for _ in 0..letters.len() / 1500 {
         let (at, inserted) = (rng.usize(..letters.len() - 20), rng.usize(..12));
         letters.splice(at..at + rng.usize(..12), random(rng, inserted));
     }
-    let (at, inserted) = (rng.usize(..letters.len()), rng.usize(..1500).saturating_sub(500));
-    letters.splice(at..at, random(rng, inserted));
+    let (at, inserted) = (rng.usize(..letters.len()), rng.usize(..1500));
+    letters.splice(at..letters.len().min(at + rng.usize(..1000)), random(rng, inserted));
     letters
 }
 

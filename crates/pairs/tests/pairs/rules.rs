@@ -179,6 +179,20 @@ fn what_only_one_haplotype_has_is_in_the_contigs_or_the_alternates() {
 }
 
 #[test]
+fn faint_relatives_do_not_break_deep_sequence() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        // Pieces of a plastid lie in another genome too, slightly changed and at a sixth of the depth.
+        let plastid = random(&mut rng, 30_000);
+        let pieces = [4000, 12_000, 21_000].map(|at| mutated(&mut rng, &plastid[at..at + 3000], 1000));
+        let other = around(&mut rng, &pieces.each_ref().map(|piece| &piece[..]));
+        let read = |rng: &mut Rng, letters, coverage| Sequencer { coverage, ..Sequencer::USUAL }.pairs(rng, letters);
+        let pairs = [read(&mut rng, &plastid, 90), read(&mut rng, &other, 15)].concat();
+        let contigs = contigs(&pairs, &options(K));
+        assert!(contigs[0].len() > 29_000 && occurs_in(&contigs[0], &plastid), "{}", contigs[0].len());
+    }
+}
+
+#[test]
 fn subgenomes_two_percent_apart_are_neither_collapsed_nor_mixed() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let one = random(&mut rng, 20_000);

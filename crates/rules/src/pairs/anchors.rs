@@ -131,9 +131,9 @@ impl Depth {
         Self((32 * percent / 100) as u8)
     }
 
-    /// The depth in 32nds of a copy, rounded down. It stops growing at a million copies.
+    /// The depth in 32nds of a copy. From four copies on it is the middle of a doubling, and it stops growing at a million.
     pub(super) fn parts(self) -> i64 {
-        self.0.checked_sub(Self::FOUR_COPIES).map_or(self.0.into(), |doublings| 128 << doublings.min(18))
+        self.0.checked_sub(Self::FOUR_COPIES).map_or(self.0.into(), |doublings| 181 << doublings.min(18))
     }
 
     /// Whether the unitig is more likely to have several copies than one.

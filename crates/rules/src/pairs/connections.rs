@@ -26,10 +26,8 @@ const LONGEST_REPEAT_KMERS: u64 = 250;
 const LONGEST_BRIDGE_KMERS: u64 = 1000;
 /// A connection tells the length of its neighbour up to this many k-mers. The index knows it that far.
 const MOST_KMERS_TOLD: i32 = 1500;
-/// A neighbour is faint if both the anchor and another neighbour have this many times its depth.
-const FAINT_RATIO: i64 = 4;
-/// A shorter anchor may be a piece of a repeat in which most copies go one way, so it heeds its faint neighbours.
-const LEAST_KMERS_BESIDE_FAINT: u64 = 500;
+/// A neighbour is faint if both the anchor and another neighbour have more than this many times its depth.
+const FAINT_RATIO: i64 = 3;
 /// The most bases in a difference between two alleles that can be told from a misplaced hit.
 pub(super) const LONGEST_SMALL_INDEL: i32 = 50;
 /// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
@@ -133,11 +131,13 @@ impl PairRules {
 
     /// Judges one end of an anchor by all of its connections, which are in order.
     ///
-    /// Pieces of a plastid also lie in the mitochondrion and the nucleus, at a fraction of its depth. The end of a long
-    /// anchor does not count the connections to such faint relatives, if it has a neighbour as deep as itself.
+    /// Pieces of a plastid also lie in the mitochondrion and the nucleus, at a fraction of its depth. An end does not
+    /// count the connections to such faint relatives, if it has a neighbour as deep as itself. But if a short anchor has
+    /// at most a few copies, a neighbour may be faint by chance, and it is safer to step over the anchor.
     pub fn judge(&self, anchor: Coverage, connections: &[Connection]) -> Verdict {
         let Some(deepest) = connections.iter().map(|it| it.depth).max() else { return Verdict::Open };
-        let usual = if anchor.kmers < LEAST_KMERS_BESIDE_FAINT { 0 } else { deepest.min(self.depth(anchor)).parts() };
+        let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && self.depth(anchor) < Depth::percent(400);
+        let usual = if may_be_few_copies { 0 } else { deepest.min(self.depth(anchor)).parts() };
         let counts = |it: &&Connection| FAINT_RATIO * it.depth.parts() >= usual;
         let first = connections.iter().position(|it| counts(&it)).expect("the deepest neighbour is not faint");
         let counted = connections.iter().filter(counts);

@@ -64,7 +64,8 @@ pub enum Call {
     /// Take this base. At most one read has each of the others.
     Clear(u8),
     /// Take this base, although several reads agree on another. They are few enough to be strays: in a large family of
-    /// repeats, a sequencing error now and then turns a read of another copy into one that matches the anchor.
+    /// repeats, a sequencing error now and then turns a read of another copy into one that matches the anchor. Or
+    /// they come from a faint relative, such as a piece of the plastid in the nucleus.
     Contested(u8),
     /// Take this base as one of two alleles. The reads that have another base stop voting.
     Allele(u8),
@@ -134,10 +135,12 @@ impl Caller {
             Call::Contested(base)
         } else if self.expects_alleles {
             Call::Allele(base)
-        } else if self.is_deep || has_tandem_repeat(consensus) {
+        } else if has_tandem_repeat(consensus) {
             Call::Stop(Stop::Repeat)
         } else if top >= 3 * rival {
             Call::Contested(base)
+        } else if self.is_deep {
+            Call::Stop(Stop::Repeat)
         } else {
             Call::Stop(Stop::Disagreement)
         }

@@ -91,3 +91,39 @@ impl GcBias {
         Coverage { total_count: 100 * unitig.total_count / u64::from(self.0[bin(unitig, gc_bases, k)]), ..unitig }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const K: usize = 101;
+
+    /// A unitig of 1,000 bases with this depth in tenths.
+    fn unitig(tenths: u64) -> Coverage {
+        Coverage { kmers: 900, total_count: 90 * tenths }
+    }
+
+    #[test]
+    fn the_depth_of_one_copy_is_followed_down_to_half_among_repeats_and_a_contaminant() {
+        let one_copy = |gc_percent: u64| 200 - 4 * gc_percent.abs_diff(44);
+        let mut survey = GcSurvey::default();
+        for gc_percent in (30..=70).step_by(2) {
+            let tenths = one_copy(gc_percent);
+            for (tenths, count) in [(tenths, tenths), (2 * tenths, 30), (tenths / 2, 30), (tenths / 5, 500)] {
+                (0..count).for_each(|_| survey.add(unitig(tenths), 10 * gc_percent, K));
+            }
+        }
+        let bias = survey.bias(200);
+        for gc_percent in [30, 44, 56, 70] {
+            assert_eq!(bias.correct(unitig(2 * one_copy(gc_percent)), 10 * gc_percent, K), unitig(400));
+        }
+        assert_eq!(bias.correct(unitig(one_copy(70)), 900, K), unitig(200), "an empty bin is like the last full one");
+    }
+
+    #[test]
+    fn a_few_unitigs_correct_nothing() {
+        let mut survey = GcSurvey::default();
+        (0..5).for_each(|_| survey.add(unitig(150), 600, K));
+        assert_eq!(survey.bias(200).correct(unitig(150), 600, K), unitig(150));
+    }
+}
