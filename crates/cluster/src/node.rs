@@ -28,7 +28,7 @@ use crate::platform::Platform;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::GATHERING;
 use crate::protocol::raft::VoterId;
-use crate::protocol::status::Status;
+use crate::protocol::status::{Role, Status};
 use crate::protocol::{Durability, Purpose, Request, Response};
 use crate::rpc::{self, CALL_LIMIT, RpcClient};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
@@ -158,7 +158,22 @@ impl Node {
             let was_turned_away = self.context.job_update.borrow().job == 0;
             tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
         }
+        let link_timeout = self.context.job_update.borrow().view.link_timeout;
+        let _ = timeout(2 * link_timeout, self.await_exits_on_standby()).await;
         outcome
+    }
+
+    /// A node that was left out for its slow network needs longer than the others to hear of the end. So the leader
+    /// stays until those on standby have gone.
+    async fn await_exits_on_standby(&self) {
+        for node in self.status().iter().flat_map(|status| &status.nodes) {
+            while node.role == Role::Standby
+                && node.node != self.context.config.node
+                && self.follower.rpc.call(node.node, &Request::Ping).await.is_ok()
+            {
+                tokio::time::sleep(LINGER / 10).await;
+            }
+        }
     }
 
     /// A node that misses the end of a job that serves lookups cannot tell it from a loss, and fails. So those that are

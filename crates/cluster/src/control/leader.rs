@@ -203,11 +203,11 @@ impl Leader {
         // With no news in time, the same job update shows that the leader is alive.
         let _ = timeout(interval, async { drop(news.await) }).await;
         let answer = self.in_office(|term| {
-            if !term.coordinator.is_welcome(self.now(), node, incarnation) {
+            let Some(admitted) = term.coordinator.admission(self.now(), node, incarnation) else {
                 return Some(Response::Introduce);
-            }
+            };
             let mut latest = job_update.borrow().clone()?;
-            latest.admitted = term.coordinator.is_admitted(node);
+            latest.admitted = admitted;
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);
             }
@@ -230,7 +230,7 @@ impl Leader {
     }
 
     pub async fn stop(&self) -> Response {
-        match self.in_office(|term| (term.coordinator.is_published(), term.coordinator.may_stop())) {
+        match self.in_office(|term| term.coordinator.may_stop()) {
             Some((true, _)) if self.commit(Command::Stop).await => Response::Done,
             Some((false, true)) => self.tell(Event::Stop),
             Some((false, false)) => Response::Later("the contigs are not published yet".to_owned()),

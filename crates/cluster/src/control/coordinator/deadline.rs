@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
-use super::Coordinator;
-use crate::protocol::job_state::Outcome;
+use super::events::Order;
+use super::quarantine::Quarantine;
+use super::roster::Roster;
 use crate::protocol::messages::{Report, State};
 use crate::source::list_numbers;
 
@@ -54,21 +55,18 @@ impl Deadline {
     pub fn stands_still(&self) -> bool {
         self.stillness > FIRST_DEADLINE
     }
-}
 
-impl Coordinator {
-    pub(super) fn watch_deadline(&mut self, now: Duration, passed: Duration) {
-        let is_at_work = self.lost.is_empty() && self.reports().any(|(_, report)| report.state == State::Working);
-        let busy = self.reports().filter(|(_, report)| report.state == State::Working && !report.waiting);
-        let (busy, members): (Vec<usize>, _) = (busy.map(|(node, _)| node).collect(), self.members.len());
+    pub fn watch(&mut self, roster: &Roster, quarantine: &Quarantine, passed: Duration) -> Vec<Order> {
+        let is_at_work = roster.lost.is_empty() && roster.reports().any(|(_, report)| report.state == State::Working);
+        let busy = roster.reports().filter(|(_, report)| report.state == State::Working && !report.waiting);
+        let (busy, members): (Vec<usize>, _) = (busy.map(|(node, _)| node).collect(), roster.members.len());
         let can_spare =
-            is_at_work && members > 2 && self.reports().count() == members && (1..=members / 2).contains(&busy.len());
-        let deadline = &mut self.deadline;
-        deadline.stillness = if is_at_work { deadline.stillness + passed } else { Duration::ZERO };
+            is_at_work && members > 2 && roster.reports().count() == members && (1..=members / 2).contains(&busy.len());
+        self.stillness = if is_at_work { self.stillness + passed } else { Duration::ZERO };
 
-        let (Deadline { stillness, retries }, limit) = (*deadline, deadline.stretch(FIRST_DEADLINE));
-        let long_limit = |part: u32| (self.config.pause_limit / part).max(2 * FIRST_DEADLINE);
-        let has_new_suspect = can_spare && busy.iter().any(|&node| self.quarantine.times(node) == 0);
+        let (Deadline { stillness, retries }, limit) = (*self, self.stretch(FIRST_DEADLINE));
+        let long_limit = |part: u32| (roster.config.pause_limit / part).max(2 * FIRST_DEADLINE);
+        let has_new_suspect = can_spare && busy.iter().any(|&node| quarantine.times(node) == 0);
         let complaint = || {
             let awaited = match &busy[..] {
                 [] => "all nodes wait for each other, or for a disk".to_owned(),
@@ -81,20 +79,16 @@ impl Coordinator {
         };
         if retries > 0 && !has_new_suspect && stillness > long_limit(1) {
             let remedy = "repair or stop those nodes, or raise --pause-limit if the step is only slow, and run the same command again";
-            self.failure =
-                Some(Outcome::Failed(format!("no progress in a new epoch either; {}; {remedy}", complaint())));
+            vec![Order::Fail(format!("no progress in a new epoch either; {}; {remedy}", complaint()))]
         } else if can_spare && stillness > limit {
-            for node in busy {
-                let host = &self.followers[&node].hello.location.host;
-                let why = format!("it held up all the others, and may hang on a file or on the disk of {host}");
-                self.evict(now, node, &why);
-            }
-            // Finding a hung node for the first time is progress, so it does not count against the pause limit.
-            self.troubled_since.take_if(|_| has_new_suspect);
-            self.deadline.retries += 1;
+            self.retries += 1;
+            let why = |host| format!("it held up all the others, and may hang on a file or on the disk of {host}");
+            busy.iter().map(|&node| Order::Evict(node, why(&roster.followers[&node].hello.location.host))).collect()
         } else if retries == 0 && stillness > long_limit(2) {
-            self.breakdown = Some(complaint());
-            self.deadline.retries += 1;
+            self.retries += 1;
+            vec![Order::Rebuild(complaint())]
+        } else {
+            Vec::new()
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use thresh_report::Fault;
 
-use super::Coordinator;
+use super::adoption::Adoption;
+use super::roster::Roster;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::State;
 use crate::source::list_numbers;
@@ -15,93 +16,122 @@ use crate::source::list_numbers;
 /// A broken team is repaired within this many link time-outs, so it gets them however short the pause limit is.
 const TIMEOUTS_TO_SETTLE: u32 = 4;
 
-impl Coordinator {
-    pub(super) fn watch_progress(&mut self, now: Duration) {
-        let position = self.members.iter().map(|&node| self.report_of(node).map_or(0, |it| it.position)).min();
-        let is_further = position > Some(self.furthest);
-        let has_lasted = now - self.epoch_began > self.time_to_settle() && !self.deadline.stands_still();
-        let is_calm =
-            self.pause.is_none() && self.lost.is_empty() && self.breakdown.is_none() && !self.links.has_complaints();
-        if is_calm && is_further {
-            self.furthest = position.unwrap_or_default();
-            self.deadline.note_job_has_advanced();
-        }
-        self.troubled_since.take_if(|_| is_calm && (is_further || has_lasted));
+#[derive(Default)]
+pub(super) struct Ending {
+    /// Why the job is to fail at once.
+    failure: Option<Outcome>,
+    pause: Option<String>,
+    /// Since when the job has been pausing or changing its team without getting further than `furthest`.
+    troubled_since: Option<Duration>,
+    /// The furthest position that a whole team has reached.
+    furthest: u32,
+    client_seen: Duration,
+}
+
+impl Ending {
+    pub fn new(now: Duration) -> Self {
+        Self { client_seen: now, ..Self::default() }
     }
 
-    fn time_to_settle(&self) -> Duration {
-        TIMEOUTS_TO_SETTLE * self.manifest().view.link_timeout
+    pub fn fail(&mut self, outcome: Outcome) {
+        self.failure = Some(outcome);
     }
 
-    pub(super) fn reason_to_pause(&self, now: Duration) -> Option<String> {
-        if self.manifest().job == 0 {
-            return self.adoption(now).err()?;
+    pub fn note_client(&mut self, now: Duration) {
+        self.client_seen = now;
+    }
+
+    pub fn pause(&self) -> Option<&String> {
+        self.pause.as_ref()
+    }
+
+    /// Notes what keeps the job from going on, if anything does. It gives a warning if that is a new pause.
+    pub fn note_trouble(
+        &mut self,
+        roster: &Roster,
+        now: Duration,
+        pause: Option<String>,
+        faults: &[Fault],
+    ) -> Option<String> {
+        if pause.is_some() || !faults.is_empty() {
+            self.troubled_since.get_or_insert(now);
         }
-        if self.is_cold_start() && self.is_gathering(now) {
-            return None;
-        }
-        let missing = || {
-            let is_missing = |node: &usize| !self.members.contains(node) || self.lost.contains(node);
-            let missing: Vec<usize> = (0..self.nodes()).filter(is_missing).collect();
-            let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", self.departures.get(node)?)));
-            format!(
-                "nodes {} are missing{}",
-                list_numbers(missing.iter().map(|&it| it as u64)),
-                known.unwrap_or_default()
-            )
-        };
-        if self.members.len() - self.lost.len() < self.config.spec.copies() {
-            return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
-        }
-        self.reports().find_map(|(_, report)| match &report.state {
-            State::Paused(what) if self.members.len() < self.nodes() => Some(format!("{what}; {}", missing())),
-            State::Paused(what) => Some(what.clone()),
-            _ => None,
-        })
+        let before = std::mem::replace(&mut self.pause, pause);
+        let reason = self.pause.as_ref().filter(|_| self.pause != before)?;
+        Some(format!("paused for up to {} s: {reason}", self.time_left(roster, now).as_secs()))
+    }
+
+    /// Gives the job the whole pause limit again.
+    pub fn note_progress(&mut self) {
+        self.troubled_since = None;
+    }
+
+    /// Looks at a team that has no known fault, and gives whether it has got further than any before it.
+    pub fn watch(&mut self, roster: &Roster, now: Duration, stands_still: bool) -> bool {
+        let position = roster.members.iter().map(|&node| roster.report_of(node).map_or(0, |it| it.position)).min();
+        let is_further = self.pause.is_none() && position > Some(self.furthest);
+        let has_lasted = self.pause.is_none() && now - roster.epoch_began > time_to_settle(roster) && !stands_still;
+        self.furthest = position.filter(|_| is_further).unwrap_or(self.furthest);
+        self.troubled_since.take_if(|_| is_further || has_lasted);
+        is_further
     }
 
     /// How the job ends, if it is to end now. `latest_fault` is that of a view change that is about to be proposed.
-    pub(super) fn ending(&self, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
-        let reached = self.reports().find_map(|(_, report)| match &report.state {
+    pub fn outcome(&self, roster: &Roster, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
+        let reached = roster.reports().find_map(|(_, report)| match &report.state {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
-        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(now, latest_fault).map(Outcome::Failed))
+        reached
+            .or_else(|| self.failure.clone())
+            .or_else(|| self.exhaustion(roster, now, latest_fault).map(Outcome::Failed))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.
-    fn exhaustion(&self, now: Duration, latest_fault: Option<&Fault>) -> Option<String> {
-        let limit = self.config.pause_limit.as_secs();
+    fn exhaustion(&self, roster: &Roster, now: Duration, latest_fault: Option<&Fault>) -> Option<String> {
+        let limit = roster.config.pause_limit.as_secs();
         if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
-            let least = if self.pause.is_some() { Duration::ZERO } else { self.time_to_settle() };
+            let least = if self.pause.is_some() { Duration::ZERO } else { time_to_settle(roster) };
             let has_had_time = self.troubled_since.is_some_and(|since| now >= since + least);
-            return (has_had_time && self.time_left(now).is_zero())
+            return (has_had_time && self.time_left(roster, now).is_zero())
                 .then(|| format!("no progress for {limit} s: {reason}"));
         }
-        let open = self.open_streams();
-        let is_awaiting = !open.is_empty() && self.reports().any(|(_, report)| report.state == State::AwaitingStreams);
-        (is_awaiting && now > self.client_seen + self.config.pause_limit).then(|| {
+        let open = roster.open_streams();
+        let is_awaiting =
+            !open.is_empty() && roster.reports().any(|(_, report)| report.state == State::AwaitingStreams);
+        (is_awaiting && now > self.client_seen + roster.config.pause_limit).then(|| {
             format!("no client for {limit} s: streams {open:?} are still open; submit the rest of their reads and close them")
         })
     }
 
-    /// Whether a client may end the job without its contigs. One that serves lookups must be waiting for something.
-    pub fn may_stop(&self) -> bool {
-        !self.config.spec.serve || self.pause.is_some() || !self.open_streams().is_empty()
+    pub fn time_left(&self, roster: &Roster, now: Duration) -> Duration {
+        (self.troubled_since.unwrap_or(now) + roster.config.pause_limit).saturating_sub(now)
     }
+}
 
-    pub(super) fn time_left(&self, now: Duration) -> Duration {
-        (self.troubled_since.unwrap_or(now) + self.config.pause_limit).saturating_sub(now)
-    }
+fn time_to_settle(roster: &Roster) -> Duration {
+    TIMEOUTS_TO_SETTLE * roster.manifest().view.link_timeout
+}
 
-    pub(super) fn open_streams(&self) -> Vec<String> {
-        let open = self.manifest().sources.iter().filter(|source| source.is_open());
-        open.map(|source| source.declared.name.clone()).collect()
+pub(super) fn reason_to_pause(roster: &Roster, adoption: &Adoption, now: Duration) -> Option<String> {
+    if roster.manifest().job == 0 {
+        return adoption.command(roster, now).err()?;
     }
-
-    /// Whether the present team has found the contigs in place, and has lost no member since.
-    pub fn is_published(&self) -> bool {
-        let is_published = |state: &State| matches!(state, State::Published | State::Reached(Outcome::Published(_)));
-        self.lost.is_empty() && self.reports().any(|(_, report)| is_published(&report.state))
+    if roster.is_cold_start() && adoption.is_gathering(roster, now) {
+        return None;
     }
+    let missing = || {
+        let is_missing = |node: &usize| !roster.members.contains(node) || roster.lost.contains(node);
+        let missing: Vec<usize> = (0..roster.nodes()).filter(is_missing).collect();
+        let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", roster.departures.get(node)?)));
+        format!("nodes {} are missing{}", list_numbers(missing.iter().map(|&it| it as u64)), known.unwrap_or_default())
+    };
+    if roster.members.len() - roster.lost.len() < roster.config.spec.copies() {
+        return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
+    }
+    roster.reports().find_map(|(_, report)| match &report.state {
+        State::Paused(what) if roster.members.len() < roster.nodes() => Some(format!("{what}; {}", missing())),
+        State::Paused(what) => Some(what.clone()),
+        _ => None,
+    })
 }

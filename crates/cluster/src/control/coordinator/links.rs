@@ -12,7 +12,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{Coordinator, Effect};
+use super::events::{Effect, Order};
+use super::liveness::Liveness;
+use super::quarantine::Quarantine;
+use super::roster::Roster;
 use crate::protocol::job_state::Link;
 use crate::protocol::messages::{Report, State, least_link_timeout};
 use crate::source::list_numbers;
@@ -83,141 +86,131 @@ impl Links {
         let least = least_link_timeout(members);
         present.saturating_mul(1 + u32::from(self.is_overloaded)).clamp(least, MOST_SLOWDOWN * least)
     }
-}
 
-impl Coordinator {
-    pub(super) fn take_complaint(&mut self, now: Duration, node: usize) {
-        let Some(State::Broken { accused, .. }) = self.report_of(node).map(|report| report.state.clone()) else {
-            return;
+    /// Has the members that a node accuses probed, unless that has been done.
+    pub fn take_complaint(&mut self, roster: &Roster, now: Duration, node: usize) -> Vec<Effect> {
+        let Some(Report { state: State::Broken { accused, .. }, .. }) = roster.report_of(node) else {
+            return Vec::new();
         };
-        let complaints =
-            self.links.complaints.get_or_insert_with(|| Complaints { since: now, ..Complaints::default() });
-        for accused in accused.into_iter().filter(|&accused| complaints.accused.insert(accused)) {
-            complaints.probing.insert(accused);
-            self.effects.push(Effect::Probe(accused));
-        }
+        let complaints = self.complaints.get_or_insert_with(|| Complaints { since: now, ..Complaints::default() });
+        let new = Vec::from_iter(accused.iter().copied().filter(|&accused| complaints.accused.insert(accused)));
+        complaints.probing.extend(&new);
+        new.into_iter().map(Effect::Probe).collect()
     }
 
-    pub(super) fn take_probe(&mut self, node: usize, is_gone: bool) {
-        self.links.complaints.iter_mut().for_each(|complaints| _ = complaints.probing.remove(&node));
-        if is_gone {
-            self.lose(node, "its process is gone");
-        }
+    pub fn take_probe(&mut self, node: usize) {
+        self.complaints.iter_mut().for_each(|complaints| _ = complaints.probing.remove(&node));
     }
 
-    pub(super) fn take_link_check(&mut self, from: usize, to: usize, works: Option<bool>) {
-        let checking = self.links.complaints.as_mut().and_then(|complaints| complaints.checking.as_mut());
+    pub fn take_check(&mut self, leader: usize, from: usize, to: usize, works: Option<bool>) {
+        let checking = self.complaints.as_mut().and_then(|complaints| complaints.checking.as_mut());
         let was_complaint = checking.is_some_and(|checking| checking.remove(&(from, to)));
         match works {
-            Some(true) if !was_complaint => _ = self.links.broken.remove(&link(from, to)),
-            Some(false) => _ = self.links.broken.insert(link(from, to)),
-            None if was_complaint && from != self.config.node => {
-                _ = self.links.broken.insert(link(self.config.node, from))
-            }
+            Some(true) if !was_complaint => _ = self.broken.remove(&link(from, to)),
+            Some(false) => _ = self.broken.insert(link(from, to)),
+            None if was_complaint && from != leader => _ = self.broken.insert(link(leader, from)),
             Some(true) | None => {}
         }
     }
 
-    pub(super) fn watch_links(&mut self, now: Duration) {
+    pub fn watch(
+        &mut self,
+        roster: &Roster,
+        liveness: &Liveness,
+        quarantine: &Quarantine,
+        now: Duration,
+    ) -> Vec<Order> {
         // The limit grows with the gaps between heartbeats, so that an overloaded machine does not fail the check.
-        let limit = self.liveness.timeout() * 2 / 5;
-        let Some(complaints) = &self.links.complaints else { return self.recheck_links(now, limit) };
+        let limit = liveness.timeout() * 2 / 5;
+        let Some(complaints) = &self.complaints else { return self.recheck(roster, now, limit) };
         // A heartbeat that comes just after a complaint proves little, since its sender may have died meanwhile.
         let are_alive =
-            complaints.accused.iter().all(|&node| self.liveness.has_heard_since(node, complaints.since + SETTLING / 2));
-        if !self.lost.is_empty() || self.breakdown.is_some() || now < complaints.since + SETTLING || !are_alive {
-            return;
+            complaints.accused.iter().all(|&node| liveness.has_heard_since(node, complaints.since + SETTLING / 2));
+        if !roster.is_whole() || now < complaints.since + SETTLING || !are_alive {
+            return Vec::new();
         }
-        let is_still_heard = |node| self.liveness.has_heard_since(node, now.saturating_sub(limit / 2));
-        let mut in_question = self.broken_within_team().into_iter().flat_map(|(a, b)| [a, b]);
+        let is_still_heard = |node| liveness.has_heard_since(node, now.saturating_sub(limit / 2));
+        let mut in_question = self.broken_within(roster).into_iter().flat_map(|(a, b)| [a, b]);
         match &complaints.checking {
             None => {
-                let presumed = self.broken_within_team();
-                let accusations = self.accusations().filter(|(from, to)| from != to);
+                let presumed = self.broken_within(roster);
+                let accusations = accusations(roster).filter(|(from, to)| from != to);
                 let checks: BTreeSet<_> = accusations.chain(presumed.iter().copied()).collect();
-                self.links.broken.retain(|link| !presumed.contains(link));
-                self.effects.extend(checks.iter().map(|&(from, to)| Effect::CheckLink { from, to, limit }));
-                self.links.complaints.as_mut().expect("there are complaints").checking = Some(checks);
+                self.broken.retain(|link| !presumed.contains(link));
+                self.complaints.as_mut().expect("there are complaints").checking = Some(checks.clone());
+                checks.into_iter().map(|(from, to)| Order::Do(Effect::CheckLink { from, to, limit })).collect()
             }
             Some(checking)
                 if checking.is_empty() && complaints.probing.is_empty() && in_question.all(is_still_heard) =>
             {
-                self.judge_complaints(now);
+                self.judge_complaints(roster, quarantine, now)
             }
-            Some(_) => {}
+            Some(_) => Vec::new(),
         }
     }
 
     /// Notices when a broken link has been repaired, so that the node that was left out for it can come back.
-    fn recheck_links(&mut self, now: Duration, limit: Duration) {
-        if now > self.links.rechecked + 2 * limit {
-            self.links.rechecked = now;
-            for &(a, b) in self
-                .links
-                .broken
-                .iter()
-                .filter(|(a, b)| self.followers.contains_key(a) && self.followers.contains_key(b))
-            {
-                let (from, to) = if b == self.config.node { (b, a) } else { (a, b) };
-                self.effects.push(Effect::CheckLink { from, to, limit });
-            }
+    fn recheck(&mut self, roster: &Roster, now: Duration, limit: Duration) -> Vec<Order> {
+        if now <= self.rechecked + 2 * limit {
+            return Vec::new();
         }
+        self.rechecked = now;
+        let live =
+            self.broken.iter().filter(|(a, b)| roster.followers.contains_key(a) && roster.followers.contains_key(b));
+        let checks = live.map(|&(a, b)| if b == roster.config.node { (b, a) } else { (a, b) });
+        checks.map(|(from, to)| Order::Do(Effect::CheckLink { from, to, limit })).collect()
     }
 
-    /// Who accuses whom. A member that has failed by itself accuses itself.
-    fn accusations(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.reports().flat_map(|(node, report)| match &report.state {
-            State::Broken { accused, .. } if accused.is_empty() => vec![(node, node)],
-            State::Broken { accused, .. } => accused.iter().map(|&other| (node, other)).collect(),
-            _ => Vec::new(),
-        })
+    fn broken_within(&self, roster: &Roster) -> BTreeSet<Link> {
+        self.broken.iter().copied().filter(|(a, b)| roster.members.contains(a) && roster.members.contains(b)).collect()
     }
 
-    fn broken_within_team(&self) -> BTreeSet<Link> {
-        self.links
-            .broken
-            .iter()
-            .copied()
-            .filter(|(a, b)| self.members.contains(a) && self.members.contains(b))
-            .collect()
-    }
-
-    fn judge_complaints(&mut self, now: Duration) {
+    fn judge_complaints(&mut self, roster: &Roster, quarantine: &Quarantine, now: Duration) -> Vec<Order> {
         let cause_of = |(node, report): (usize, &Report)| match &report.state {
             State::Broken { cause, .. } => Some((node, cause.clone())),
             _ => None,
         };
-        let causes: BTreeMap<usize, String> = self.reports().filter_map(cause_of).collect();
-        let (own, others): (BTreeSet<Link>, _) = self.accusations().map(|(a, b)| link(a, b)).partition(|(a, b)| a == b);
-        let mut guilty = self.broken_within_team();
+        let causes: BTreeMap<usize, String> = roster.reports().filter_map(cause_of).collect();
+        let (own, others): (BTreeSet<Link>, _) =
+            accusations(roster).map(|(a, b)| link(a, b)).partition(|(a, b)| a == b);
+        let mut guilty = self.broken_within(roster);
         if guilty.is_empty() {
-            let timeout = self.manifest().view.link_timeout;
-            self.links.is_overloaded = own.is_empty() && now >= self.epoch_began + timeout;
-            let may_wait_longer = self.links.is_overloaded && self.links.timeout(timeout, self.members.len()) > timeout;
+            let timeout = roster.manifest().view.link_timeout;
+            self.is_overloaded = own.is_empty() && now >= roster.epoch_began + timeout;
+            let may_wait_longer = self.is_overloaded && self.timeout(timeout, roster.members.len()) > timeout;
             // A member that fails by itself makes its partners complain too, so their complaints then count for nothing.
             for &doubted in if own.is_empty() { &others } else { &own } {
-                let is_repeated =
-                    self.links.doubted.insert(doubted, now).is_some_and(|before| now < before + REMEMBERED);
+                let is_repeated = self.doubted.insert(doubted, now).is_some_and(|before| now < before + REMEMBERED);
                 guilty.extend((is_repeated && !may_wait_longer).then_some(doubted));
             }
         }
-        let suppliers = &self.manifest().view.suppliers;
-        let preference = |node| {
-            (self.links.cut_off_from(node).count(), Reverse(self.quarantine.times(node)), node != self.config.node)
-        };
+        let suppliers = &roster.manifest().view.suppliers;
+        let preference =
+            |node| (self.cut_off_from(node).count(), Reverse(quarantine.times(node)), node != roster.config.node);
+        let mut orders = Vec::new();
         for node in vertex_cover(guilty, |node| !suppliers.contains(&node), preference) {
-            let cut_off: Vec<u64> = self.links.cut_off_from(node).map(|other| other as u64).collect();
+            let cut_off: Vec<u64> = self.cut_off_from(node).map(|other| other as u64).collect();
             let why = match causes.get(&node) {
                 _ if !cut_off.is_empty() => format!("it cannot reach nodes {}", list_numbers(cut_off)),
                 Some(cause) => cause.clone(),
                 None => "others keep losing their links to it".to_owned(),
             };
-            self.evict(now, node, &why);
+            orders.push(Order::Evict(node, why));
         }
         let reporter = own.first().map(|&(node, _)| node).or(causes.keys().next().copied());
-        self.breakdown = reporter.map(|node| format!("node {node} reports: {}", causes[&node]));
-        self.links.complaints = None;
+        orders.extend(reporter.map(|node| Order::Rebuild(format!("node {node} reports: {}", causes[&node]))));
+        self.complaints = None;
+        orders
     }
+}
+
+/// Who accuses whom. A member that has failed by itself accuses itself.
+fn accusations(roster: &Roster) -> impl Iterator<Item = (usize, usize)> {
+    roster.reports().flat_map(|(node, report)| match &report.state {
+        State::Broken { accused, .. } if accused.is_empty() => vec![(node, node)],
+        State::Broken { accused, .. } => accused.iter().map(|&other| (node, other)).collect(),
+        _ => Vec::new(),
+    })
 }
 
 /// Greedily chooses few nodes that include an end of every link: first those that can be spared, then those with the

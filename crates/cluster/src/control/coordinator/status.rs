@@ -4,31 +4,60 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Coordinator;
+use super::admission::refusal;
 use crate::control::raft::voters;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::{JobUpdate, Phase, epoch_counter};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Pause, Role, Status};
 use crate::source::hash_of;
 
 impl Coordinator {
+    pub fn state(&self) -> &JobState {
+        &self.roster.state
+    }
+
+    pub fn unheard_nodes(&self) -> Vec<usize> {
+        self.roster.unheard_nodes()
+    }
+
+    /// Whether this process is a member of the team, or `None` if it must not be sent a job update. One that is about to
+    /// be refused must not take in the manifest.
+    pub fn admission(&self, now: Duration, node: usize, incarnation: u64) -> Option<bool> {
+        let is_welcome =
+            self.roster.knows(node, incarnation) && refusal(&self.roster, &self.adoption, now, node).is_none();
+        is_welcome.then(|| self.roster.is_admitted(node))
+    }
+
+    /// Whether the contigs are in place, and whether a client may end the job without them. A job that serves lookups
+    /// must be waiting for something.
+    pub fn may_stop(&self) -> (bool, bool) {
+        let is_waiting = self.ending.pause().is_some() || !self.roster.open_streams().is_empty();
+        (self.roster.is_published(), !self.roster.config.spec.serve || is_waiting)
+    }
+
     /// Who should be the voters, given who are. Members of the team are preferred, since they all reach each other.
     ///
     /// It is `None` while some nodes may simply not have found this leader yet.
     pub fn wanted_voters(&self, now: Duration, present: &BTreeSet<VoterId>) -> Option<BTreeSet<VoterId>> {
-        let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains(node);
-        let is_settled =
-            if self.members.is_empty() { !self.is_gathering(now) } else { self.members.iter().all(is_accounted_for) };
-        if !is_settled || !self.knows(self.config.node, self.config.incarnation) || self.state.outcome.is_some() {
+        let roster = &self.roster;
+        let is_accounted_for = |node| roster.followers.contains_key(node) || roster.lost.contains(node);
+        let is_settled = if roster.members.is_empty() {
+            !self.adoption.is_gathering(roster, now)
+        } else {
+            roster.members.iter().all(is_accounted_for)
+        };
+        if !is_settled || !roster.knows(roster.config.node, roster.config.incarnation) || roster.state.outcome.is_some()
+        {
             return None;
         }
-        let candidates = self
+        let candidates = roster
             .followers
             .iter()
             .map(|(&node, it)| (VoterId { node, incarnation: it.incarnation }, &*it.hello.location.host));
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|(id, _)| {
-            (id.node != self.config.node, !self.members.contains(&id.node), !present.contains(id))
+            (id.node != roster.config.node, !roster.members.contains(&id.node), !present.contains(id))
         });
         // Two voters are less safe than three of which one is missing, since that one may be back.
         Some(voters::choose(&candidates).unwrap_or_else(|| present.clone()))
@@ -36,12 +65,13 @@ impl Coordinator {
 
     /// The voter that should lead instead, if this node has been left out of the team for being sick or cut off.
     pub fn successor(&self, voters: &BTreeSet<VoterId>) -> Option<VoterId> {
-        let own = self.config.node;
+        let roster = &self.roster;
+        let own = roster.config.node;
         let is_left_out =
-            !self.members.contains(&own) && self.quarantine.times(own) > 0 && self.state.outcome.is_none();
+            !roster.members.contains(&own) && self.quarantine.times(own) > 0 && roster.state.outcome.is_none();
         let is_suitable = |id: &&VoterId| {
-            self.knows(id.node, id.incarnation)
-                && self.report_of(id.node).is_some()
+            roster.knows(id.node, id.incarnation)
+                && roster.report_of(id.node).is_some()
                 && self.links.cut_off_from(own).all(|it| it != id.node)
         };
         voters.iter().filter(|_| is_left_out).find(is_suitable).copied()
@@ -50,33 +80,31 @@ impl Coordinator {
     /// Whether so many voters have been restarted that the group can never commit again.
     pub fn has_lost_quorum(&self, voters: &BTreeSet<VoterId>) -> bool {
         let is_replaced =
-            |id: &&VoterId| self.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
-        self.state.outcome.is_none() && 2 * voters.iter().filter(is_replaced).count() >= voters.len()
-    }
-
-    pub fn unheard_nodes(&self) -> Vec<usize> {
-        (0..self.nodes()).filter(|node| !self.followers.contains_key(node)).collect()
+            |id: &&VoterId| self.roster.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
+        self.roster.state.outcome.is_none() && 2 * voters.iter().filter(is_replaced).count() >= voters.len()
     }
 
     /// Whether the closings of streams are as safe as a batch is: synced on two nodes, on two hosts if the job has two.
     pub fn are_closings_saved(&self) -> bool {
-        let version = Some(self.manifest().sources_version());
-        let holders = || self.followers.values().filter(|it| it.report.synced_manifest == version);
+        let roster = &self.roster;
+        let version = Some(roster.manifest().sources_version());
+        let holders = || roster.followers.values().filter(|it| it.report.synced_manifest == version);
         let hosts: BTreeSet<_> = holders().map(|it| &it.hello.location.host).collect();
-        matches!(self.state.outcome, Some(Outcome::Published(_)))
-            || holders().count() >= self.config.spec.copies()
-                && hosts.len() > usize::from(self.manifest().view.spans_hosts)
+        matches!(roster.state.outcome, Some(Outcome::Published(_)))
+            || holders().count() >= roster.config.spec.copies()
+                && hosts.len() > usize::from(roster.manifest().view.spans_hosts)
     }
 
     /// What every node is told.
     pub fn job_update(&self, voters: Vec<usize>) -> JobUpdate {
-        let (manifest, state) = (self.manifest(), &self.state);
+        let roster = &self.roster;
+        let (manifest, state) = (roster.manifest(), &roster.state);
         let sources_version = manifest.sources_version();
         let content = (manifest.view.epoch, sources_version, &voters, state.is_stopping, &state.outcome);
         JobUpdate {
-            version: hash_of(&(self.config.incarnation, content)),
+            version: hash_of(&(roster.config.incarnation, content)),
             job: manifest.job,
-            leader: self.config.node,
+            leader: roster.config.node,
             voters,
             view: manifest.view.clone(),
             admitted: false,
@@ -90,30 +118,31 @@ impl Coordinator {
     }
 
     pub fn status(&self, now: Duration, voters: &BTreeSet<VoterId>, are_voters_settled: bool) -> Status {
-        let manifest = self.manifest();
+        let roster = &self.roster;
+        let manifest = roster.manifest();
         let epoch = epoch_counter(manifest.view.epoch);
-        let place_of = |&node| self.report_of(node).map_or((0, 0, Phase::START), |it| (it.position, it.k, it.phase));
-        let (_, k, phase) = self.members.iter().map(place_of).min_by_key(|place| place.0).unwrap_or_default();
+        let place_of = |&node| roster.report_of(node).map_or((0, 0, Phase::START), |it| (it.position, it.k, it.phase));
+        let (_, k, phase) = roster.members.iter().map(place_of).min_by_key(|place| place.0).unwrap_or_default();
         let in_phase =
-            || self.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
+            || roster.reports().map(|(_, report)| report).filter(|report| (report.k, report.phase) == (k, phase));
         let node_status = |node| {
-            let follower = self.followers.get(&node);
+            let follower = roster.followers.get(&node);
             // Until the first team has formed, its processes could still join another job.
             let is_forming = epoch == 1 && follower.is_some_and(|it| it.report.job.is_none());
-            let is_member = self.members.contains(&node) && !self.lost.contains(&node) && !is_forming;
+            let is_member = roster.members.contains(&node) && !roster.lost.contains(&node) && !is_forming;
             NodeStatus {
                 node,
                 host: follower.map(|follower| follower.hello.location.host.clone()),
                 role: if is_member { Role::Member } else { follower.map_or(Role::Absent, |_| Role::Standby) },
-                phase: self.report_of(node).map(|report| report.phase),
+                phase: roster.report_of(node).map(|report| report.phase),
             }
         };
         Status {
             epoch,
-            leader: self.config.node,
+            leader: roster.config.node,
             voters: voters.iter().map(|id| id.node).collect(),
             is_raft_group_whole: are_voters_settled
-                && voters.iter().all(|id| self.knows(id.node, id.incarnation))
+                && voters.iter().all(|id| roster.knows(id.node, id.incarnation))
                 && self.wanted_voters(now, voters).as_ref() == Some(voters),
             course: in_phase().next().map(|report| report.course.clone()).unwrap_or_default(),
             phase,
@@ -121,14 +150,18 @@ impl Coordinator {
             done: in_phase().map(|report| report.done).sum(),
             total: in_phase().map(|report| report.total).sum(),
             batch_size: manifest.sources.first().map_or(0, |source| source.declared.batch_size),
-            saved: !self.members.is_empty()
-                && self.members.iter().all(|&node| self.report_of(node).is_some_and(|it| it.saved)),
-            published: self.is_published(),
-            open_streams: self.open_streams(),
+            saved: !roster.members.is_empty()
+                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.saved)),
+            published: roster.is_published(),
+            open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),
-            pause: self.pause.clone().map(|reason| Pause { reason, seconds_left: self.time_left(now).as_secs() }),
-            outcome: self.state.outcome.clone(),
-            nodes: (0..self.nodes()).map(node_status).collect(),
+            pause: self
+                .ending
+                .pause()
+                .cloned()
+                .map(|reason| Pause { reason, seconds_left: self.ending.time_left(roster, now).as_secs() }),
+            outcome: roster.state.outcome.clone(),
+            nodes: (0..roster.nodes()).map(node_status).collect(),
             faults: manifest.faults.clone(),
         }
     }

@@ -5,8 +5,8 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::{JobSpec, Location};
-use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{GATHERING, Heartbeat, State, View, epoch_counter, next_epoch};
+use crate::protocol::job_state::JobManifest;
+use crate::protocol::messages::{Awaited, Effort, GATHERING, Hello, Phase, Report, View, epoch_counter, next_epoch};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);
@@ -73,7 +73,7 @@ impl Leader {
     }
 
     fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
-        let (spec, location) = (self.coordinator.spec.clone(), Location { host: format!("host{node}"), rack: None });
+        let (spec, location) = (config().spec.by_name(), Location { host: format!("host{node}"), rack: None });
         let hello = Some(Hello {
             force: false,
             unconfirmed_streams: Vec::new(),
@@ -137,7 +137,7 @@ impl Leader {
     }
 
     fn view(&self) -> &View {
-        &self.coordinator.manifest().view
+        &self.coordinator.roster.manifest().view
     }
 
     /// The epoch's counter, and its members.
@@ -180,14 +180,14 @@ fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_
     leader.on(Event::LinkChecked { from: 1, to: 3, works: Some(false) });
     leader.on(Event::Tick);
     leader.on(Event::Probed { node: 3, is_gone: true });
-    let faults = &leader.coordinator.manifest().faults;
+    let faults = &leader.coordinator.roster.manifest().faults;
     assert_eq!(Vec::from_iter(faults.iter().map(|fault| &*fault.what)), ["lost node 3: its process is gone"]);
 }
 
 #[test]
 fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     let mut leader = Leader::in_first_epoch();
-    leader.coordinator.evict(Duration::ZERO, 3, "its disk hangs");
+    leader.coordinator.carry_out(Duration::ZERO, vec![Order::Evict(3, "its disk hangs".to_owned())]);
     for second in 1..60 {
         let is_stuck = second < 50;
         leader.run(1, |_, node| Report {
@@ -203,9 +203,9 @@ fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
 fn a_job_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
     for counter in [6, 2] {
         let mut leader = Leader::in_first_epoch();
-        let mut manifest = leader.coordinator.manifest().clone();
+        let mut manifest = leader.coordinator.roster.manifest().clone();
         manifest.view.epoch = (1..counter).fold(manifest.view.epoch, |epoch, _| next_epoch(epoch, 7));
-        leader.coordinator.followers.remove(&3);
+        leader.coordinator.roster.followers.remove(&3);
         let effects = leader.heartbeat(3, Report::default(), Some(manifest));
         leader.carry_out(effects);
         assert_eq!(leader.team().0, counter + 1);
@@ -214,7 +214,7 @@ fn a_job_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
 
 #[test]
 fn a_new_raft_group_keeps_the_running_team() {
-    let manifest = Leader::in_first_epoch().coordinator.manifest().clone();
+    let manifest = Leader::in_first_epoch().coordinator.roster.manifest().clone();
     let mut leader = Leader::new();
     for node in 0..NODES {
         let report = Report { job: Some(manifest.job), epoch: manifest.view.epoch, ..Report::default() };
@@ -223,14 +223,14 @@ fn a_new_raft_group_keeps_the_running_team() {
     }
     leader.run(5, |_, _| Report::default());
     assert_eq!(leader.view().epoch, manifest.view.epoch);
-    assert!((0..NODES).all(|node| leader.coordinator.is_admitted(node)));
+    assert!((0..NODES).all(|node| leader.coordinator.roster.is_admitted(node)));
 }
 
 /// One piece of work falls to the first member, while the others wait. It shows progress at each `step`, takes `length`
 /// in all, and begins again in each epoch. Gives the epoch in which it is done, if that is within ten minutes.
 fn epoch_that_finishes(phase: Phase, step: u64, length: u64) -> Option<u64> {
     let mut leader = Leader::in_first_epoch();
-    let age = |leader: &Leader| (leader.now - leader.coordinator.epoch_began).as_secs();
+    let age = |leader: &Leader| (leader.now - leader.coordinator.roster.epoch_began).as_secs();
     for _ in 0..600 {
         leader.run(1, |leader, node| {
             let is_worker = node == leader.team().1[0];
@@ -311,13 +311,67 @@ fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
 #[test]
 fn finding_hung_nodes_one_after_another_does_not_count_against_the_pause_limit() {
     let mut leader = Leader::new();
-    leader.coordinator.config = Arc::new(Config { pause_limit: Duration::from_secs(5), ..config() });
+    leader.coordinator.roster.config = Arc::new(Config { pause_limit: Duration::from_secs(5), ..config() });
     (0..NODES).for_each(|node| leader.hear(node, Report::default()));
     leader.run(35, |leader, node| {
         let is_stuck = node < 2 && node <= leader.team().1[0];
         Report { waiting: !is_stuck, is_stuck, ..Report::default() }
     });
     assert_eq!((leader.team().1, leader.failure()), (vec![2, 3], ""));
+}
+
+/// Gives the team after a minute in which all others wait for node 1, which reports this.
+fn team_that_waits_for(awaited: Report) -> Vec<usize> {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(60, |leader, node| match node {
+        1 => awaited.clone(),
+        _ => Report {
+            waiting: true,
+            awaited: Some(Awaited { node: 1, is_behind: true, step: 1 }),
+            effort: Effort { best_speed: 100e6, ..Effort::default() },
+            phase: awaited.phase,
+            // They show progress, unless the node that they wait for has to.
+            activity: if awaited.effort.cores < 1.0 { leader.now.as_secs() } else { 0 },
+            ..Report::default()
+        },
+    });
+    leader.team().1
+}
+
+#[test]
+fn a_giant_shard_costs_no_host_though_it_finishes_no_task() {
+    let counting =
+        |cores| Report { phase: Phase::COUNT, effort: Effort { cores, ..Effort::default() }, ..Report::default() };
+    assert_eq!(team_that_waits_for(counting(1.0)), [0, 1, 2, 3]);
+    assert_eq!(team_that_waits_for(counting(0.2)), [0, 1, 2, 3]);
+    assert_eq!(team_that_waits_for(counting(0.01)), [0, 2, 3]);
+}
+
+#[test]
+fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_not() {
+    let receiving = |speed| Report {
+        waiting: true,
+        awaited: Some(Awaited { node: 0, is_behind: false, step: 1 }),
+        effort: Effort { speed, ..Effort::default() },
+        phase: Phase::SCATTER,
+        ..Report::default()
+    };
+    assert_eq!(team_that_waits_for(receiving(50e6)), [0, 1, 2, 3]);
+    assert_eq!(team_that_waits_for(receiving(10e6)), [0, 2, 3]);
+}
+
+#[test]
+fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
+    let mut leader = Leader::in_first_epoch();
+    for team in [(2, vec![0, 1, 2, 3]), (3, vec![0, 2, 3])] {
+        let epoch = leader.team().0;
+        leader.run(8, |leader, node| {
+            let awaited = Awaited { node: if node == 1 { 2 } else { 1 }, is_behind: true, step: 1 };
+            let awaited = Some(awaited).filter(|_| leader.team().0 == epoch);
+            Report { waiting: true, awaited, activity: leader.now.as_secs(), ..Report::default() }
+        });
+        assert_eq!(leader.team(), team);
+    }
 }
 
 #[test]

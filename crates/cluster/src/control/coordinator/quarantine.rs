@@ -1,0 +1,68 @@
+//! Keeps a live node that was left out from coming back at once. Each further stay is twice as long, so that any job has
+//! the time to finish in the end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::protocol::job_state::Stay;
+
+const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
+/// A sick host may make the team wait for the cost of an epoch each time that it is tried again. So it first stays out
+/// for this many times that cost.
+const COSTS_IN_QUARANTINE: u32 = 10;
+
+/// The nodes that have been left out while they were alive, each with the time at which its stay began.
+#[derive(Default)]
+pub(super) struct Quarantine(BTreeMap<usize, (Duration, Stay)>);
+
+impl Quarantine {
+    /// Takes over from an earlier leader.
+    pub fn resume(now: Duration, stays: &BTreeMap<usize, Stay>) -> Self {
+        Self(stays.iter().map(|(&node, stay)| (node, (now, stay.clone()))).collect())
+    }
+
+    /// What a later leader needs to know.
+    pub fn stays(&self, now: Duration) -> BTreeMap<usize, Stay> {
+        let rest =
+            |(since, stay): &(_, Stay)| Stay { length: stay.length.saturating_sub(now - *since), ..stay.clone() };
+        self.0.iter().map(|(&node, stay)| (node, rest(stay))).collect()
+    }
+
+    pub fn times(&self, node: usize) -> u32 {
+        self.0.get(&node).map_or(0, |(_, stay)| stay.times)
+    }
+
+    pub fn sickness(&self, node: usize) -> Option<&str> {
+        self.0.get(&node)?.1.sickness.as_deref()
+    }
+
+    /// `sickness` is what is wrong with a node that has kept the others waiting, and the cost of an epoch.
+    pub fn begin(&mut self, now: Duration, node: usize, sickness: Option<(String, Duration)>) {
+        let (sickness, cost) = sickness.unzip();
+        let first_length = cost.map_or(FIRST_QUARANTINE, |cost| cost.saturating_mul(COSTS_IN_QUARANTINE));
+        let length = first_length.saturating_mul(2u32.saturating_pow(self.times(node)));
+        self.0.insert(node, (now, Stay { times: self.times(node) + 1, length, sickness }));
+    }
+
+    pub fn forget(&mut self, node: usize) {
+        self.0.remove(&node);
+    }
+
+    pub fn holds(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
+        let length = |stay: &Stay| if is_job_paused { FIRST_QUARANTINE / 5 } else { stay.length };
+        self.0.get(&node).is_some_and(|(since, stay)| now - *since < length(stay))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
+        let mut quarantine = Quarantine::default();
+        (0..10).for_each(|_| quarantine.begin(Duration::ZERO, 1, None));
+        assert!(quarantine.holds(Duration::from_secs(2000), 1, false));
+        assert!(!quarantine.holds(Duration::from_secs(6), 1, true));
+    }
+}

@@ -1,0 +1,198 @@
+//! Which processes are alive, which of them are the team, and what each has last said. All other parts read this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::config::Config;
+use crate::protocol::job_state::{JobManifest, JobState, Outcome};
+use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
+use crate::source::{Declared, Source, SourceKind, list_numbers};
+
+/// A process that is alive, as far as the leader knows.
+pub(super) struct Follower {
+    pub incarnation: u64,
+    /// Its manifest has been taken out, for the adoption of a job.
+    pub hello: Hello,
+    /// The job of that manifest.
+    pub manifest_job: Option<u64>,
+    /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
+    pub misfit: Option<String>,
+    heartbeat_number: u64,
+    pub report: Report,
+}
+
+impl Follower {
+    pub fn has_other_out(&self, node: usize, manifest: &JobManifest) -> bool {
+        manifest.arguments.outs.get(&node).is_some_and(|&out| out != self.hello.out)
+    }
+
+    pub fn absent_file(&self) -> Option<&str> {
+        self.hello.inputs.iter().find(|input| input.kind == SourceKind::AbsentFile).map(|input| &*input.name)
+    }
+}
+
+pub(super) struct Roster {
+    pub config: Arc<Config>,
+    pub state: Arc<JobState>,
+    pub followers: BTreeMap<usize, Follower>,
+    /// The node numbers of the present team.
+    pub members: BTreeSet<usize>,
+    /// Members that are to be left out of the next team.
+    pub lost: BTreeSet<usize>,
+    /// Why each node was last left out.
+    pub departures: BTreeMap<usize, String>,
+    /// What has made the present team give up, though it has lost no member.
+    pub breakdown: Option<String>,
+    /// The position and the phase of the foremost member of the present team.
+    pub reached: (u32, Phase),
+    pub epoch_began: Duration,
+}
+
+impl Roster {
+    pub fn new(now: Duration, config: Arc<Config>) -> Self {
+        let (state, followers, members, lost, departures, breakdown, reached) = Default::default();
+        Self { config, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
+    }
+
+    /// Takes the job state that Raft has committed, and gives the one before it.
+    pub fn take_state(&mut self, now: Duration, state: Arc<JobState>) -> Arc<JobState> {
+        let before = std::mem::replace(&mut self.state, state);
+        if before.manifest.job != self.manifest().job {
+            for node in Vec::from_iter(self.followers.keys().copied()) {
+                let misfit = self.misfit(self.manifest(), node, &self.followers[&node].hello.inputs);
+                self.followers.entry(node).and_modify(|follower| follower.misfit = misfit);
+            }
+        }
+        if before.manifest.view.epoch != self.manifest().view.epoch {
+            self.members = self.manifest().view.members(self.nodes()).into_iter().collect();
+            (self.epoch_began, self.breakdown, self.reached, self.lost) =
+                (now, None, Default::default(), BTreeSet::new());
+        }
+        before
+    }
+
+    /// Lists a new process, and gives the manifest that it has brought.
+    pub fn add(&mut self, heartbeat: &Heartbeat, mut hello: Hello) -> Option<JobManifest> {
+        let (&Heartbeat { node, incarnation, ref report, .. }, manifest) = (heartbeat, hello.manifest.take());
+        let (manifest_job, misfit) =
+            (manifest.as_ref().map(|it| it.job), self.misfit(self.manifest(), node, &hello.inputs));
+        self.followers.insert(
+            node,
+            Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, report: report.clone() },
+        );
+        manifest
+    }
+
+    /// Takes a follower's report, and gives the one before it. It gives `None` if a later heartbeat has overtaken this.
+    pub fn take_report(&mut self, heartbeat: Heartbeat) -> Option<Report> {
+        let follower = self.followers.get_mut(&heartbeat.node).filter(|it| it.heartbeat_number < heartbeat.number)?;
+        follower.heartbeat_number = heartbeat.number;
+        let before = std::mem::replace(&mut follower.report, heartbeat.report);
+        if let Some(report) = self.report_of(heartbeat.node).filter(|report| report.position >= self.reached.0) {
+            self.reached = (report.position, report.phase);
+        }
+        Some(before)
+    }
+
+    /// Gives up a process that is dead, silent or refused.
+    pub fn remove(&mut self, node: usize, why: &str) {
+        self.followers.remove(&node);
+        self.leave_out(node, why);
+    }
+
+    pub fn leave_out(&mut self, node: usize, why: &str) {
+        if self.members.contains(&node) && self.lost.insert(node) {
+            self.departures.insert(node, why.to_owned());
+        }
+    }
+
+    pub fn break_down(&mut self, why: String) {
+        self.breakdown = Some(why);
+    }
+
+    /// Whether nothing has happened yet that calls for a new epoch.
+    pub fn is_whole(&self) -> bool {
+        self.lost.is_empty() && self.breakdown.is_none()
+    }
+
+    pub fn manifest(&self) -> &JobManifest {
+        &self.state.manifest
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.config.spec.peers.len()
+    }
+
+    /// What a member has said of the present epoch.
+    pub fn report_of(&self, node: usize) -> Option<&Report> {
+        let report = &self.followers.get(&node)?.report;
+        (report.epoch == self.manifest().view.epoch && self.members.contains(&node)).then_some(report)
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = (usize, &Report)> {
+        self.members.iter().filter_map(|&node| Some((node, self.report_of(node)?)))
+    }
+
+    /// Whether this process has introduced itself, and has not been given up since.
+    pub fn knows(&self, node: usize, incarnation: u64) -> bool {
+        self.followers.get(&node).is_some_and(|known| known.incarnation == incarnation)
+    }
+
+    /// Whether the process of this follower is the one that the present team counts on.
+    pub fn is_admitted(&self, node: usize) -> bool {
+        let is_listed =
+            self.followers.get(&node).is_some_and(|it| self.state.incarnations.get(&node) == Some(&it.incarnation));
+        is_listed || self.report_of(node).is_some()
+    }
+
+    /// Whether no live process has been in a team, so that the run is only beginning. A member that has yet to find
+    /// this leader counts as alive.
+    pub fn is_cold_start(&self) -> bool {
+        let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains(node);
+        self.followers.values().all(|follower| follower.report.epoch == 0)
+            && self.state.incarnations.keys().all(is_accounted_for)
+    }
+
+    pub fn unheard_nodes(&self) -> Vec<usize> {
+        (0..self.nodes()).filter(|node| !self.followers.contains_key(node)).collect()
+    }
+
+    /// Lists the nodes that name reads of their own, and that this leader has not heard from, if there are any.
+    pub fn unheard_commands(&self) -> Option<String> {
+        let unheard = Some(self.unheard_nodes()).filter(|it| self.config.spec.own_inputs && !it.is_empty())?;
+        Some(list_numbers(unheard.into_iter().map(|node| node as u64)))
+    }
+
+    /// Why a node's inputs are not those of the job with this manifest, if they are not.
+    pub fn misfit(&self, manifest: &JobManifest, node: usize, inputs: &[Declared]) -> Option<String> {
+        // A replacement for a lost host, which has none of its files, can still do its share of the work.
+        if inputs.is_empty() && self.config.spec.own_inputs {
+            return None;
+        }
+        let change = manifest.changed_input(self.naming_node(node), inputs)?;
+        // Other hosts keep the old job unless they are forced too, and they never give up streamed reads.
+        let remedy = match (self.config.spec.own_inputs, manifest.sources.iter().any(Source::is_stream)) {
+            (false, _) => "start afresh with --force",
+            (true, false) => "once no node of it is running, start afresh with --force on every host",
+            (true, true) => "once no node of it is running, remove the state folder on every host to start afresh",
+        };
+        Some(format!("the inputs are not those that this job began with: {change}; restore them, or {remedy}"))
+    }
+
+    /// The node under which the manifest lists this node's inputs.
+    pub fn naming_node(&self, node: usize) -> usize {
+        if self.config.spec.own_inputs { node } else { 0 }
+    }
+
+    pub fn open_streams(&self) -> Vec<String> {
+        let open = self.manifest().sources.iter().filter(|source| source.is_open());
+        open.map(|source| source.declared.name.clone()).collect()
+    }
+
+    /// Whether the present team has found the contigs in place, and has lost no member since.
+    pub fn is_published(&self) -> bool {
+        let is_published = |state: &State| matches!(state, State::Published | State::Reached(Outcome::Published(_)));
+        self.lost.is_empty() && self.reports().any(|(_, report)| is_published(&report.state))
+    }
+}
