@@ -6,7 +6,7 @@
 //! gathers the contigs.
 //!
 //! A node's *debt* grows while the team loses more than a tolerated part of its time to it, and shrinks otherwise.
-//! Trouble that all hosts share raises all debts alike, and is taken off. Two hosts with the same debt show only that
+//! Trouble that all hosts share raises all debts alike, and is taken off. Two hosts that have cost the same time show only that
 //! the connection between them is slow, so they first get a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +23,8 @@ use crate::protocol::messages::{Awaited, Effort, Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f64 = 0.25;
-/// A debt that is this part of another is about the same.
-const ABOUT_THE_SAME: f64 = 0.8;
+/// A loss of time that is this part of another is about the same.
+const ABOUT_THE_SAME: f64 = 0.85;
 
 #[derive(Default)]
 struct Account {
@@ -63,9 +63,8 @@ impl Holdups {
         let shares = blame::shares(&team, self.by_client.filter(|it| now < it.1 + 4 * usual_gap).map(|it| it.0));
         let (usual_speed, publisher) =
             (median(roster, |it| it.best_speed), roster.members.first().filter(|_| !roster.config.spec.parts));
-        // Of few hosts, even a sound one is at one end of most links.
-        let hosts = BTreeSet::from_iter(team.values().map(|member| member.host)).len();
-        let tolerated = (8.0 / hosts as f64).clamp(1.0, 1.5) / 3.0;
+        let mut nodes_on = BTreeMap::<&str, f64>::new();
+        team.values().for_each(|member| *nodes_on.entry(member.host).or_default() += 1.0);
         self.accounts.retain(|node, _| team.contains_key(node));
         for (&node, member) in &team {
             let (account, mut waited, mut lost) = (self.accounts.entry(node).or_default(), 0.0, 0.0);
@@ -74,7 +73,8 @@ impl Holdups {
                 *account.lost.entry(cause).or_default() += removable * passed;
                 (waited, lost) = (waited + share, lost + removable);
             }
-            let before = account.debt;
+            let part_of_team = if nodes_on.len() < 3 { 1.0 / 4.0 } else { nodes_on[member.host] / team.len() as f64 };
+            let (before, tolerated) = (account.debt, tolerated(part_of_team));
             account.debt = (before + (lost.min(1.0) - tolerated) / (1.0 - tolerated) * passed).max(0.0);
             if account.debt.floor() > before.floor() {
                 let effort = member.report.map(|report| (report.phase, report.effort));
@@ -106,20 +106,30 @@ impl Holdups {
         let cost = deadline.stretch(view.link_timeout + repeated);
         let mut debts = Vec::from_iter(self.accounts.iter().map(|(&node, account)| (node, account.debt)));
         debts.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let Some((&(worst, most), &(_, usual))) = debts.first().zip(debts.get(debts.len() * 2 / 3)) else {
-            return Vec::new();
-        };
-        let (limit, host) = (cost.as_secs_f64() + 2.0 * usual, host_of(worst));
-        if let Some(&(second, debt)) = debts.iter().find(|&&(node, _)| most > limit && host_of(node) != host)
-            && debt > ABOUT_THE_SAME * most
+        let limit = cost.as_secs_f64() + 2.0 * debts.get(debts.len() * 2 / 3).map_or(0.0, |&(_, usual)| usual);
+        // A debt follows the last few links that were slow. All the time that was lost tells their ends apart better.
+        let debtors = debts.iter().filter(|&&(_, debt)| debt > limit / 2.0);
+        let mut debtors = Vec::from_iter(debtors.map(|&(node, _)| (node, self.accounts[&node].seconds_lost())));
+        debtors.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let worst = debtors.first().copied().filter(|(node, _)| self.accounts[node].debt > limit);
+        if let Some((worst, most)) = worst
+            && let Some(&(second, lost)) = debtors.iter().find(|&&(node, _)| host_of(node) != host_of(worst))
+            && lost > ABOUT_THE_SAME * most
             && self.reconnected.insert((worst.min(second), worst.max(second)))
         {
             // If one of the two is at fault after all, its debt will now outgrow the other's.
             self.accounts.values_mut().for_each(|account| account.debt /= 2.0);
-            return vec![Order::Rebuild(format!("the connection between {host} and {} is slow", host_of(second)))];
+            return vec![Order::Rebuild(format!(
+                "the connection between {} and {} is slow",
+                host_of(worst),
+                host_of(second)
+            ))];
         }
-        let sick = debts.iter().filter(|&&(node, debt)| debt > limit && host_of(node) == host);
-        let mut sick = BTreeMap::from_iter(sick.map(|&(node, _)| (node, self.accounts[&node].complaint(host))));
+        let sick = debts
+            .iter()
+            .filter(|&&(node, debt)| debt > limit && worst.is_some_and(|(it, _)| host_of(it) == host_of(node)));
+        let mut sick =
+            BTreeMap::from_iter(sick.map(|&(node, _)| (node, self.accounts[&node].complaint(host_of(node)))));
         let unnamed = sick.iter().filter(|(node, _)| self.named.insert(**node));
         let mut orders =
             Vec::from_iter(unnamed.map(|(node, it)| Order::Do(Effect::Warn(format!("node {node} is sick: {it}")))));
@@ -143,16 +153,25 @@ impl Holdups {
 }
 
 impl Account {
+    fn seconds_lost(&self) -> f64 {
+        self.lost.values().sum()
+    }
+
     fn complaint(&self, host: &str) -> String {
-        let seconds: f64 = self.lost.values().sum();
         let what = match self.lost.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(&cause, _)| cause) {
             Some(Cause::Network) => format!("the network of {host} is slow"),
             Some(Cause::Disk) => format!("the disk of {host} is slow"),
             Some(Cause::Silence) => format!("its process or the network of {host} keeps stopping"),
             Some(Cause::Program) | None => format!("its work stands still, perhaps on the disk of {host}"),
         };
-        format!("{what}, which has kept the others waiting for {seconds:.1} s")
+        format!("{what}, which has kept the others waiting for {:.1} s", self.seconds_lost())
     }
+}
+
+/// The part of its time that the team may lose to a host with this part of its nodes. In a small team, even a sound
+/// host is at one end of many links.
+fn tolerated(part_of_team: f64) -> f64 {
+    part_of_team.sqrt().clamp(1.0 / 3.0, 0.9)
 }
 
 /// The part of the waiting for a member that leaving it out would not remove.
