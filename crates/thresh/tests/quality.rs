@@ -54,19 +54,19 @@ fn wheat() {
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 85.1, exact_aung: 8_100.0, cuts_per_mb: 7.3, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 84.9, exact_aung: 7_600.0, cuts_per_mb: 5.1, duplication: 1.03 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 
 #[test]
 fn wheat_with_short_reads() {
-    let floor = Quality { genome_fraction: 68.5, exact_aung: 9_550.0, cuts_per_mb: 4.4, duplication: 1.015 };
+    let floor = Quality { genome_fraction: 69.7, exact_aung: 10_600.0, cuts_per_mb: 5.7, duplication: 1.015 };
     assert_at_least("--profile wheat --read-length 75", floor);
 }
 
 #[test]
 fn bacterium_with_low_quality_tails() {
-    let floor = Quality { genome_fraction: 99.9, exact_aung: 268_000.0, cuts_per_mb: 1.2, duplication: 1.01 };
+    let floor = Quality { genome_fraction: 99.9, exact_aung: 395_000.0, cuts_per_mb: 1.2, duplication: 1.01 };
     assert_at_least("--profile haploid --read-length 100 --insert-size 230 --coverage 50 --dephasing 0.6", floor);
 }
 

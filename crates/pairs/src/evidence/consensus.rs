@@ -113,7 +113,7 @@ impl Extender {
         let reads = &reads[..reads.len().min(MOST_READS)];
         let end = self.begin(anchor, reads, library);
         let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
-        let mut confirmed = end;
+        let mut reach = caller.reach(end);
         let mut seed = self.consensus[..SEED - 1].iter().fold(0, |seed, &base| with_base(seed, base));
         let mut last_base = self.consensus[SEED - 1];
 
@@ -128,10 +128,17 @@ impl Extender {
             }
             if let Some(base) = self.pileup.unanimous(position) {
                 self.consensus.push(base);
-                (last_base, confirmed) = (base, position + 1);
+                reach.note(position, true);
+                last_base = base;
                 continue;
             }
-            let call = caller.call(self.votes(reads), &self.consensus, position - confirmed);
+            let mut votes = self.votes(reads);
+            if votes == [0; 4]
+                && caller.short_overlaps().any(|overlap| self.try_overlap(reads, seed, overlap, end, library))
+            {
+                votes = self.votes(reads);
+            }
+            let call = caller.call(votes, &self.consensus, &reach);
             let (base, penalty) = match call {
                 Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
                 Call::Allele(base) => (base, MOST_MISMATCHES),
@@ -143,15 +150,14 @@ impl Extender {
             if call != Call::Clear(base) {
                 first_contested.get_or_insert(position);
             }
-            if call != Call::Unconfirmed(base) {
-                confirmed = position + 1;
-            }
+            reach.note(position, call != Call::Unconfirmed(base));
             self.penalise_dissent(reads, base, penalty);
             self.consensus.push(base);
             last_base = base;
         }
-        let uncontested = first_contested.unwrap_or(confirmed) - end;
-        Extension { bases: SequenceBuf::from_bases(&self.consensus[end..confirmed]), uncontested, stop }
+        let (kept, stop) = reach.kept(stop);
+        let uncontested = first_contested.unwrap_or(kept) - end;
+        Extension { bases: SequenceBuf::from_bases(&self.consensus[end..kept]), uncontested, stop }
     }
 
     /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates. Gives
@@ -202,6 +208,26 @@ impl Extender {
             }
             next = found.next;
         }
+    }
+
+    /// Tries to place one mate that begins with the last `overlap` bases of `seed`, with which the consensus ends.
+    fn try_overlap(&mut self, reads: &[Read], seed: u32, overlap: usize, end: usize, library: &Library) -> bool {
+        let (spare_bits, start) = (2 * (SEED - overlap), (self.consensus.len() - overlap) as i32);
+        for (number, read) in (0..=u8::MAX).zip(reads) {
+            if self.is_placed[usize::from(number)] || read.header.insert_start().is_none() || read.header.len() <= SEED
+            {
+                continue;
+            }
+            let first_seed = u64::from_le_bytes(read.words[0]) as u32;
+            if (first_seed ^ seed >> spare_bits) << spare_bits == 0
+                && !is_periodic(first_seed)
+                && self.try_to_place(reads, number, start, end, library)
+            {
+                self.is_placed[usize::from(number)] = true;
+                return true;
+            }
+        }
+        false
     }
 
     /// Takes those seeds of a placed mate out of the table that come after this one in the mate, and that are first in their

@@ -96,8 +96,23 @@ fn across_a_dip(rng: &mut Rng, dip: usize) -> usize {
 #[test]
 fn one_read_carries_a_contig_across_a_short_dip_but_not_across_a_long_one() {
     for mut rng in SEEDS.map(Rng::with_seed) {
-        assert!(across_a_dip(&mut rng, 2) > 5900);
-        assert!(across_a_dip(&mut rng, 12) < 3100);
+        assert!(across_a_dip(&mut rng, 12) > 5900);
+        assert!(across_a_dip(&mut rng, 30) < 3100);
+    }
+}
+
+#[test]
+fn reads_that_overlap_by_less_than_a_seed_close_a_gap_that_pairs_span() {
+    for (mut rng, overlap) in SEEDS.map(Rng::with_seed).flat_map(|rng| [(rng.clone(), 11), (rng, 7)]) {
+        let genome = random(&mut rng, 6000);
+        let mut pairs = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL }.pairs(&mut rng, &genome);
+        let pair_at =
+            |start: usize| [genome[start - 300..][..100].to_vec(), reverse_complement(&genome[start..][..100])];
+        pairs.retain(|pair| pair.iter().all(|read| !(2981..3000).any(|at| occurs_in(&genome[at..][..20], read))));
+        pairs.extend([2899, 2900, 3000 - overlap, 3001 - overlap].map(pair_at));
+        let contigs = contigs(&pairs, &options(K));
+        assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
+        assert_eq!(contigs[0].len() > 5900, overlap == 11);
     }
 }
 

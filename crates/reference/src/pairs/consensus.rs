@@ -59,8 +59,13 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
         }
     }
 
+    let has_likely_insert = |read: &Read, start: i32| {
+        let insert = read.insert_start.map(|insert_start| start + read.bases.len() as i32 - end as i32 - insert_start);
+        insert.is_some_and(|insert| (library.shortest..=library.longest).contains(&insert))
+    };
+
     let (mut consensus, mut is_placed) = (context.to_vec(), vec![false; reads.len()]);
-    let (mut first_contested, mut confirmed, mut stop) = (None, end, Stop::OutOfReads);
+    let (mut first_contested, mut reach, mut stop) = (None, caller.reach(end), Stop::OutOfReads);
     for position in SEED..end + library.longest as usize {
         for (number, seed_end) in seeds.remove(&consensus[position - SEED..position]).into_iter().flatten() {
             let (read, start) = (&reads[number], position as i32 - seed_end as i32);
@@ -68,12 +73,7 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
             let differs = |&at: &usize| voter.base_at(at).is_some_and(|base| base != consensus[at]);
             voter.mismatches = (start.max(0) as usize..consensus.len()).filter(differs).count();
             let before_end = read.bases.len().min((consensus.len() as i32 - start) as usize);
-            let insert =
-                start + read.bases.len() as i32 - end as i32 - read.insert_start.expect("only mates have seeds");
-            if !is_placed[number]
-                && (library.shortest..=library.longest).contains(&insert)
-                && may_place(voter.mismatches, before_end)
-            {
+            if !is_placed[number] && has_likely_insert(read, start) && may_place(voter.mismatches, before_end) {
                 is_placed[number] = true;
                 voters.push(voter);
             }
@@ -83,9 +83,23 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
         }
 
         voters.retain(|voter| voter.mismatches < MOST_MISMATCHES && voter.base_at(position).is_some());
+        for start in caller.short_overlaps().map(|overlap| position - overlap) {
+            for (read, is_placed) in reads.iter().zip(&mut is_placed) {
+                if voters.is_empty()
+                    && !*is_placed
+                    && read.bases.len() > SEED
+                    && !is_periodic(pack(&read.bases[..SEED]) as u32)
+                    && read.bases.starts_with(&consensus[start..])
+                    && has_likely_insert(read, start as i32)
+                {
+                    *is_placed = true;
+                    voters.push(Voter { bases: &read.bases, start: start as i32, mismatches: 0 });
+                }
+            }
+        }
         let mut votes = [0; 4];
         voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
-        let call = caller.call(votes, &consensus, position - confirmed);
+        let call = caller.call(votes, &consensus, &reach);
         let (base, penalty) = match call {
             Call::Clear(base) => (base, 1),
             Call::Contested(base) | Call::Unconfirmed(base) => {
@@ -106,10 +120,9 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
             .filter(|voter| voter.base_at(position) != Some(base))
             .for_each(|voter| voter.mismatches += penalty);
         consensus.push(base);
-        if call != Call::Unconfirmed(base) {
-            confirmed = consensus.len();
-        }
+        reach.note(position, call != Call::Unconfirmed(base));
     }
-    consensus.truncate(confirmed);
-    Extension { uncontested: first_contested.unwrap_or(confirmed) - end, bases: consensus.split_off(end), stop }
+    let (kept, stop) = reach.kept(stop);
+    consensus.truncate(kept);
+    Extension { uncontested: first_contested.unwrap_or(kept) - end, bases: consensus.split_off(end), stop }
 }

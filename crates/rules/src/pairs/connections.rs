@@ -32,6 +32,8 @@ const FAINT_RATIO: i64 = 3;
 pub(super) const LONGEST_SMALL_INDEL: i32 = 50;
 /// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
 const LEAST_ODDS_OF_LARGE_INDEL: i64 = 100;
+/// The least odds of one copy, in tenths, at which a short anchor is joined by its own extension alone.
+const LEAST_ODDS_OF_OWN_JOIN: i64 = 40;
 /// The most substitutions between two anchors of different haplotypes where they overlap. More show an indel, at which
 /// the two cannot be spliced.
 const MOST_ALLELES_IN_OVERLAP: usize = 3;
@@ -146,7 +148,9 @@ impl PairRules {
             it.neighbour == connections[first].neighbour && self.allows_indel(anchor, it.gap - connections[first].gap)
         };
         if counted.clone().all(agrees) {
-            return Verdict::Unique(first);
+            let is_own = |it: &Connection| it.offset == 0 && it.source != it.neighbour;
+            let is_doubtful = self.may_hide_a_copy(anchor) && counted.clone().all(is_own);
+            return if is_doubtful { Verdict::Open } else { Verdict::Unique(first) };
         }
         let reads = |it: &&Connection| (i64::from(it.kmers) * it.depth.min(Depth::ONE).parts(), it.neighbour.unitig());
         let best = counted.clone().max_by_key(reads).expect("the first counts");
@@ -160,6 +164,12 @@ impl PairRules {
         } else {
             Verdict::Open
         }
+    }
+
+    /// Whether an anchor could well be a variant that two thinly read copies of a repeat share. Its few reads may then
+    /// follow one copy on one side and the other copy on the other, so its own extension is not enough to join it.
+    fn may_hide_a_copy(&self, anchor: Coverage) -> bool {
+        anchor.kmers <= self.k as u64 && self.odds_of_one_copy(anchor) < LEAST_ODDS_OF_OWN_JOIN
     }
 
     /// Whether two haplotypes can explain why the neighbour of an anchor is at two distances that differ by `bases`.

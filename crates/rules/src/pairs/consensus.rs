@@ -20,8 +20,10 @@
 //!
 //! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it is
 //! called despite several votes for another. The first extension of an end takes no other base. A later one, which only
-//! open ends get, may cross a dip in the coverage on up to [`MOST_UNCONFIRMED`] bases in a row, and is afterwards cut back
-//! to its last confirmed base. So a join always rests on two pairs, and no chimeric fragment can make one by itself.
+//! open ends get, may cross a *dip*: up to [`LONGEST_DIP`] unconfirmed bases in a row. Where no read is left to vote, it also
+//! places one mate that overlaps the consensus by less than a seed: see [`Caller::short_overlaps`]. It is afterwards cut
+//! back to its last confirmed base. So a join always rests on two pairs, and no chimeric fragment can make one by itself.
+//! [`Reach`] cuts it further, so that few of the bases in a contig rest on one read.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +39,13 @@ pub const CONTEXT: usize = 128;
 pub const SEED: usize = 16;
 /// A read with this many mismatches no longer votes.
 pub const MOST_MISMATCHES: usize = 4;
-/// The most unconfirmed bases in a row. A mate votes only after its first seed, so it bears out that many of them in
-/// hindsight. Each of the others is wrong as often as a base of a read is.
-pub const MOST_UNCONFIRMED: usize = SEED + 4;
+/// The most unconfirmed bases in a row. Two mates that are further apart than this are seldom connected by a third.
+pub const LONGEST_DIP: usize = 128;
+/// The most unconfirmed bases in a row that may be written between two anchors. A mate votes only after its first seed, so
+/// it bears out that many of them in hindsight. Each of the others is wrong as often as a base of a read is.
+const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
+/// The least overlap by which a mate is placed. One of the few dozen mates of an end has it by chance once in 20,000 times.
+const LEAST_OVERLAP: usize = 10;
 
 /// A consensus in which a word of this length occurs twice has run into a tandem repeat.
 const TANDEM_WORD: usize = 24;
@@ -93,7 +99,10 @@ pub enum Stop {
 pub struct Caller {
     is_deep: bool,
     expects_alleles: bool,
-    most_unconfirmed: usize,
+    /// The number of k-mers in the anchors that have recruited the reads.
+    anchor_kmers: u64,
+    longest_dip: usize,
+    k: usize,
 }
 
 impl PairRules {
@@ -106,28 +115,47 @@ impl PairRules {
         Caller {
             is_deep: self.depth(anchors).is_deep(),
             expects_alleles: self.expects_alleles() && is_one_copy,
-            most_unconfirmed: 0,
+            anchor_kmers: anchors.kmers,
+            longest_dip: 0,
+            k: self.k,
         }
     }
 }
 
 impl Caller {
     /// The same caller for an end that is extended again.
+    ///
+    /// An anchor that one or two substitutions could make may be an error that recurs in a repeat. Each of its reads then
+    /// comes from another copy, so no single one of them is followed far.
     pub fn for_later_extension(self) -> Self {
-        Self { most_unconfirmed: MOST_UNCONFIRMED, ..self }
+        let is_short = self.anchor_kmers <= 2 * self.k as u64;
+        Self { longest_dip: if is_short { MOST_UNCONFIRMED_WRITTEN } else { LONGEST_DIP }, ..self }
     }
 
-    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far, of which the
-    /// last `unconfirmed` bases are unconfirmed.
+    /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
+    /// been placed are tried in their order. The first one is placed that is longer than a seed, whose first seed is not
+    /// periodic, that begins with those last bases of the consensus, and whose insert is then within the library's range.
+    pub fn short_overlaps(self) -> impl Iterator<Item = usize> {
+        (if self.longest_dip > 0 { LEAST_OVERLAP } else { SEED }..SEED).rev()
+    }
+
+    /// The reach of an extension that begins after `context` bases, before any base is called.
+    pub fn reach(self, context: usize) -> Reach {
+        Reach { confirmed: context, limit: usize::MAX, k: self.k }
+    }
+
+    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
     #[inline]
-    pub fn call(self, votes: [u8; 4], consensus: &[u8], unconfirmed: usize) -> Call {
+    pub fn call(self, votes: [u8; 4], consensus: &[u8], reach: &Reach) -> Call {
         let base = (0..4).max_by_key(|&base| votes[base]).expect("there are four bases");
         let rival = (0..4).filter(|&other| other != base).map(|other| votes[other]).max().expect("three are left");
         let (top, rival, base) = (u32::from(votes[base]), u32::from(rival), base as u8);
         if rival < 2 {
+            let dip = consensus.len() - reach.confirmed;
+            let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && ends_in_tandem_repeat(consensus);
             return match top - rival {
                 2.. => Call::Clear(base),
-                1 if unconfirmed < self.most_unconfirmed => Call::Unconfirmed(base),
+                1 if dip < self.longest_dip && !is_long_dip_in_tandem_repeat() => Call::Unconfirmed(base),
                 _ => Call::Stop(Stop::OutOfReads),
             };
         }
@@ -145,6 +173,42 @@ impl Caller {
             Call::Stop(Stop::Disagreement)
         }
     }
+}
+
+/// How much of a consensus is kept.
+///
+/// In a long dip, one read may be all that leads to the next anchor, although that anchor has ample reads of its own. Only
+/// the bases before the anchor are written. So the consensus is kept just far enough to hold a k-mer of any anchor that
+/// begins within the first few bases of the dip.
+pub struct Reach {
+    /// The length of the consensus up to its last confirmed base.
+    confirmed: usize,
+    /// The length beyond which nothing is kept, once there has been a long dip.
+    limit: usize,
+    k: usize,
+}
+
+impl Reach {
+    /// Notes the base that has been taken at this position of the consensus.
+    #[inline]
+    pub fn note(&mut self, position: usize, is_confirmed: bool) {
+        if is_confirmed {
+            self.confirmed = position + 1;
+        } else if position - self.confirmed == MOST_UNCONFIRMED_WRITTEN {
+            self.limit = self.limit.min(position + self.k);
+        }
+    }
+
+    /// The length of the consensus that is kept, and why it ends there, given why the calling ended.
+    pub fn kept(&self, stop: Stop) -> (usize, Stop) {
+        if self.limit < self.confirmed { (self.limit, Stop::OutOfReads) } else { (self.confirmed, stop) }
+    }
+}
+
+/// Whether the last word of a consensus occurs in it before. A single read must not decide how many turns there are.
+fn ends_in_tandem_repeat(consensus: &[u8]) -> bool {
+    let mut words = consensus.windows(TANDEM_WORD);
+    words.next_back().is_some_and(|last| words.any(|word| word == last))
 }
 
 /// In a tandem repeat, mates from later copies are placed on the first, and may outvote the reads that belong there.

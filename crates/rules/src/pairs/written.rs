@@ -14,13 +14,18 @@ impl PairRules {
     /// alleles that are not written themselves, so it is.
     ///
     /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
-    /// repeat. Its reads then come from many copies, so their mates agree on nothing.
+    /// repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each other make
+    /// an anchor of up to twice that length, which only a few reads share.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
+        let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
         let least_depth = Depth::percent(if self.is_heterozygous && !self.collapses { 30 } else { 60 });
         match role {
             Role::NoAnchor => true,
-            Role::Anchor => unitig.kmers > self.k as u64 || self.depth(unitig) >= least_depth && mates_agree,
+            Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && mates_agree,
+            Role::Anchor => {
+                unitig.kmers > 2 * k || self.depth(unitig) >= Depth::percent(if self.is_heterozygous { 25 } else { 50 })
+            }
             Role::Repeat => !self.depth(unitig).is_deep(),
             Role::Allele => false,
         }
