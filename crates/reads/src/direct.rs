@@ -1,4 +1,4 @@
-//! Reads an uncompressed file with direct I/O, bypassing the page cache, where that is faster.
+//! Reads a file with direct I/O, bypassing the page cache, where that is faster.
 //!
 //! Each byte of the input is read only once, so caching it gains nothing. Reading through the cache means allocating,
 //! filling and copying every page, which on a fast disk takes several times as long as the reading itself. So a file
@@ -61,13 +61,23 @@ impl Direct {
         batch: Range<u64>,
         aligned_buffer: &'a mut AlignedBuffer,
     ) -> Option<Reader<'a>> {
+        aligned_buffer.held = 0..0;
+        self.continued(cached, batch, aligned_buffer)
+    }
+
+    /// Does the same with a buffer that has only been used for this file, and keeps what it holds.
+    pub fn continued<'a>(
+        &'a self,
+        cached: &File,
+        batch: Range<u64>,
+        aligned_buffer: &'a mut AlignedBuffer,
+    ) -> Option<Reader<'a>> {
         let is_slow = self.nanos.load(Relaxed) > TRIAL_NANOS.max(self.bytes.load(Relaxed) * NANOS_PER_BYTE_MAX);
         let is_small = batch.end < batch.start + READ_BYTES as u64;
         if is_slow || is_small {
             return None;
         }
         let file = self.file.get_or_init(|| is_cold(cached).then(|| system::reopen(cached)).flatten()).as_ref()?;
-        aligned_buffer.held = 0..0;
         Some(Reader { direct: self, file, aligned_buffer, batch_end: batch.end })
     }
 }

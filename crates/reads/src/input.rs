@@ -19,6 +19,7 @@ use crate::compression::{Codec, Decompressed};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
+use crate::read_ahead::ReadAhead;
 use crate::window::{Text, Window, sized_buffer};
 
 /// The bytes at either end of a file that make its fingerprint.
@@ -27,6 +28,8 @@ const FINGERPRINT_BYTES: u64 = 64 << 10;
 const SAMPLE_BYTES: u64 = 8 << 20;
 /// The number of bytes that are read where only a record or two are needed.
 const SHORT_READ_BYTES: u64 = 4 << 10;
+/// How far a compressed file is read ahead of its decompression.
+const READ_AHEAD_BYTES: usize = 4 << 20;
 
 /// An open regular file that starts like FASTQ or FASTA.
 #[derive(Debug)]
@@ -156,6 +159,16 @@ impl Input {
         Section { input: self, wanted_end, direct }
     }
 
+    /// Reads the file from its start on a thread of its own, with direct I/O where that is faster.
+    pub(crate) fn read_ahead(&self) -> ReadAhead {
+        let (file, size) = (self.file.try_clone(), self.size);
+        let (direct, aligned_buffer) = Default::default();
+        ReadAhead::start(
+            move || Ok(WholeFile { file: file?, size, offset: 0, direct, aligned_buffer }),
+            READ_AHEAD_BYTES,
+        )
+    }
+
     pub(crate) fn name(&self) -> &str {
         &self.name
     }
@@ -195,6 +208,27 @@ impl Text for Section<'_, '_> {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(Cause::Shrank(offset + count as u64)),
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+/// A file that one thread reads from its start to its end.
+struct WholeFile {
+    file: File,
+    size: u64,
+    offset: u64,
+    direct: Direct,
+    aligned_buffer: AlignedBuffer,
+}
+
+impl Read for WholeFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut direct = self.direct.continued(&self.file, self.offset..self.size, &mut self.aligned_buffer);
+        let count = match direct.as_mut().and_then(|direct| direct.read(self.offset)) {
+            Some(mut bytes) => bytes.read(buffer)?,
+            None => self.file.read_at(buffer, self.offset)?,
+        };
+        self.offset += count as u64;
+        Ok(count)
     }
 }
 

@@ -125,7 +125,8 @@ impl<T: AsRef<Path>> Lane<T> {
             let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
             let unreadable = |error| Cause::from(error).in_file(&name);
             Ok(if self.second().is_some() && !path.metadata().map_err(unreadable)?.is_file() {
-                Stream::new(name, ReadAhead::open(path.to_owned(), most_ahead))
+                let path = path.to_owned();
+                Stream::new(name, ReadAhead::start(|| File::open(path), most_ahead))
             } else {
                 Stream::new(&name, BufReader::new(File::open(path).map_err(unreadable)?))
             })

@@ -1,20 +1,20 @@
-//! Reads a pipe on a thread of its own, into a bounded queue.
+//! Reads a pipe or a compressed file on a thread of its own, into a bounded queue.
+//!
+//! Only one thread can decompress a file, and it should not also have to wait for the disk.
 //!
 //! One program often writes both mates' pipes in turn, as `samtools fastq -1 a -2 b` does. It blocks as soon as either
 //! pipe is full, so a reader that takes megabytes from one pipe before it turns to the other would wait for ever.
 //! Opening a named pipe blocks in the same way. Each of the two pipes is therefore opened and drained by its own thread.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, BufRead, Cursor, Read};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
-const READ_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 256 << 10;
 
-/// The bytes of a pipe. If it is dropped early, its thread ends as soon as the pipe lets it.
+/// The bytes of a pipe or a file. If it is dropped early, its thread ends as soon as the pipe lets it.
 pub(crate) struct ReadAhead {
     shared: Arc<(Mutex<Queue>, Condvar)>,
     current: Cursor<Vec<u8>>,
@@ -30,12 +30,12 @@ struct Queue {
 }
 
 impl ReadAhead {
-    /// Starts to read `path`, at most about `most_bytes` ahead. A failure to open it is reported by the first read.
-    pub fn open(path: PathBuf, most_bytes: usize) -> Self {
+    /// Starts to read what `open` gives, at most about `most_bytes` ahead. A failure to open it is reported by the first read.
+    pub fn start<R: Read>(open: impl FnOnce() -> io::Result<R> + Send + 'static, most_bytes: usize) -> Self {
         let shared = Arc::new((Mutex::new(Queue::default()), Condvar::new()));
         let reader = Self { shared: shared.clone(), current: Cursor::default() };
         std::thread::spawn(move || {
-            let end = File::open(path).and_then(|file| drain(file, &shared, most_bytes));
+            let end = open().and_then(|file| drain(file, &shared, most_bytes));
             shared.0.lock().end = Some(end);
             shared.1.notify_all();
         });
@@ -43,7 +43,7 @@ impl ReadAhead {
     }
 }
 
-fn drain(mut file: File, (queue, changed): &(Mutex<Queue>, Condvar), most_bytes: usize) -> io::Result<()> {
+fn drain(mut file: impl Read, (queue, changed): &(Mutex<Queue>, Condvar), most_bytes: usize) -> io::Result<()> {
     let mut buffer = vec![0; READ_BYTES];
     loop {
         let block = match file.read(&mut buffer) {

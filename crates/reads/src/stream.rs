@@ -64,6 +64,8 @@ impl<P: AsRef<Path>> Lane<P> {
                     // One thread's share is left for parsing.
                     let workers = (threads_per_file - 1).min(MAX_GZIP_WORKERS);
                     Box::new(ParallelGzip::spawn(scope, input, SLICE_BYTES, workers, &on_rereading))
+                } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
+                    Box::new(Decompressed::new(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
                 } else {
                     Box::new(Decompressed::new(FromStart::new(input.file())).map_err(|it| it.in_file(input.name()))?)
                 };
