@@ -6,11 +6,13 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod instructions;
 mod kmer;
 mod spectrum;
 
 use std::ops::Range;
 
+pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
 pub use spectrum::Spectrum;
 

@@ -4,8 +4,10 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::{Instructions, Kmer};
 
 use crate::piece::Piece;
+use crate::sequence::Sequence;
 
 /// The size and the checksum of a set of k-mers. Adding the values of two disjoint sets gives that of their union.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,14 +20,61 @@ pub struct KmerChecksum {
 
 impl KmerChecksum {
     pub(crate) fn of<'a, const W: usize>(pieces: impl IntoIterator<Item = Piece<'a>>, k: usize) -> Self {
-        let mut checksum = Self::default();
-        for piece in pieces {
-            piece.sequence.for_each_kmer::<W>(k, |forward, backward| {
-                let canonical = forward.replaced_if(backward < forward, backward);
-                checksum = checksum + Self { kmers: 1, checksum: canonical.digest() };
-            });
+        let instructions = Instructions::best();
+        pieces.into_iter().map(|piece| Self::of_sequence::<W>(instructions, piece.sequence, k)).sum()
+    }
+
+    /// Each k-mer is cut out of the words around it, and not rolled on from the one before. So no k-mer waits for another,
+    /// and the compiler can work on several at once.
+    fn of_sequence<const W: usize>(instructions: Instructions, sequence: Sequence, k: usize) -> Self {
+        let kmers = (sequence.len() + 1).saturating_sub(k);
+        let checksum = instructions.run(
+            #[inline(always)]
+            || {
+                let mut checksum = 0_u64;
+                for start in (0..kmers).step_by(32) {
+                    // The other strand of the 32nd k-mer from `start` begins first.
+                    let forward = Windows::<W>::at(sequence, start as isize);
+                    let backward = Windows::<W>::at(sequence.reversed_if(true), (kmers - start) as isize - 32);
+                    let count = (kmers - start).min(32) as u64;
+                    for first in (0..count).step_by(LANES as usize) {
+                        for lane in first..first + LANES {
+                            let (one, other) = (forward.kmer(lane, k), backward.kmer(31 - lane, k));
+                            let is_less = (0..W)
+                                .fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
+                            let digest = one.replaced_if(is_less, other).digest();
+                            checksum = checksum.wrapping_add(if lane < count { digest } else { 0 });
+                        }
+                    }
+                }
+                checksum
+            },
+        );
+        Self { kmers: kmers as u64, checksum }
+    }
+}
+
+/// The number of k-mers that are worked on together.
+const LANES: u64 = 16;
+
+/// The words that hold 32 consecutive k-mers. Each word comes with the one after it.
+struct Windows<const W: usize>([[u64; 2]; W]);
+
+impl<const W: usize> Windows<W> {
+    #[inline(always)]
+    fn at(sequence: Sequence, start: isize) -> Self {
+        let (mut words, mut word) = ([[0; 2]; W], sequence.window(start));
+        for (two, next) in words.iter_mut().zip(1..) {
+            *two = [word, sequence.window(start + 32 * next)];
+            word = two[1];
         }
-        checksum
+        Self(words)
+    }
+
+    #[inline(always)]
+    fn kmer(&self, at: u64, k: usize) -> Kmer<W> {
+        let shift = 2 * at % 64;
+        Kmer(self.0.map(|[word, next]| word >> shift | next << 1 << (63 - shift))).prefix(k)
     }
 }
 
@@ -41,5 +90,31 @@ impl Add for KmerChecksum {
 impl Sum for KmerChecksum {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), Add::add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_dna::with_width;
+
+    use super::*;
+    use crate::sequence::SequenceBuf;
+
+    #[test]
+    fn the_checksum_is_that_of_the_kmers_taken_one_by_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (k, len) in
+            [15, 31, 33, 63, 65, 97, 127].into_iter().flat_map(|k| (k - 1..k + 100).map(move |len| (k, len)))
+        {
+            let bases: SequenceBuf = (0..len).map(|_| rng.u8(..4)).collect();
+            let sequence = bases.sequence().reversed_if(rng.bool());
+            with_width!(k, W => {
+                let one = |at| KmerChecksum { kmers: 1, checksum: sequence.kmer::<W>(at, k).canonical(k).digest() };
+                let expected: KmerChecksum = (0..len + 1 - k).map(one).sum();
+                for instructions in Instructions::available() {
+                    assert_eq!(KmerChecksum::of_sequence::<W>(instructions, sequence, k), expected, "{k} {len}");
+                }
+            });
+        }
     }
 }

@@ -14,13 +14,13 @@ use thresh_pool::{Buckets, Pool};
 
 use crate::bins::Bins;
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
-use crate::instructions::Instructions;
 use crate::kmer_counter::KmerCounter;
 use crate::plan::Plan;
 use crate::quota::{ListQuota, OWN_BYTES_MAX, TableQuota};
 use crate::record::{CARRIED, Record, RecordSlice, SLACK, encoded_len};
 use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
+use thresh_dna::Instructions;
 
 /// The result of counting a shard.
 pub struct Counted {

@@ -15,11 +15,11 @@ use thresh_dna::{Kmer, Solid};
 use thresh_pool::Pool;
 
 use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
-use crate::instructions::Instructions;
 use crate::kmer_runs::{self, KmerRuns};
 use crate::quota::{ListQuota, TableQuota};
 use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
+use thresh_dna::Instructions;
 
 /// Unpacks the count and the flags of a canonical k-mer from its state in a hash table.
 #[inline(always)]

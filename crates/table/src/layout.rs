@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, reverse_complement_word};
 
-use crate::instructions::Instructions;
+use thresh_dna::Instructions;
 
 /// The number of k-mer occurrences in a partition whose hash table, at the usual coverage, stays in a core's own cache.
 const PARTITION_KMERS: u64 = 200_000;

@@ -32,7 +32,6 @@ mod bins;
 mod count;
 mod cut;
 mod hash_table;
-mod instructions;
 mod kmer_counter;
 mod kmer_runs;
 mod layout;

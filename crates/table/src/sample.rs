@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::{Stretches, with_width};
 
 use crate::hash_table::hash;
-use crate::instructions::Instructions;
 use crate::layout::{Layout, wire_bytes};
 use crate::plan::{Heat, Plan};
 use crate::record::{HEADER_BASES, bases_at, kmers_max};
 use crate::scan::Block;
 use crate::split::core_hash;
+use thresh_dna::Instructions;
 
 /// The usual number of bases in a batch. Senders combine equal records only within one batch.
 const BATCH_BASES: u64 = 4_000_000;

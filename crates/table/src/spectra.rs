@@ -11,8 +11,8 @@ use std::cmp::Ordering;
 use thresh_dna::{Kmer, Spectrum, Stretches, reverse_complement_word};
 use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 
-use crate::instructions::Instructions;
 use crate::record::bases_at;
+use thresh_dna::Instructions;
 
 /// The *radius* of a k-mer is the number of its bases on each side of the middle one.
 const LEAST_RADIUS: usize = CENTRE_LENGTH / 2;

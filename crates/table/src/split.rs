@@ -13,10 +13,10 @@ use std::ops::Range;
 
 use thresh_dna::{Kmer, mix};
 
-use crate::instructions::Instructions;
 use crate::layout::{LANES, Layout, least_of};
 use crate::plan::{Heat, Place, Plan};
 use crate::record::keep_bases;
+use thresh_dna::Instructions;
 
 impl Plan {
     /// The partition that owns a k-mer, given on either strand.

@@ -10,10 +10,10 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use crate::hash_table::{Counts, FLAG_BITS};
-use crate::instructions::Instructions;
 use crate::plan::{Heat, Place, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
 use crate::split::{MmerHashes, locate_groups};
+use thresh_dna::Instructions;
 
 /// The most distinct records that are held back. This bounds a sender's memory for any batch.
 const HELD_MAX: usize = 30_000;

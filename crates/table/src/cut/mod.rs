@@ -10,10 +10,10 @@ use thresh_dna::{Stretches, with_width};
 use self::buffers::Buffers;
 use self::hot::Combiner;
 pub use self::routes::Routes;
-use crate::instructions::Instructions;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
 use crate::scan::{BLOCK, Block};
+use thresh_dna::Instructions;
 
 /// What kind of sequence a batch holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

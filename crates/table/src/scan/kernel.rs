@@ -17,8 +17,8 @@ mod avx512;
 use std::hint::black_box;
 
 use super::strands::{BLOCK, Strands};
-use crate::instructions::Instructions;
 use crate::layout::Layout;
+use thresh_dna::Instructions;
 
 /// The number of columns that are handled at a time. They fill a few vectors, which spreads the cost of indexing.
 const LANES: usize = 32;

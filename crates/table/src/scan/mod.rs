@@ -19,9 +19,9 @@ use thresh_dna::Stretches;
 use self::kernel::Kernel;
 pub use self::strands::BLOCK;
 use self::strands::Strands;
-use crate::instructions::Instructions;
 use crate::layout::Layout;
 use crate::record::{HEADER_BASES, Header, Record};
+use thresh_dna::Instructions;
 
 /// A new block is begun rather than scanning a gap of this many bases between two sequences.
 const GAP_MAX: usize = 256;

@@ -29,11 +29,13 @@ impl Instructions {
         vec![Self(Set::Portable)]
     }
 
+    /// The fastest of those.
     pub fn best() -> Self {
         static BEST: OnceLock<Instructions> = OnceLock::new();
         *BEST.get_or_init(|| Self::available().pop().expect("the portable set is always there"))
     }
 
+    /// Whether this is the set with AVX-512.
     #[cfg(target_arch = "x86_64")]
     pub fn has_avx512(self) -> bool {
         matches!(self.0, Set::Avx512)
