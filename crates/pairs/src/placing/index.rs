@@ -20,6 +20,8 @@ use crate::bits::{BitReader, BitWriter};
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
+/// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
+const LEAST_PASS_BYTES: u64 = 16 << 10;
 /// The number of questions whose entries are fetched from memory together.
 const QUESTIONS_AT_ONCE: usize = 64;
 
@@ -43,7 +45,8 @@ impl AnchorIndex {
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
         })?;
         let bytes = Table::ENTRY_BYTES * total(team, entries.iter().sum())? / team.size() as u64;
-        let table_bytes = Table::USUAL_BYTES.min(team.pool().limit() / 8 + 1);
+        let pass_bytes = (team.pool().limit() / 3).max(LEAST_PASS_BYTES);
+        let table_bytes = Table::USUAL_BYTES.min(pass_bytes / 4);
         let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
         let send_entries = |bucket, streams: &mut Streams| {
@@ -75,7 +78,7 @@ impl AnchorIndex {
 
         let own_entries = entries.words() / 2;
         totals.indexed_kmers.came_out(own_entries);
-        let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(team.pool().limit() / 3 + 1);
+        let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(pass_bytes);
         let passes = team.all_reduce(passes.clamp(1, tables.into()) as usize, usize::max)?;
         let table = |table| Ok(SpillCell::new(Table::of(&entries, table)?, team.pool())?);
         Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
