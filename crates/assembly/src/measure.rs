@@ -22,6 +22,18 @@ const LEAST_PLOTTED_LENGTH: usize = 200;
 /// How many contigs have each length.
 pub type Lengths = BTreeMap<u64, u64>;
 
+/// Counts the sequences of each length on all nodes. The whole team must call this.
+pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
+    let parts = team.for_each(sequences.chunks(), Lengths::new, |lengths, chunk| {
+        sequences.for_each(chunk, |_, it| *lengths.entry(it.sequence.len() as u64).or_default() += 1)
+    })?;
+    let merge = |mut all: Lengths, more: Lengths| {
+        more.into_iter().for_each(|(length, count)| *all.entry(length).or_default() += count);
+        all
+    };
+    team.all_reduce(parts.into_iter().fold(Lengths::new(), merge), merge)
+}
+
 /// Measures the contigs of all nodes. The whole team must call this.
 pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Result<(Lengths, Measurements)> {
     let sample = statistics.sample.as_ref();

@@ -26,6 +26,10 @@ pub const CONTIGS: &str = "contigs.fa";
 pub const ALTERNATES: &str = "alternates.fa";
 /// The table of the contigs.
 pub const TABLE: &str = "contigs.tsv";
+/// The scaffolds.
+pub const SCAFFOLDS: &str = "scaffolds.fa";
+/// The contigs and the gaps of each scaffold.
+pub const AGP: &str = "scaffolds.agp";
 /// The list of parts, which takes the place of the contigs under `--parts`.
 pub const MANIFEST: &str = "manifest.json";
 /// The graph.

@@ -12,6 +12,7 @@
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
 //! | | `Layout::spell` | The owner of each chain | Each anchor once |
+//! | `scaffolds` | `scaffolds::of` | The owner of each anchor, and then of each contig | The pairs that lie in two anchors, without their bases; then each contig |
 //!
 //! Each stage imports only from those before it, and counts what goes in and what comes out: see [`Joined::totals`].
 //!
@@ -23,10 +24,12 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod bits;
+mod chains;
 mod evidence;
 mod layout;
 mod packed;
 mod placing;
+mod scaffolds;
 mod setting;
 mod totals;
 
@@ -61,7 +64,7 @@ pub struct Memo {
 
 /// What the pairs have made of a graph.
 pub struct Joined {
-    /// This node's share of the contigs and the alternates.
+    /// This node's share of the contigs, the alternates and the scaffolds.
     pub sequences: Sequences,
     /// The inserts, as measured in the graph.
     pub library: Library,
@@ -105,7 +108,7 @@ pub fn contigs<const W: usize>(
 
     announce(Step::Recruit);
     let setting = Setting { graph, rules, library: &library, totals };
-    let recruits = Recruits::gather(team, setting, placed, batches)?;
+    let recruits = Recruits::gather(team, setting, placed.clone(), batches)?;
 
     announce(Step::Extend);
     let mut evidence = Evidence::extend::<W>(team, setting, &index, &recruits, &memo.first_extensions)?;
@@ -125,6 +128,9 @@ pub fn contigs<const W: usize>(
     announce(Step::Spell);
     let alternates = layout.alternates(team)?;
     let (contigs, figures) = layout.spell(team)?;
-    let sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
+    drop(evidence);
+    let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
+    let scaffolds = scaffolds::of(team, setting, &placed, batches, &sequences.contigs)?;
+    sequences.add_scaffolds(team, scaffolds)?;
     Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, lanes_without_pairs }))
 }

@@ -42,6 +42,10 @@ pub(crate) struct Totals {
     pub connections: Conserved,
     /// The ends that are joined, and the joined ends that the spelling of a chain has passed through.
     pub joined_ends: Conserved,
+    /// The pairs that are sent to an anchor because they may span a gap, and those that have been looked at there.
+    pub spanning_pairs: Conserved,
+    /// A checksum of the contigs, as they are sent to their scaffolds and as they are read back from those.
+    pub scaffolded_contigs: Conserved,
 }
 
 /// A quantity of all nodes together, which must have been conserved.
@@ -65,6 +69,8 @@ impl Totals {
             ("the bases of the reads that reached those ends", &self.recruited_bases),
             ("the connections that were judged", &self.connections),
             ("the joined ends in the contigs", &self.joined_ends),
+            ("the pairs that may span a gap", &self.spanning_pairs),
+            ("the contigs in the scaffolds", &self.scaffolded_contigs),
         ];
         let own: Vec<u64> = named.iter().flat_map(|(_, counts)| counts.both()).collect();
         let sums = team.all_reduce(own, |one, other| one.iter().zip(other).map(|(a, b)| a + b).collect())?;

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
+use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
 use thresh_rules::alternates::{Location, Origin, Place};
 use thresh_rules::format::{Names, SequenceHeader, Visit};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
@@ -62,17 +63,34 @@ pub struct Sequences {
     pub contigs: Vec<Contig>,
     /// Those of `alternates.fa`.
     pub alternates: Vec<Contig>,
+    /// Those of `scaffolds.fa`, if pairs were used. Their visits name contigs, and their gaps hold other bases.
+    pub scaffolds: Option<Vec<Contig>>,
 }
 
 impl Sequences {
-    /// Puts both lists in canonical form and order, without duplicates and without what a longer contig holds.
+    /// Puts the contigs and alternates in canonical form and order, without duplicates and without what a longer contig holds.
     pub fn sorted(self) -> Self {
-        let Self { k, contigs, alternates } = self;
+        let Self { k, contigs, alternates, scaffolds } = self;
         with_width!(k, W => {
             let [contigs, alternates] = [contigs, alternates].map(|all| sorted::<W>(all, k));
             let alternates = not_held::<W>(&alternates, &contigs, k);
-            Self { k, contigs: not_held::<W>(&contigs, &contigs, k), alternates }
+            Self { k, contigs: not_held::<W>(&contigs, &contigs, k), alternates, scaffolds }
         })
+    }
+
+    /// Adds the scaffolds of the sorted contigs, in canonical form and order.
+    pub(crate) fn with_scaffolds(self, scaffolds: Vec<Contig>) -> Self {
+        Self { scaffolds: Some(with_width!(self.k, W => sorted::<W>(scaffolds, self.k))), ..self }
+    }
+
+    /// The texts of `scaffolds.fa` and `scaffolds.agp`.
+    pub fn scaffold_texts(&self, options: &Options) -> Option<[Vec<u8>; 2]> {
+        let (writer, mut fasta, mut agp) = (ScaffoldWriter::new(options), Vec::new(), AGP_HEADER.to_vec());
+        for (name, scaffold) in (0..).zip(self.scaffolds.as_ref()?) {
+            writer.write_fasta(&mut fasta, name, &scaffold.visits, |out| out.extend(scaffold.letters()));
+            writer.write_agp(&mut agp, name, &scaffold.visits);
+        }
+        Some([fasta, agp])
     }
 
     /// The text of `contigs.fa`.
@@ -115,7 +133,7 @@ impl Sequences {
     }
 
     /// Where each unitig lies that a contig visits.
-    fn locations(&self) -> HashMap<u64, Location> {
+    pub(crate) fn locations(&self) -> HashMap<u64, Location> {
         let mut locations = HashMap::new();
         for (contig, Contig { bases, visits, .. }) in (0..).zip(&self.contigs) {
             let contig_len = bases.len();

@@ -68,13 +68,13 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
             .map_err(|reason| unusable_pairs = Some(reason));
         let (contigs, lanes) = contigs.ok()?;
         lanes_without_pairs = lanes;
-        Some((contigs.sorted(), built))
+        Some((contigs, built))
     });
     let (sequences, Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &series.without_pairs);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
         let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
-        let sequences = Sequences { k, contigs, alternates: Vec::new() };
+        let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
         (if options.unitigs { sequences } else { sequences.sorted() }, built)
     });
     let scale = rules.depth_scale(reads.summary.bases);
@@ -82,6 +82,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         contigs: sequences.contigs_fasta(options),
         alternates: (!options.unitigs).then(|| sequences.alternates_fasta(options)),
         table: (!options.unitigs).then(|| sequences.table(scale, options)),
+        scaffolds: sequences.scaffold_texts(options),
         gfa: options.gfa.then(|| gfa(&graph, &sequences.contigs, options)),
         spectrum,
         reads: given.reads,
@@ -120,7 +121,7 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used. The graph is left with its alleles merged.
 pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
-    Ok(pairs::contigs(graph, reads, options, None)?.0.sorted())
+    Ok(pairs::contigs(graph, reads, options, None)?.0)
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

@@ -18,6 +18,8 @@ pub struct Assembly {
     pub alternates: Option<Vec<u8>>,
     /// The bytes of `contigs.tsv`, unless plain unitigs were asked for.
     pub table: Option<Vec<u8>>,
+    /// The bytes of `scaffolds.fa` and of `scaffolds.agp`, if pairs were used.
+    pub scaffolds: Option<[Vec<u8>; 2]>,
     /// The bytes of `graph.gfa`, if it was asked for.
     pub gfa: Option<Vec<u8>>,
     /// The spectrum of the first round.
@@ -63,6 +65,8 @@ impl Assembly {
             (out::GRAPH, self.gfa.as_deref()),
             (out::ALTERNATES, self.alternates.as_deref()),
             (out::TABLE, self.table.as_deref()),
+            (out::SCAFFOLDS, self.scaffolds.as_ref().map(|[fasta, _]| &fasta[..])),
+            (out::AGP, self.scaffolds.as_ref().map(|[_, agp]| &agp[..])),
             (out::CONTIGS, Some(&self.contigs)),
         ]
     }

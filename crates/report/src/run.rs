@@ -54,6 +54,10 @@ pub struct Run {
     pub alternates: u64,
     /// Their total length.
     pub alternate_bases: u64,
+    /// Sequences in `scaffolds.fa`, if pairs were used.
+    pub scaffolds: Option<u64>,
+    /// Their N50, with the gaps.
+    pub scaffold_n50: Option<u64>,
     /// The genome's size and heterozygosity, the coverage and the error rate, if the coverage is high enough to tell.
     #[serde(flatten, serialize_with = "Estimate::serialize")]
     pub estimate: Option<Estimate>,

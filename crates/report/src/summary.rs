@@ -15,6 +15,7 @@ impl Run {
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             Some(self.describe_genome()),
             Some(self.describe_contigs()),
+            self.describe_scaffolds(),
             self.describe_alternates(),
             Some(self.describe_resources()),
         ];
@@ -57,6 +58,13 @@ impl Run {
             exact(self.longest_contig),
             self.kmer_completeness.map(completeness).unwrap_or_default(),
         )
+    }
+
+    /// Says what ordering the contigs has gained, if pairs were used.
+    pub(crate) fn describe_scaffolds(&self) -> Option<String> {
+        let (scaffolds, n50) = self.scaffolds.zip(self.scaffold_n50)?;
+        let gaps = plural((self.contigs - scaffolds) as usize, "gap");
+        Some(format!("scaffolds: {}, with {gaps}, N50 {} bp", exact(scaffolds), exact(n50)))
     }
 
     /// Says how much of the other haplotype was kept beside the contigs, if alleles were collapsed.

@@ -54,6 +54,8 @@ fn empty_run() -> Run {
         contig_bases: 0,
         alternates: 0,
         alternate_bases: 0,
+        scaffolds: None,
+        scaffold_n50: None,
         n50: 0,
         longest_contig: 0,
         estimate: None,

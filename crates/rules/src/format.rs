@@ -43,6 +43,11 @@ impl Names {
         Self { stem: format!("{}_alt", options.prefix), first: 1 }
     }
 
+    /// The names of the scaffolds: `ctg_scf1` and so on.
+    pub fn of_scaffolds(options: &Options) -> Self {
+        Self { stem: format!("{}_scf", options.prefix), first: 1 }
+    }
+
     /// Says why a prefix cannot be used, if it cannot. Archives take few characters in a name, and no long names.
     pub fn check_prefix(prefix: &str) -> Result<(), &'static str> {
         let is_allowed = |letter: u8| letter.is_ascii_alphanumeric() || b"_-.".contains(&letter);

@@ -52,6 +52,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod agp;
 pub mod alternates;
 mod clean;
 mod ends;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use thresh_cluster::{Declared, FileFacts, SourceKind, VERSION};
-use thresh_files::out::{self, ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM, TABLE};
+use thresh_files::out::{self, AGP, ALTERNATES, CONTIGS, GRAPH, MANIFEST, SCAFFOLDS, SPECTRUM, TABLE};
 use thresh_reads::Lane;
 
 use crate::allocation::variable;
@@ -23,7 +23,7 @@ pub fn check_for_reference(assembly: &Assembly) -> Result<()> {
 
 fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str>, serves: bool) -> Result<()> {
     let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
-    let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE] };
+    let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
     out::ensure_writable(folder)
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     out::ensure_no_clash(

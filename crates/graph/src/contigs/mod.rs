@@ -17,7 +17,6 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::format::Visit;
 
 pub use self::list::{Contig, ContigList, StoredContigs};
-use self::order::Sorted;
 use self::sorted::Chunks;
 pub use self::sorted::Contigs;
 pub use self::text::Text;
@@ -29,6 +28,8 @@ pub struct Sequences {
     pub contigs: Contigs,
     /// Those of `alternates.fa`. Plain unitigs have no such file.
     pub alternates: Option<Contigs>,
+    /// Those of `scaffolds.fa`, if pairs were used. Their visits name contigs, and their gaps hold other bases.
+    pub scaffolds: Option<Contigs>,
     /// The total length of the alternates on all nodes.
     pub alternate_bases: u64,
     /// The checksum of the sequences of all nodes, as they were added to their lists.
@@ -42,7 +43,7 @@ impl Sequences {
     pub fn plain_unitigs(graph: &UnitigGraph) -> Self {
         let chunks = Chunks::Unitigs(graph.unitigs.clone());
         let contigs = Contigs { k: graph.k(), names: graph.ids().clone(), chunks };
-        Self { contigs, alternates: None, alternate_bases: 0, listed: 0, accounted_for: 0 }
+        Self { contigs, alternates: None, scaffolds: None, alternate_bases: 0, listed: 0, accounted_for: 0 }
     }
 
     /// Takes each unitig of a graph as a contig. No unitig can hold another.
@@ -69,6 +70,18 @@ impl Sequences {
         Self::sort(team, k, [contigs, alternates].map(|lists| lists.into_iter().zip(&mut held).collect()))
     }
 
+    /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
+    pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
+        let (k, listed) = (self.contigs.k, lists.iter().map(|list| list.checksum).fold(0, u64::wrapping_add));
+        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
+        let sorted = with_width!(k, W => order::sort::<W>(team, k, lists))?;
+        let add = |a: [u64; 2], b: [u64; 2]| [0, 1].map(|at| a[at].wrapping_add(b[at]));
+        let checksums = team.all_reduce([listed, sorted.checksum], add)?;
+        [self.listed, self.accounted_for] = add([self.listed, self.accounted_for], checksums);
+        self.scaffolds = Some(sorted.named(k));
+        Ok(())
+    }
+
     fn sort(team: &Team, k: usize, lists: [Vec<(StoredContigs, Vec<usize>)>; 2]) -> Result<Self> {
         let listed = lists.iter().flatten().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
         let [contigs, alternates] = lists;
@@ -77,10 +90,10 @@ impl Sequences {
         let own = [alternates.bases, listed, contigs.checksum.wrapping_add(alternates.checksum)];
         let [alternate_bases, listed, accounted_for] =
             team.all_reduce(own, |a, b| [0, 1, 2].map(|at| a[at].wrapping_add(b[at])))?;
-        let named = |Sorted { names, chunks, .. }| Contigs { k, names, chunks: Chunks::Listed(chunks) };
         Ok(Self {
-            contigs: named(contigs),
-            alternates: Some(named(alternates)),
+            contigs: contigs.named(k),
+            alternates: Some(alternates.named(k)),
+            scaffolds: None,
             alternate_bases,
             listed,
             accounted_for,

@@ -12,6 +12,7 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
 use super::list::{Contig, StoredContigs};
+use super::sorted::{Chunks, Contigs};
 use crate::ids::IdRanges;
 use crate::shuffle::{BucketLayout, Record, RecordList, all_to_all};
 use crate::sorted::bucket_hash;
@@ -65,6 +66,12 @@ pub(super) struct Sorted {
     pub bases: u64,
     /// The sum of the checksums of these contigs, and of those that this node has left out.
     pub checksum: u64,
+}
+
+impl Sorted {
+    pub fn named(self, k: usize) -> Contigs {
+        Contigs { k, names: self.names, chunks: Chunks::Listed(self.chunks) }
+    }
 }
 
 /// Sorts the contigs of all nodes. Each list comes with the ascending positions of those that are left out.

@@ -49,8 +49,9 @@ impl Contigs {
         })
     }
 
+    /// Like [`for_each`](Self::for_each), with a visit that can fail.
     #[inline]
-    pub(super) fn try_for_each(&self, chunk: usize, mut visit: impl FnMut(u64, Contig) -> Result<()>) -> Result<()> {
+    pub fn try_for_each(&self, chunk: usize, mut visit: impl FnMut(u64, Contig) -> Result<()>) -> Result<()> {
         match &self.chunks {
             Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?
                 .iter()
@@ -61,7 +62,7 @@ impl Contigs {
     }
 
     /// The words in this node's records of contigs. Plain unitigs have none.
-    pub(super) fn words(&self) -> usize {
+    pub fn words(&self) -> usize {
         if let Chunks::Listed(lists) = &self.chunks { lists.iter().map(RecordList::words).sum() } else { 0 }
     }
 }

@@ -1,4 +1,4 @@
-//! The text of `contigs.fa`, `alternates.fa` and `contigs.tsv`.
+//! The text of `contigs.fa`, `alternates.fa`, `contigs.tsv` and the scaffolds.
 //!
 //! A file consists of the texts of all nodes in the order of their ranks. A node's text is divided into pieces of at
 //! most about a megabyte, one for each of its buckets. Any thread can write any piece without involving another node.
@@ -6,6 +6,7 @@
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
+use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
 use thresh_rules::format::Names;
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 
@@ -80,6 +81,26 @@ impl<'a> Text<'a> {
                 out.push(b'\n');
             })
         })
+    }
+
+    /// The texts of `scaffolds.fa` and `scaffolds.agp`. No other node is involved.
+    pub fn of_scaffolds(team: &Team, scaffolds: &'a Contigs, options: &Options) -> Result<[Self; 2]> {
+        let (writer, is_first_node) = (ScaffoldWriter::new(options), team.rank() == 0);
+        let fasta = Self::measured(team, scaffolds.chunks(), move |chunk, out| {
+            scaffolds.for_each(chunk, |name, scaffold| {
+                writer.write_fasta(out, name, &Vec::from_iter(scaffold.visits()), |out| {
+                    scaffold.sequence.write_letters(out)
+                });
+            })
+        })?;
+        let writer = ScaffoldWriter::new(options);
+        let agp = Self::measured(team, scaffolds.chunks(), move |chunk, out| {
+            if is_first_node && chunk == 0 {
+                out.extend_from_slice(AGP_HEADER);
+            }
+            scaffolds.for_each(chunk, |name, scaffold| writer.write_agp(out, name, &Vec::from_iter(scaffold.visits())))
+        })?;
+        Ok([fasta, agp])
     }
 
     /// The text of `contigs.tsv`.

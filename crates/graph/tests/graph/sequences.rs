@@ -32,7 +32,8 @@ fn sort(team: &Team, k: usize, contigs: &[Contig]) -> Sequences {
 
 /// Checks that teams write what the reference writes. Gives those sequences, and the bytes of each of eight nodes.
 fn check(k: usize, contigs: &[Contig]) -> (Vec<String>, Vec<usize>) {
-    let expected = thresh_reference::Sequences { k, contigs: contigs.to_vec(), alternates: Vec::new() }.sorted();
+    let expected =
+        thresh_reference::Sequences { k, contigs: contigs.to_vec(), alternates: Vec::new(), scaffolds: None }.sorted();
     let (expected, mut shares) = (String::from_utf8(expected.contigs_fasta(&Options::DEFAULT)).unwrap(), Vec::new());
     for (nodes, pool_bytes) in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
         let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| {

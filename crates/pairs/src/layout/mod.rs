@@ -4,7 +4,6 @@
 //! chains. It is a function of the evidence alone, and is made afresh when the evidence has grown.
 
 mod bucket;
-mod chains;
 mod join;
 mod open_ends;
 mod spell;

@@ -16,8 +16,8 @@ use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
 
 use super::bucket::{Join, LayoutBucket};
-use super::chains::Labelled;
 use super::join::Layout;
+use crate::chains::{self, Labelled};
 use crate::evidence::AnchorBucket;
 use crate::setting::Setting;
 
@@ -101,6 +101,14 @@ impl Layout<'_> {
                 }
             }
             list.store(team)
+        })
+    }
+
+    fn label_chains(&self, team: &Team) -> Result<Vec<RecordList>> {
+        chains::label(team, self.evidence.setting.graph.ids(), |bucket| {
+            let laid = self.buckets[bucket].read()?;
+            let neighbours = |id| (id, UnitigEnd::both(id).map(|end| laid.join(end).map(|join| join.neighbour)));
+            Ok(laid.anchors().filter(|&id| laid.joined_ends(id) > 0).map(neighbours).collect())
         })
     }
 

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
-use thresh_rules::pairs::{InsertSample, Orientation, PairRules, Position, lanes_without_pairs, needs_last_kmer};
+use thresh_rules::pairs::{
+    InsertSample, Orientation, PairRules, Placement, Position, lanes_without_pairs, needs_last_kmer,
+};
 
 use super::index::AnchorIndex;
 use super::questions::{Answers, Question, Questions};
@@ -50,6 +52,7 @@ impl Batches<'_> {
 }
 
 /// Where the pairs of this node's batches lie in the anchors.
+#[derive(Clone)]
 pub(crate) struct PlacedReads {
     /// The lanes that are not paired-end.
     pub lanes_without_pairs: Vec<usize>,
@@ -245,6 +248,25 @@ impl PlacedBatch {
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions.clone())?;
         Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
+    }
+
+    /// Visits the first placements of the pairs whose mates were both found. The batch itself is not needed for that.
+    pub fn for_each_placed(
+        &self,
+        rules: &PairRules,
+        mut visit: impl FnMut([Placement; 2]) -> Result<()>,
+    ) -> Result<()> {
+        let (starts, positions) = (self.starts.read()?, self.positions.read()?);
+        let mut positions = positions.iter().copied().map(Position::from_word);
+        for pair in starts.as_chunks::<2>().0 {
+            let found = pair.map(|read| [0, 1].map(|kmer| read.has(kmer).then(|| positions.next()).flatten()));
+            if let [Some(first), Some(second)] =
+                [0, 1].map(|mate| rules.placements(found[mate], pair[mate].both()).next())
+            {
+                visit([first, second])?;
+            }
+        }
+        Ok(())
     }
 
     /// Visits the pairs of the batch whose positions these are, except those of which nothing was found.

@@ -92,11 +92,14 @@ fn any_team_gives_the_contigs_of_the_reference() {
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, k);
         let mut merged = graph.clone();
         let expected = thresh_reference::join_by_pairs(&mut merged, &reads, &options).map(|it| {
+            let [scaffolds, agp] = it.scaffold_texts(&options).unwrap();
             [
                 it.contigs_fasta(&options),
                 gfa(&merged, &it.contigs, &options),
                 it.alternates_fasta(&options),
                 it.table(SCALE, &options),
+                scaffolds,
+                agp,
             ]
         });
 
@@ -117,7 +120,8 @@ fn any_team_gives_the_contigs_of_the_reference() {
             memos[2] = Memo::default();
             assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");
         }
-        let [fasta, gfa, alternates, _] = expected.unwrap_or_default();
+        let [fasta, gfa, alternates, _, scaffolds, agp] = expected.unwrap_or_default();
+        crate::scaffolds::check(&fasta, &scaffolds, &agp);
         crate::paths::check(&fasta, &gfa, k);
         with_alternates += u64::from(!alternates.is_empty());
         let contigs = sequences(&fasta);

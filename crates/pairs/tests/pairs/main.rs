@@ -4,4 +4,5 @@ mod hostile;
 mod paths;
 mod rules;
 mod sample;
+mod scaffolds;
 mod team;

@@ -11,13 +11,13 @@ use thresh_rules::table::DepthScale;
 
 pub const SCALE: DepthScale = DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2 };
 
-/// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa` and `contigs.tsv`. Each node has a pool of `pool_bytes`.
+/// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa`, `contigs.tsv`, `scaffolds.fa` and `scaffolds.agp`. Each node has a pool of `pool_bytes`.
 pub fn join(
     (nodes, pool_bytes): (usize, u64),
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
     options: &Options,
-) -> Result<[Vec<u8>; 4], Unusable> {
+) -> Result<[Vec<u8>; 6], Unusable> {
     join_with_memos(&Vec::from_iter((0..nodes).map(|_| Memo::default())), pool_bytes, graph, batches, true, options)
 }
 
@@ -29,7 +29,7 @@ pub fn join_with_memos(
     batches: &[Batch],
     are_readable: bool,
     options: &Options,
-) -> Result<[Vec<u8>; 4], Unusable> {
+) -> Result<[Vec<u8>; 6], Unusable> {
     let nodes = memos.len();
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
@@ -61,14 +61,17 @@ pub fn join_with_memos(
         assert_eq!(figures.accounted_for, figures.in_graph);
         assert_eq!(sequences.accounted_for, sequences.listed);
         let (contigs, alternates) = (&sequences.contigs, sequences.alternates.as_ref().unwrap());
+        let [scaffolds, agp] = Text::of_scaffolds(team, sequences.scaffolds.as_ref().unwrap(), options)?;
         let texts = [
             Text::of_contigs(team, contigs, options)?,
             Text::of_graph(team, &graph, contigs, options)?,
             Text::of_alternates(team, alternates, contigs, options)?,
             Text::of_table(team, contigs, SCALE, options)?,
+            scaffolds,
+            agp,
         ];
         Ok(Ok(texts.map(|text| text.to_vec().unwrap())))
     });
     let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
-    Ok([0, 1, 2, 3].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
+    Ok([0, 1, 2, 3, 4, 5].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
 }

@@ -4,12 +4,14 @@ mod bubbles;
 mod consensus;
 mod joins;
 mod recruit;
+mod scaffolds;
 
 use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
+use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use thresh_rules::pairs::{
     DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable,
     is_worth_extending_again, lanes_without_pairs,
@@ -23,7 +25,7 @@ use crate::contigs::Sequences;
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
-/// Gives the contigs and the alternates of a graph, in no particular order, or the reason why the pairs cannot be used.
+/// Gives the sorted contigs, alternates and scaffolds of a graph, or the reason why the pairs cannot be used.
 /// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged. Also gives the lanes that are
 /// not paired-end, whose pairs were not used.
 pub fn contigs(
@@ -42,28 +44,34 @@ pub fn contigs(
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();
     let anchors = Anchors { graph, rules, coverages };
 
-    with_width!(k, W => {
-            let index = AnchorIndex::<W>::new(&anchors);
-        let orientation = |lane| (lane, index.sample_inserts(&reads.of_lanes(|it| it == lane)).orientation());
-        let lanes = BTreeSet::from_iter(reads.lanes.iter().copied());
-        let unused_lanes = lanes_without_pairs(&lanes.into_iter().map(orientation).collect());
-        let batches = reads.of_lanes(|lane| !unused_lanes.contains(&lane));
-        let library = index.sample_inserts(&batches).library()?;
-        let recruited = index.recruit(&batches, &library);
-            let extender = Extender { anchors: &anchors, index: &index, library: &library, recruited: &recruited };
+    with_width!(k, W => join::<W>(&anchors, reads))
+}
 
-            let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
-    let mut layout = Layout::of(&anchors, &ends);
+fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Sequences, Vec<usize>), Unusable> {
+    let index = AnchorIndex::<W>::new(anchors);
+    let orientation = |lane| (lane, index.sample_inserts(&reads.of_lanes(|it| it == lane)).orientation());
+    let lanes = BTreeSet::from_iter(reads.lanes.iter().copied());
+    let unused_lanes = lanes_without_pairs(&lanes.into_iter().map(orientation).collect());
+    let batches = reads.of_lanes(|lane| !unused_lanes.contains(&lane));
+    let library = index.sample_inserts(&batches).library()?;
+    let recruited = index.recruit(&batches, &library);
+    let extender = Extender { anchors, index: &index, library: &library, recruited: &recruited };
+
+    let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
+    let mut layout = Layout::of(anchors, &ends);
     for _ in 0..MOST_LATER_EXTENSIONS {
-            ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
-                let before = std::mem::replace(&mut layout, Layout::of(&anchors, &ends));
-                if !is_worth_extending_again(before.open_ends(), layout.open_ends()) {
-                    break;
-                }
-            }
-            let (contigs, alternates) = (layout.spell(&anchors, &ends), layout.alternates(&anchors));
-            Ok((Sequences { k, contigs, alternates }, unused_lanes))
-        })
+        ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
+        let before = std::mem::replace(&mut layout, Layout::of(anchors, &ends));
+        if !is_worth_extending_again(before.open_ends(), layout.open_ends()) {
+            break;
+        }
+    }
+    let (k, contigs, alternates) = (anchors.rules.k, layout.spell(anchors, &ends), layout.alternates(anchors));
+    let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
+
+    let rules = ScaffoldRules::new(&anchors.rules, &library);
+    let scaffolds = scaffolds::scaffolds(&sequences, &rules, &index.reaches(&batches, &rules));
+    Ok((sequences.with_scaffolds(scaffolds), unused_lanes))
 }
 
 /// The unitigs, as the rules for pairs see them. An end is given by its number.

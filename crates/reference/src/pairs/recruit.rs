@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use thresh_dna::Kmer;
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::UnitigEnd;
+use thresh_rules::pairs::scaffolds::{Reach, ScaffoldRules};
 use thresh_rules::pairs::{
     InsertSample, LONGEST_READ, Library, MIDDLE_BASES, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES,
     Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
@@ -82,6 +83,15 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
         };
         let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
         pairs.fold(InsertSample::default, add).reduce(InsertSample::default, InsertSample::merge)
+    }
+
+    /// The pairs that may span the gap between two anchors.
+    pub fn reaches(&self, batches: &[&Batch], rules: &ScaffoldRules) -> Vec<[Reach; 2]> {
+        let reaches = |pair: [PackedRead; 2]| {
+            let [first, second] = pair.map(|read| self.placements(&usable_bases(read)).next());
+            rules.reaches([first?, second?])
+        };
+        batches.par_iter().flat_map_iter(|batch| batch.pairs()).filter_map(reaches).collect()
     }
 
     /// Gives the reads of each end.

@@ -47,6 +47,7 @@ mod index;
 mod library;
 mod paths;
 mod recruit;
+pub mod scaffolds;
 mod written;
 
 use serde::{Deserialize, Serialize};

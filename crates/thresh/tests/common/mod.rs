@@ -181,7 +181,9 @@ impl Sandbox {
 
     /// Checks that two output folders hold the same results, byte for byte.
     pub fn assert_same(&self, found: &str, expected: &str, context: &str) {
-        for name in ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv"] {
+        for name in
+            ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"]
+        {
             let [found, expected] = [found, expected].map(|out| fs::read(self.path(out).join(name)).ok());
             assert!(
                 expected.is_some() || !["contigs.fa", "spectrum.tsv"].contains(&name),

@@ -3,7 +3,7 @@
 use std::io;
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, MANIFEST, SPECTRUM, TABLE};
+use thresh_files::out::{CONTIGS, MANIFEST, SPECTRUM};
 use thresh_files::{Drafts, Entry};
 use thresh_report::{Measurements, Run};
 use thresh_rules::format::spectrum_tsv;
@@ -98,7 +98,7 @@ fn draft_small_files(
         files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
     } else {
         for (name, document) in
-            [GRAPH, ALTERNATES, TABLE, CONTIGS].iter().filter_map(|name| manifest.get_key_value(name))
+            manifest.iter().filter(|(name, _)| **name != CONTIGS).chain(manifest.get_key_value(CONTIGS))
         {
             files.push(drafts.entry(name, document.crc32)?);
         }

@@ -15,7 +15,7 @@ mod writing;
 
 use thresh_assembly::Finished;
 use thresh_exchange::{Interrupted, Result};
-use thresh_files::out::{ALTERNATES, CONTIGS, GRAPH, TABLE};
+use thresh_files::out::{AGP, ALTERNATES, CONTIGS, GRAPH, SCAFFOLDS, TABLE};
 use thresh_graph::{Sequences, Text};
 use thresh_report::{Round, Run};
 use thresh_rules::NoContigs;
@@ -50,13 +50,16 @@ pub(super) fn publish(
 /// This member's range of each large file, with its name.
 fn texts<'a>(context: &EpochContext, finished: &'a Finished) -> Result<Vec<(&'static str, Text<'a>)>> {
     let (team, options) = (&*context.team, &context.config().spec.options);
-    let (Sequences { contigs, alternates, .. }, mut texts) = (&finished.sequences, Vec::new());
+    let (Sequences { contigs, alternates, scaffolds, .. }, mut texts) = (&finished.sequences, Vec::new());
     if options.gfa {
         texts.push((GRAPH, Text::of_graph(team, &finished.graph, contigs, options)?));
     }
     if let Some(alternates) = alternates {
         texts.push((ALTERNATES, Text::of_alternates(team, alternates, contigs, options)?));
         texts.push((TABLE, Text::of_table(team, contigs, finished.scale, options)?));
+    }
+    if let Some(scaffolds) = scaffolds {
+        texts.extend([SCAFFOLDS, AGP].into_iter().zip(Text::of_scaffolds(team, scaffolds, options)?));
     }
     texts.push((CONTIGS, Text::of_contigs(team, contigs, options)?));
     Ok(texts)

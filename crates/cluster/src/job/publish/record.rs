@@ -26,6 +26,7 @@ pub(super) fn describe(
     let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
     let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
     let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
+    let scaffolds = sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
@@ -61,6 +62,8 @@ pub(super) fn describe(
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
         alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
         alternate_bases: sequences.alternate_bases,
+        scaffolds: scaffolds.as_ref().map(|lengths| lengths.values().sum()),
+        scaffold_n50: scaffolds.and_then(|lengths| nx_and_lx(&lengths).0.get(50).copied()),
         contigs_crc32,
         n50: nx.get(50).copied().unwrap_or(0),
         longest_contig: nx.first().copied().unwrap_or(0),

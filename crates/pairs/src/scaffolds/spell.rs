@@ -1,0 +1,100 @@
+//! Brings the contigs of each chain together on one node, and spells their scaffold there. A contig that is joined to
+//! nothing stays where it is.
+
+use thresh_dna::mix;
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all, total};
+use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, StoredContigs, UnitigEnd};
+use thresh_rules::format::Visit;
+use thresh_rules::pairs::scaffolds::Gap;
+
+use super::gaps::Gaps;
+use crate::chains::{self, Labelled};
+use crate::setting::Setting;
+use crate::totals::Conserved;
+
+/// A contig on its way to the node that spells its scaffold.
+struct Member<'a> {
+    label: u64,
+    name: u64,
+    sequence: Sequence<'a>,
+    gaps: [Option<Gap>; 2],
+}
+
+impl<'a> Record<'a> for Member<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.label, self.name, self.sequence).write(out);
+        self.gaps.iter().for_each(|gap| (gap.map(|it| it.neighbour), gap.map_or(0, |it| it.len as u64)).write(out));
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (label, name, sequence) = Record::take(words);
+        let gaps = [(); 2].map(|()| {
+            let (neighbour, len): (Option<UnitigEnd>, u64) = Record::take(words);
+            neighbour.map(|neighbour| Gap { neighbour, len: len as usize })
+        });
+        Self { label, name, sequence, gaps }
+    }
+}
+
+pub(super) fn scaffolds(team: &Team, setting: Setting, contigs: &Contigs, gaps: &Gaps) -> Result<Vec<StoredContigs>> {
+    let labels = chains::label(team, contigs.names(), |bucket| {
+        let neighbours = |(name, gaps): (u64, [Option<Gap>; 2])| (name, gaps.map(|gap| gap.map(|it| it.neighbour)));
+        Ok(gaps.of_bucket(bucket)?.into_iter().map(neighbours).collect())
+    })?;
+    let (k, checksums) = (contigs.k(), &setting.totals.scaffolded_contigs);
+    let (layout, tasks) =
+        (BucketLayout::for_words(team, total(team, contigs.words())?), labels.into_iter().enumerate());
+    let (mut lists, inbox) = all_to_all(team, layout, tasks.collect(), |(bucket, labels), outbox| {
+        let (joined, labels, mut alone) = (gaps.of_bucket(bucket)?, labels.read()?, ContigList::new(k));
+        let mut labels = Labelled::read_all(&labels);
+        contigs.try_for_each(bucket, |name, contig| {
+            let member = Member { label: name, name, sequence: contig.sequence, gaps: [None; 2] };
+            checksums.went_in(checksum(name, contig.sequence));
+            let Some(&gaps) = joined.get(&name) else {
+                spell_chain(&[member], &mut alone, checksums);
+                return Ok(());
+            };
+            let label = labels.next().expect("it was labelled").label;
+            outbox.send_by_hash(mix(label), &Member { label, gaps, ..member })
+        })?;
+        alone.store(team)
+    })?;
+    lists.extend(inbox.map(team, |bucket| {
+        let (mut members, mut list) = (Vec::<Member>::from_iter(bucket.records()), ContigList::new(k));
+        members.sort_unstable_by_key(|member| (member.label, member.name));
+        members.chunk_by(|a, b| a.label == b.label).for_each(|chain| spell_chain(chain, &mut list, checksums));
+        list.store(team)
+    })?);
+    Ok(lists)
+}
+
+/// Adds the scaffold of one chain, whose members are in the order of their names, and reads each of them back.
+fn spell_chain(members: &[Member], list: &mut ContigList, checksums: &Conserved) {
+    let member = |end: UnitigEnd| {
+        &members[members.binary_search_by_key(&end.unitig(), |it| it.name).expect("the chain is whole")]
+    };
+    let mut ends = members.iter().flat_map(|member| UnitigEnd::both(member.name));
+    // A circle has no open end, and begins with its least member.
+    let first = ends.find(|&end| member(end).gaps[end.side()].is_none()).unwrap_or(UnitigEnd::both(members[0].name)[0]);
+
+    let (mut scaffold, mut visits, mut next) =
+        (SequenceBuf::default(), Vec::new(), Some(Gap { neighbour: first, len: 0 }));
+    while let Some(Gap { neighbour: entry, len }) = next {
+        let (Member { name, sequence, gaps, .. }, is_reversed) = (member(entry), entry.is_last());
+        (0..len).for_each(|_| scaffold.push(0));
+        visits.push(Visit { start: scaffold.sequence().len(), len: sequence.len(), unitig: *name, is_reversed });
+        scaffold.append(sequence.reversed_if(is_reversed), 0..sequence.len());
+        next = gaps[entry.opposite().side()].filter(|gap| gap.neighbour != first);
+    }
+    for &Visit { start, len, unitig, is_reversed } in &visits {
+        let contig = scaffold.sequence().part(start..start + len);
+        checksums.came_out(checksum(unitig, contig.sequence().reversed_if(is_reversed)));
+    }
+    list.push(scaffold.sequence(), 0, &visits, false);
+}
+
+/// It is so short that the sum over all contigs does not overflow.
+fn checksum(name: u64, contig: Sequence) -> usize {
+    (mix(name ^ contig.checksum()) >> 36) as usize
+}

@@ -1,0 +1,70 @@
+//! The text of `scaffolds.fa` and `scaffolds.agp`.
+//!
+//! A scaffold is described by its [`Visit`]s, which here name contigs. It begins and ends with one, and whatever lies
+//! between two of them is a gap.
+
+use crate::Options;
+use crate::format::{Names, Visit, write_number};
+
+/// The first line of `scaffolds.agp`.
+pub const AGP_HEADER: &[u8] = b"##agp-version\t2.1\n";
+
+/// AGP has no negative gaps. It asks for a gap of type `U` and of this length instead.
+const UNSIZED_GAP: usize = 100;
+/// The fewest letters N in a gap. Tools and archives take a shorter run for unknown bases.
+const SHORTEST_GAP: usize = 10;
+
+/// The number of letters N for a gap that is estimated at so many bases. Only contigs that overlap get 100, so that the
+/// length tells the type of the gap.
+pub(crate) fn written_gap(estimate: i32) -> usize {
+    match usize::try_from(estimate) {
+        Ok(0) | Err(_) => UNSIZED_GAP,
+        Ok(UNSIZED_GAP) => UNSIZED_GAP - 1,
+        Ok(len) => len.max(SHORTEST_GAP),
+    }
+}
+
+/// Writes the scaffolds of one assembly.
+pub struct ScaffoldWriter {
+    scaffolds: Names,
+    contigs: Names,
+}
+
+impl ScaffoldWriter {
+    /// Takes the names from the options.
+    pub fn new(options: &Options) -> Self {
+        Self { scaffolds: Names::of_scaffolds(options), contigs: Names::of_contigs(options) }
+    }
+
+    /// Appends the FASTA record of the scaffold at a position. `spell` appends its letters, with any in its gaps.
+    pub fn write_fasta(&self, out: &mut Vec<u8>, position: u64, visits: &[Visit], spell: impl FnOnce(&mut Vec<u8>)) {
+        self.scaffolds.write(out, b">", position);
+        write_number(out, b" LN:i:", visits.last().map_or(0, |last| last.start + last.len) as u64);
+        out.push(b'\n');
+        let first = out.len();
+        spell(out);
+        visits.windows(2).for_each(|two| out[first..][two[0].start + two[0].len..two[1].start].fill(b'N'));
+        out.push(b'\n');
+    }
+
+    /// Appends its lines of AGP.
+    pub fn write_agp(&self, out: &mut Vec<u8>, position: u64, visits: &[Visit]) {
+        let begin_line = |out: &mut Vec<u8>, part: usize, start: usize, end: usize| {
+            self.scaffolds.write(out, b"", position);
+            [start + 1, end, part + 1].into_iter().for_each(|number| write_number(out, b"\t", number as u64));
+        };
+        for (index, visit) in visits.iter().enumerate() {
+            let end = visit.start + visit.len;
+            begin_line(out, 2 * index, visit.start, end);
+            self.contigs.write(out, b"\tW\t", visit.unitig);
+            write_number(out, b"\t1\t", visit.len as u64);
+            out.extend_from_slice(if visit.is_reversed { b"\t-\n" } else { b"\t+\n" });
+            if let Some(next) = visits.get(index + 1) {
+                begin_line(out, 2 * index + 1, end, next.start);
+                let gap = next.start - end;
+                write_number(out, if gap == UNSIZED_GAP { b"\tU\t" } else { b"\tN\t" }, gap as u64);
+                out.extend_from_slice(b"\tscaffold\tyes\tpaired-ends\n");
+            }
+        }
+    }
+}
