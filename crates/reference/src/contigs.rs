@@ -9,7 +9,7 @@ use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
 use thresh_rules::alternates::{Location, Origin, Place};
 use thresh_rules::format::{Names, SequenceHeader, Visit};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
-use thresh_rules::{Options, sort_key};
+use thresh_rules::{LEAST_HELD_KMERS, Options, sort_key};
 
 use crate::unitig::{Unitig, kmers};
 
@@ -171,7 +171,7 @@ fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
 /// Those sequences that are part of no longer one among `holders`, on either strand.
 fn not_held<const W: usize>(sequences: &[Contig], holders: &[Contig], k: usize) -> Vec<Contig> {
     let mut by_first_kmer = HashMap::<Kmer<W>, Vec<_>>::new();
-    for (index, sequence) in sequences.iter().enumerate() {
+    for (index, sequence) in sequences.iter().enumerate().filter(|(_, it)| it.bases.len() + 1 - k >= LEAST_HELD_KMERS) {
         for bases in [sequence.bases.clone(), sequence.reversed().bases] {
             by_first_kmer.entry(first_kmer(&bases, k)).or_default().push((index, bases));
         }

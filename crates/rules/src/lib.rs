@@ -18,7 +18,8 @@
 //!   in its graph, and its name under [`Options::unitigs`].
 //! - Contigs are sorted longest first, then by that key, and then alphabetically. So are alternates.
 //! - Of contigs that are equal, only the one with the greatest total count is written. A contig or an alternate that a
-//!   longer contig holds letter for letter, on either strand, is not written.
+//!   longer contig holds letter for letter, on either strand, is not written, unless it has fewer than
+//!   [`LEAST_HELD_KMERS`] k-mers.
 //!
 //! No k-mer is in two unitigs or twice in one, so the ties above can only occur among contigs that are longer paths.
 //! The sort key begins with a hash, so equal ranges of keys hold equal shares of any graph, and nodes can sort
@@ -81,6 +82,10 @@ pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 pub use crate::series::{ReadFacts, RoundSpec, Series};
 pub use crate::thresholds::{LEAST_MIN_COUNT, Rules, SpectrumPeak};
+
+/// Shorter sequences are not looked for in longer contigs, because that would take an index of nearly every k-mer. At the
+/// default least length of a contig there are none.
+pub const LEAST_HELD_KMERS: usize = 64;
 
 /// Everything that the result depends on, besides the reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Finds the contigs and alternates that a longer contig holds letter for letter, without sending their bases.
 //!
 //! A *seed* is a k-mer that is the minimizer of some window of a contig. No window is longer than the shortest
-//! sequence, so a contig that holds a sequence has all of its seeds.
+//! sequence that is looked for, so a contig that holds a sequence has all of its seeds.
 //!
 //! 1. Each list sends eight bytes for each seed of its contigs to the seed's owner. Each sequence also sends a question
 //!    to the owner of one of its seeds.
@@ -13,6 +13,7 @@
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
+use thresh_rules::LEAST_HELD_KMERS;
 use thresh_rules::pairs::fingerprint;
 
 use super::list::{Contig, StoredContigs};
@@ -88,13 +89,17 @@ pub(super) fn find<const W: usize>(
     let lists: Vec<_> = contigs.iter().chain(alternates).enumerate().collect();
     let own_shortest = lists.iter().map(|(_, list)| list.shortest).fold(WINDOW, usize::min);
     let own = (lists.len(), own_shortest, lists.iter().map(|(_, list)| list.records.words() as u64).sum::<u64>());
-    let (most_lists, window, words) = team.all_reduce(own, |a, b| (a.0.max(b.0), a.1.min(b.1), a.2 + b.2))?;
+    let (most_lists, shortest, words) = team.all_reduce(own, |a, b| (a.0.max(b.0), a.1.min(b.1), a.2 + b.2))?;
+    let window = shortest.max(LEAST_HELD_KMERS + k - 1);
     let (by_list, seeds) = (BucketLayout::with_buckets(team, most_lists), 64 * words / (window + 2 - k) as u64);
 
     let (tables, mentions) =
         all_to_all(team, BucketLayout::for_words(team, seeds), lists, |(number, list), outbox| {
             let (list_id, mut table) = (by_list.bucket_id(team.rank(), number), Vec::new());
             for (index, contig) in (0..).zip(Contig::read_all(&list.records.read()?)) {
+                if contig.sequence.len() < window {
+                    continue;
+                }
                 let starts = seeds_of(contig.sequence, k, window);
                 let (key, sequence, offset) = oriented::<W>(contig.sequence, k, most_central(&contig, &starts, k));
                 let seed = Mention::new(key, Mention::IS_QUESTION, list_id);

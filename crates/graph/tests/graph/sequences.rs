@@ -7,7 +7,7 @@ use thresh_dna::base_of;
 use thresh_exchange::Team;
 use thresh_graph::{ContigList, SequenceBuf, Sequences, Text};
 use thresh_reference::Contig;
-use thresh_rules::Options;
+use thresh_rules::{LEAST_HELD_KMERS, Options};
 
 use crate::hostile::{KS, random_letters};
 use crate::naive::reverse_complement;
@@ -49,18 +49,23 @@ fn check(k: usize, contigs: &[Contig]) -> (Vec<String>, Vec<usize>) {
     (written, shares)
 }
 
-/// The given contigs that are part of no longer one, each once and on the strand that comes first alphabetically.
-fn maximal(contigs: &[Vec<u8>]) -> BTreeSet<Vec<u8>> {
+/// The given contigs that are part of no longer one or too short to be looked for,
+/// each once and on the strand that comes first alphabetically.
+fn maximal(contigs: &[Vec<u8>], k: usize) -> BTreeSet<Vec<u8>> {
     let text = |letters: &[u8]| String::from_utf8(letters.to_vec()).unwrap();
     let strands: Vec<_> = contigs.iter().flat_map(|it| [text(it), text(&reverse_complement(it))]).collect();
     let is_held = |part: &String| strands.iter().any(|other| other.len() > part.len() && other.contains(part));
-    strands.chunks(2).filter(|two| !is_held(&two[0])).map(|two| two.iter().min().unwrap().clone().into()).collect()
+    strands
+        .chunks(2)
+        .filter(|two| two[0].len() + 1 - k < LEAST_HELD_KMERS || !is_held(&two[0]))
+        .map(|two| two.iter().min().unwrap().clone().into())
+        .collect()
 }
 
 fn assert_writes_the_maximal(rng: &mut Rng, k: usize, given: &[Vec<u8>]) {
     let (written, _) = check(k, &Vec::from_iter(given.iter().map(|letters| contig(rng, letters))));
-    let (written, expected) = (Vec::from_iter(written.into_iter().map(String::into_bytes)), maximal(given));
-    assert!(written.len() == expected.len() && maximal(&written) == expected && expected.len() < given.len());
+    let (written, expected) = (Vec::from_iter(written.into_iter().map(String::into_bytes)), maximal(given, k));
+    assert!(written.len() == expected.len() && maximal(&written, k) == expected && expected.len() < given.len());
 }
 
 #[test]
@@ -82,7 +87,7 @@ fn contigs_that_share_kmers_are_written_as_the_reference_writes_them() {
 fn a_contig_is_left_out_only_if_a_longer_one_holds_every_letter() {
     for (seed, k) in (0..).zip(KS.repeat(3)) {
         let rng = &mut Rng::with_seed(seed);
-        let (shortest, unit) = (k + [0, 40, 300][rng.usize(..3)], rng.usize(1..60));
+        let (shortest, unit) = (k + [LEAST_HELD_KMERS - 2, 100, 300][rng.usize(..3)], rng.usize(1..60));
         let (repeat, tandem) = (random_letters(rng, 500), random_letters(rng, unit).repeat(600 / unit));
         let mut unique = || random_letters(rng, 1500);
         let genome =
