@@ -61,6 +61,23 @@ The model above was up to half too high at 80x, since the graph grows with the g
 and so much for each base of the genome, more if it is heterozygous. The first megabytes alone cannot show the coverage: in so
 thin a sample, nearly all k-mers that recur are those of repeats.
 
+These are two nodes of two threads at `6f2c1f4`, on seeds that played no part in the fit, one run each. Memory is in MiB for the node
+that uses most.
+
+| Input | Planned | Used, given that | Used, given four times that | Bytes sent for each base: planned / sent |
+|---|---|---|---|---|
+| `wheat`, 24 Mb | 378 | 304 | 416 | 0.79 / 0.78 |
+| `wheat`, 12 Mb at 80x | 297 | 235 | 337 | 0.63 / 0.62 |
+| `wheat`, 40 Mb at 20x | 458 | 381 | 553 | 1.11 / 1.15 |
+| `plant`, 24 Mb | 527 | 439 | 575 | 1.06 / 1.04 |
+| `plant`, 12 Mb at 80x | 385 | 306 | 449 | 0.78 / 0.73 |
+| `noisy`, 20 Mb, 100 bases | 329 | 267 | 465 | 0.80 / 0.93 |
+| `haploid`, 5 Mb at 100x, gzip | 181 | 139 | 149 | 0.60 / 0.53 |
+| `wheat`, 12 Mb at 80x, `--unitigs -k 31` | 230 | 198 | | 0.62 / 0.68 |
+
+Given the planned memory, a node spilled up to a fifth as much as its saved batches. Nothing larger than 1 Gbase was compared, and
+a change to what the stages send needs the rates in `thresh/src/demand.rs` measured again.
+
 ## Where it was wrong before that
 
 At 0.5% errors, kept shards are a third larger than at 0.18% (1.01 bytes a base against 0.75, at k=63), and the rest goes

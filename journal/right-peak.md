@@ -67,7 +67,16 @@ played no part in the choice, it takes the total from 105% to 102%, and N50 from
 repeats reach far beyond it. A k-mer now counts if the fit makes it more likely true than false, and if its most frequent relative
 is too rare to explain it as an error.
 
-On 5 Mb of `wheat` at 150x it rose from 97.6% to 100.0%, and on `noisy` from 93.1% to 98.3%, which is probably still a point too low.
+Only errors outside the centre of a k-mer show such a relative, so as many again are taken off the missing k-mers. The truth here is the
+share of the genome's own 31-mers that the contigs hold.
+
+| Reads | At `8f81d83`: true, reported | Now |
+|---|---|---|
+| `wheat` at 150x | 100.0, 98.9 | 100.0, 100.0 |
+| `noisy` | 99.7, 96.5 | 99.8, 99.1 |
+| `noisy`, 2x300 | 99.9, 99.8 | 100.0, 100.0 |
+| `wheat` at 12x | 97.4, 97.6 | 98.2, 97.6 |
+| `wheat`, 2x75 | 85.1, 85.8 | 89.9, 90.2 |
 
 ## Where it is wrong
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
-use thresh_rules::{GenomeProfile, VARIANT_K};
+use thresh_rules::{CENTRE_LENGTH, GenomeProfile, VARIANT_K};
 
 /// The length of the k-mers that are looked for in the contigs.
 pub const COMPLETENESS_K: usize = VARIANT_K;
@@ -52,9 +52,17 @@ impl Measurements {
     /// of repeats reach far beyond it.
     pub(crate) fn completeness(&self) -> Option<f64> {
         let profile = self.profile?;
-        let reliable = || self.sampled_kmers.iter().filter(|it| profile.is_true_kmer(it.count, it.variant_count));
-        let (found, all) = (reliable().filter(|it| it.copies > 0).count(), reliable().count());
-        (all > 0).then(|| found as f64 / all as f64)
+        let frequent = || self.sampled_kmers.iter().filter(|it| profile.is_true_kmer(it.count, 0));
+        let count = |is_true: bool, is_found: bool| {
+            let is_such = |it: &&SampledKmer| {
+                profile.is_true_kmer(it.count, it.variant_count) == is_true && (it.copies > 0) == is_found
+            };
+            frequent().filter(is_such).count() as f64
+        };
+        // A variant is seen only outside the centre of a k-mer, so errors within the centre pass for missing k-mers.
+        let unseen_errors = count(false, false) * CENTRE_LENGTH as f64 / (COMPLETENESS_K - CENTRE_LENGTH) as f64;
+        let (found, missing) = (count(true, true), (count(true, false) - unseen_errors).max(0.0));
+        (found + missing > 0.0).then(|| found / (found + missing))
     }
 }
 
