@@ -47,18 +47,12 @@ struct Fork {
 impl Record<'_> for Report {
     fn write(&self, out: &mut Vec<Word>) {
         (self.end.number() << 1 | u64::from(self.fork.is_some())).write(out);
-        for (end, coverage) in self.fork.iter().flat_map(|fork| [fork.other_arm, fork.flank]) {
-            (end, [coverage.kmers, coverage.total_count]).write(out);
-        }
+        self.fork.iter().for_each(|fork| (fork.other_arm, fork.flank).write(out));
     }
 
     fn take(words: &mut &[Word]) -> Self {
         let first = u64::take(words);
-        let mut unitig = || {
-            let (end, [kmers, total_count]) = Record::take(words);
-            (end, Coverage { kmers, total_count })
-        };
-        let fork = (first & 1 == 1).then(|| Fork { other_arm: unitig(), flank: unitig() });
+        let fork = (first & 1 == 1).then(|| Fork { other_arm: Record::take(words), flank: Record::take(words) });
         Self { end: UnitigEnd::from_number(first >> 1), fork }
     }
 }

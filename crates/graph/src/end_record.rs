@@ -15,9 +15,6 @@ use crate::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record
 /// The first word of a record holds five bits of flags, and then `reply_to` and `end` in so many bits each.
 const BUCKET_BITS: u32 = 24;
 const END_BITS: u32 = 35;
-/// The word after the junction holds the number of k-mers in so many bits, and then their total count. If either does not fit, the
-/// word is zero, and the two numbers follow in a word each.
-const KMERS_BITS: u32 = 24;
 
 /// What the owner of a junction is told about one unitig end that is there.
 #[derive(Clone, Copy)]
@@ -91,28 +88,19 @@ impl<const W: usize> Record<'_> for EndRecord<W> {
         let Self { side, base, is_removed, reply_to, end, coverage } = *self;
         assert!(reply_to >> BUCKET_BITS == 0 && end >> END_BITS == 0, "a graph has fewer than 2^34 unitigs");
         let flags = base | u8::from(is_removed) << 2 | u8::from(side.enters) << 3 | u8::from(side.palindrome) << 4;
-        ((end << BUCKET_BITS | u64::from(reply_to)) << 5 | u64::from(flags), side.junction).write(out);
-        if coverage.kmers >> KMERS_BITS == 0 && coverage.total_count >> (64 - KMERS_BITS) == 0 {
-            (coverage.total_count << KMERS_BITS | coverage.kmers).write(out);
-        } else {
-            [0, coverage.kmers, coverage.total_count].write(out);
-        }
+        ((end << BUCKET_BITS | u64::from(reply_to)) << 5 | u64::from(flags), side.junction, coverage).write(out);
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let (small, junction, coverage): (u64, _, u64) = Record::take(words);
-        let [kmers, total_count] = match coverage {
-            0 => Record::take(words),
-            both => [both & ((1 << KMERS_BITS) - 1), both >> KMERS_BITS],
-        };
+        let (small, junction, coverage): (u64, _, _) = Record::take(words);
         Self {
             side: JunctionSide { junction, enters: small & 8 != 0, palindrome: small & 16 != 0 },
             base: small as u8 & 3,
             is_removed: small & 4 != 0,
             reply_to: (small >> 5) as BucketId & ((1 << BUCKET_BITS) - 1),
             end: small >> (5 + BUCKET_BITS),
-            coverage: Coverage { kmers, total_count },
+            coverage,
         }
     }
 }

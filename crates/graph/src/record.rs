@@ -1,6 +1,10 @@
 //! The flat form in which values are sent between nodes and kept in buckets.
 
 use thresh_dna::Kmer;
+use thresh_rules::Coverage;
+
+/// The bits of a word that hold the number of k-mers of a [`Coverage`].
+const KMERS_BITS: u32 = 24;
 
 /// Eight little-endian bytes. Records are made of these rather than of `u64`s, so that they can be read in place from
 /// a message that is not aligned in memory.
@@ -64,6 +68,28 @@ impl<const W: usize> Record<'_> for Kmer<W> {
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
         Self(Record::take(words))
+    }
+}
+
+/// A coverage takes one word. If either of its numbers does not fit, that word is zero,
+/// and the two follow in a word each.
+impl Record<'_> for Coverage {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        if (1..1 << KMERS_BITS).contains(&self.kmers) && self.total_count >> (64 - KMERS_BITS) == 0 {
+            (self.total_count << KMERS_BITS | self.kmers).write(out);
+        } else {
+            [0, self.kmers, self.total_count].write(out);
+        }
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        let [kmers, total_count] = match u64::take(words) {
+            0 => Record::take(words),
+            both => [both & ((1 << KMERS_BITS) - 1), both >> KMERS_BITS],
+        };
+        Self { kmers, total_count }
     }
 }
 

@@ -71,6 +71,13 @@ fn long_run(k: usize) -> Option<u8> {
     Some((k.saturating_sub(22) * 3 / 8) as u8 | 1).filter(|&run| run > 5)
 }
 
+/// The least run with which any slot is split. Each piece repeats k-1 bases, and is one more exchange for a walk that
+/// bridges a gap, so short runs are dear when k is long. But in a very large team, longer runs would give one owner
+/// too much of a satellite.
+fn least_run(k: usize, nodes: usize) -> u8 {
+    if k >= 63 && nodes <= 256 { 5 } else { 1 }
+}
+
 /// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remedies {
@@ -229,7 +236,7 @@ impl Sample {
             if to_split[slot] {
                 let long_run = long_run(layout.k).filter(|_| self.are_cores_light(&self.slots[slot], total));
                 let short_run = || self.slots[slot].short_run(usual_lone_share, total, is_mostly_spared);
-                let run = long_run.unwrap_or_else(short_run);
+                let run = long_run.unwrap_or_else(|| short_run().max(least_run(layout.k, self.nodes)));
                 heat[slot] = Heat::Split { run, combine: long_run.is_none() || heat[slot] == Heat::Combined };
                 // A record has about half a window of junctions, and is cut into one more piece than there are
                 // boundaries between its groups of `run` junctions.
