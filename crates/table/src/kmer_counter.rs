@@ -55,7 +55,6 @@ pub struct KmerCounter<const W: usize> {
     kmers: Counts<Kmer<W>>,
     runs: KmerRuns<W>,
     table_quota: TableQuota,
-    order: Vec<u32>,
     solids: Vec<Solid<W>>,
     solids_quota: ListQuota,
     /// The distinct k-mers and the bytes of records in the latest partitions, with the earlier ones fading out.
@@ -73,7 +72,6 @@ impl<const W: usize> KmerCounter<W> {
             kmers,
             runs,
             table_quota,
-            order: Vec::new(),
             solids: Vec::new(),
             solids_quota,
             recent: (0, 1),
@@ -156,12 +154,7 @@ impl<const W: usize> KmerCounter<W> {
             self.kmers.expect(expected)
         }
         let mut inserts = 0;
-        let mut order = std::mem::take(&mut self.order);
-        longest_first(records, &mut order);
-        let mut offset = 0;
-        for &start in &order {
-            let entry = records.entry(start as usize);
-            offset += entry.end - start as usize;
+        for (offset, entry) in records.entries() {
             if Self::USES_RUNS {
                 let needed = self.runs.len + entry.header.kmers();
                 if !self.runs.can_take(entry) || needed > self.runs.capacity && !self.grow_runs(records, needed, pool) {
@@ -179,7 +172,6 @@ impl<const W: usize> KmerCounter<W> {
         if Self::USES_RUNS {
             self.recent = (self.recent.0 * 7 / 8 + self.runs.len, self.recent.1 * 7 / 8 + records.len() + 1);
         }
-        self.order = order;
         Ok(inserts)
     }
 
@@ -290,21 +282,6 @@ impl<const W: usize> KmerCounter<W> {
         );
         tallier.add_solids(&solids[first..len]);
         len
-    }
-}
-
-#[inline(always)]
-fn longest_first(records: RecordSlice, order: &mut Vec<u32>) {
-    let (mut places, mut next) = ([0u32; 64], 0);
-    records.entries().for_each(|(_, entry)| places[entry.header.kmers()] += 1);
-    for place in places.iter_mut().rev() {
-        next += std::mem::replace(place, next);
-    }
-    order.resize(next as usize, 0);
-    for (offset, entry) in records.entries() {
-        let place = &mut places[entry.header.kmers()];
-        order[*place as usize] = offset as u32;
-        *place += 1;
     }
 }
 
