@@ -59,9 +59,17 @@ At 20 Mb, inbred `plant` with 10 Mb of `haploid` at 9x has an auNG of 26,544 on 
 have 26,450 and 23,819.
 
 **A 2% diploid** is collapsed only when its size is given. At the k that its coverage allows, 79, a fifth of its k-mers are in both
-haplotypes, and the contigs still made 131% of the genome. So k is now held to where two fifths are shared, which is about 49. That gives
-118%, 119% and 119% on three seeds of 20 Mb, with 19 to 23 cuts a Mb where k=79 has about 12. On the two haplotypes of *A. arenosa*, which
-played no part in the choice, it takes the total from 105% to 102%, and N50 from 22 to 49 kb.
+haplotypes, and the contigs still made 131% of the genome. So k was held to where two fifths are shared, which is about 49. That gave
+118% to 119%. On the two haplotypes of *A. arenosa*, which played no part in the choice, it took the total from 105% to 102%, and N50
+from 22 to 49 kb. Once the rules for alleles had improved, two seeds of 10 Mb gave this:
+
+| k | Share of the genome | auNG | Cuts a Mb |
+|---|---|---|---|
+| 51 | 112%, 112% | 8,129, 7,941 | 23, 24 |
+| 63 | 116%, 116% | 8,461, 8,010 | 16, 23 |
+| 79 | 122%, 122% | 7,098, 7,058 | 17, 20 |
+
+So the limit is now a third, or a k of about 57. Three seeds of 20 Mb give 114%, 113% and 115%, with 23 to 25 cuts a Mb.
 
 **Completeness** counted every k-mer beyond the first valley as the genome's. In deep or long reads, errors that recur in
 repeats reach far beyond it. A k-mer now counts if the fit makes it more likely true than false, and if its most frequent relative

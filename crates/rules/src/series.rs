@@ -30,7 +30,7 @@ const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 /// The least k-mer coverage, in tenths, whose gaps can be filled.
 const LAST_COVERAGE_TENTHS: u64 = 40;
 /// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
-const LEAST_SHARED_KMERS: f64 = 0.4;
+const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
 /// A round that raises k by less than this gains too little to be worth its time.
 const LEAST_RISE: usize = 12;
 
