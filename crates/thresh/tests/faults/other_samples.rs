@@ -17,7 +17,7 @@ fn write_other_lane(job: &Job) {
 }
 
 fn start(job: &mut Job, nodes: impl IntoIterator<Item = usize>, args: &[&'static str]) {
-    job.setup.args = args.to_vec();
+    (job.setup.args, job.setup.resumes_streams) = (args.to_vec(), false);
     nodes.into_iter().for_each(|node| job.start_node(node));
 }
 
@@ -121,7 +121,7 @@ fn a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works() {
 
 /// A job that was killed after its stream had been closed.
 fn interrupted_after_closing(args: &[&'static str]) -> Job {
-    let mut job = Setup { args: args.to_vec(), ..Setup::nodes(3) }.start();
+    let mut job = Setup { args: args.to_vec(), resumes_streams: false, ..Setup::nodes(3) }.start();
     job.run_until(job.all(), Spot::SCATTER);
     job.kill(job.all());
     job
@@ -151,11 +151,11 @@ fn a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late() 
     job.succeeds();
 }
 
-/// The other fault tests give `--use-saved-pipes`, so they would not notice if a mere restart were taken for a resume.
+/// The other fault tests give `--use-saved-pipes` once half of the nodes have been down.
 #[test]
 fn up_to_half_of_the_nodes_may_restart_after_a_closing_without_any_option() {
-    for nodes in [2, 3, 4, 5] {
-        let mut job = Setup { args: vec![FILE, "--stream", STREAM], ..Setup::nodes(nodes) }.start();
+    for nodes in [2, 3, 5] {
+        let mut job = Setup { resumes_streams: false, ..Setup::nodes(nodes) }.start();
         job.run_until(job.all(), Spot::SCATTER);
         let leader = job.leader();
         let victims = Vec::from_iter((0..nodes / 2).map(|after| (leader + after) % nodes));

@@ -37,12 +37,14 @@ pub struct Setup {
     pub shares_state_dir: bool,
     /// The inputs, and any further options.
     pub args: Vec<&'static str>,
+    /// Whether nodes get `--use-saved-pipes` once half of them have been down together, as a user would then give it.
+    pub resumes_streams: bool,
 }
 
 impl Setup {
     /// Puts each node on a host of its own. Half of the reads are in a file, and half are streamed.
     pub fn nodes(nodes: usize) -> Self {
-        let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM, "--use-saved-pipes"]);
+        let (hosts, args) = ((0..nodes).collect(), vec![FILE, "--stream", STREAM]);
         Self {
             hosts,
             racks: Vec::new(),
@@ -52,12 +54,13 @@ impl Setup {
             pause_limit: PATIENCE.as_secs(),
             shares_state_dir: true,
             args,
+            resumes_streams: true,
         }
     }
 
     /// Gives the nodes all reads as files, so that no client is needed.
     pub fn without_stream(self) -> Self {
-        Self { args: vec![FILE, STREAM], ..self }
+        Self { args: vec![FILE, STREAM], resumes_streams: false, ..self }
     }
 
     pub fn with(mut self, arg: &'static str) -> Self {
@@ -96,6 +99,8 @@ pub struct Job {
     submitter: Option<Process>,
     /// Processes that have ended are kept, so that their logs can be shown.
     killed: Vec<Process>,
+    /// Whether a node has been started again while at most half were running.
+    is_resumed: bool,
     peers: Vec<String>,
     pub(super) runtime: Runtime,
     pub(super) endpoint: Arc<Endpoint>,
@@ -126,6 +131,7 @@ impl Job {
             nodes: BTreeMap::new(),
             submitter: None,
             killed: Vec::new(),
+            is_resumed: false,
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
             endpoint: Arc::new(Endpoint::new(&Secret::load_or_create(&folder.path().join("secret")).unwrap())),
             _claim,
@@ -165,6 +171,8 @@ impl Job {
     // Processes
 
     pub fn start_node(&mut self, node: usize) {
+        self.is_resumed |= !self.killed.is_empty() && 2 * self.nodes.len() <= self.peers.len();
+        let use_saved = (self.is_resumed && self.setup.resumes_streams).then_some("--use-saved-pipes");
         let Setup { hosts, racks, assembly, threads, pause_limit, args, .. } = &self.setup;
         // The send buffer is small so that messages are under way in the middle of a phase.
         let common = format!(
@@ -175,7 +183,7 @@ impl Job {
             self.state_dir(node),
         );
         let out = self.out(hosts[node]);
-        let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());
+        let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied()).chain(use_saved);
         let rack = racks.get(hosts[node]).map(|rack| format!("--rack=rack-{rack}"));
         let args = common.split_whitespace().chain(rest).map(str::to_owned).chain(rack).collect();
         let rig = Rig { board: self.path(""), node, peers: self.peers.clone(), args };
