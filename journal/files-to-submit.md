@@ -18,7 +18,8 @@ been absent:
 
 Three other sets of reads gave 0.23, 0.64 and 0.17% with the rule that was kept, so one missed the aim of 0.5%. Its absent
 stretches were not lost: the contigs held 88 to 100% of the 31-mers of 19 out of 20. The scorer's aligner drops a short
-secondary alignment of a long contig.
+secondary alignment of a long contig. That grows with the contigs. At `e27f113`, where rice has an N50 of 41 kb and alternates
+of 22%, the scorer finds 1.83% absent, and 0.17% if its aligner keeps those alignments (`-p0.01` for `-p0.3`).
 
 An alternate knows only which ends set it aside. Contigs now carry the list of their unitigs through the sort, at 16 bytes
 each, so two small shuffles turn those ends into a contig and a position. That placed 1,043 of 1,098 alternates of rice,

@@ -42,3 +42,8 @@ true gap in the coverage no read hangs over the end, and sizes came out 60 to 11
 says how near one can be.
 
 Mate pairs are not used. Only the last 1,600 k-mers of an anchor are in the index, and a position has 11 bits.
+
+## The cost
+
+On `plant` at 20 Mb, with 8 nodes and `--parts`, scaffolds raise the bytes sent from 1.523 to 1.561 for each base, or by 2.5%.
+Two thirds of that is the second copy of `scaffolds.fa`. Spelling and publishing take 0.2 to 0.3 CPU seconds more, of about 23.
