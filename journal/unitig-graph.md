@@ -16,7 +16,7 @@ k-mer.
   binary search. A graph that a team of another size restores from a checkpoint has the same ids.
 - **Links are found on request.** They follow from the sequences. `UnitigGraph::links` sends each end to the owner of
   its junction, which replies with the ids of the ends on the other side. The GFA is written from those links.
-- **The filter is a stage.** Cleaning returns every unitig. `flags` says which are short or likely errors, and `subgraph`
+- **The filter was a stage,** until [it became part of cleaning](bytes-before-pairs.md) to save a shuffle. Cleaning returns every unitig. `flags` says which are short or likely errors, and `subgraph`
   leaves them out and numbers the others again. The round checks the k-mers of the cleaned graph against the table, and
   the filter checks its result against the round's.
 - **Contigs are separate from the graph.** `Contigs::sort` takes any sequences. Two paths can begin with the same k-mer,

@@ -241,7 +241,7 @@ mod tests {
     }
 
     /// Of n random junctions, about n^2 / 2p pairs share a partition if p partitions are equally likely. With a hash of 25
-    /// bits, eight times as many did at k = 83.
+    /// bits, five times as many did at k = 83.
     #[test]
     fn the_junctions_of_a_sixteen_gigabase_genome_use_all_partitions() {
         const JUNCTIONS: usize = 100_000;
