@@ -12,16 +12,26 @@ use thresh_exchange::Result;
 
 use crate::context::Context;
 
+/// How a checkpoint stands to those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It makes them needless, so they are deleted.
+    Replacement,
+    /// It holds further work on the latest replacement, which is kept. So are the other supplements that the job uses.
+    Supplement,
+}
+
 /// Where a team keeps its checkpoints. The whole team must call each method, with the same key.
 pub trait Checkpoints: Sync {
     /// Gives the checkpoint under a key, if the team holds all of it.
-    fn find(&self, key: u64) -> Result<Option<Checkpoint>>;
+    fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>>;
 
-    /// Saves a checkpoint so that it survives the loss of any one node, and then deletes the earlier checkpoints that
-    /// have parts. This node contributes `parts` parts, whose bytes `part` gives. All nodes give the same summary.
+    /// Saves a checkpoint so that it survives the loss of any one node, and then deletes those that its role makes
+    /// needless. This node contributes `parts` parts, whose bytes `part` gives. All nodes give the same summary.
     fn save(
         &self,
         key: u64,
+        role: Role,
         summary: Vec<u8>,
         parts: usize,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
@@ -53,12 +63,19 @@ impl Checkpoint {
 }
 
 /// The place in which a stage saves its output.
+#[derive(Clone, Copy)]
 pub(crate) struct Slot<'a> {
     pub context: &'a Context<'a>,
     pub key: u64,
+    pub role: Role,
 }
 
 impl Slot<'_> {
+    /// Gives what has been saved here, if the team holds all of it. The whole team must call this.
+    pub fn find(self) -> Result<Option<Checkpoint>> {
+        self.context.checkpoints.find(self.key, self.role)
+    }
+
     /// Saves a summary, and this node's `parts` parts. The whole team must call this.
     pub fn save(
         self,
@@ -66,7 +83,7 @@ impl Slot<'_> {
         parts: usize,
         part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Checkpoint> {
-        self.context.checkpoints.save(self.key, encode(summary), parts, &part)
+        self.context.checkpoints.save(self.key, self.role, encode(summary), parts, &part)
     }
 }
 

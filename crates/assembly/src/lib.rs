@@ -47,7 +47,7 @@ use thresh_graph::{Filter, Sequences};
 use thresh_rules::RoundSpec;
 
 use crate::carry::Carried;
-pub use crate::checkpoint::{Checkpoint, Checkpoints};
+pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
@@ -72,7 +72,8 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
         context.progress.set_course(course(context, rounds, true));
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
-        match graph.then("pairs", pairs::options(context.options), |graph| pairs::run(context, memo, graph)).run()? {
+        let join = |graph, key| pairs::run(context, memo, graph, key);
+        match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
             Ok(mut finished) => {
                 finished.statistics.sample = sample;
                 return Ok(finished);

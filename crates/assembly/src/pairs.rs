@@ -8,14 +8,16 @@ use serde::Serialize;
 use thresh_dna::with_width;
 use thresh_exchange::{Interrupted, Result};
 use thresh_graph::UnitigGraph;
-use thresh_pairs::{Batches, Figures, Joined, Memo, Step};
+use thresh_pairs::{Batches, Figures, Joined, Memo, PassStore, SavedPass, Step};
 use thresh_report::Pairing;
 use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
 
+use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished};
 use crate::progress::Phase;
+use crate::stage::digest;
 
 /// Reads are looked up in the unitigs.
 const ANCHOR: Phase = Phase::named("anchor");
@@ -45,13 +47,51 @@ impl PairsMemo {
     }
 }
 
+/// Keeps each pass of extension as a supplement to the checkpoint of the graph.
+struct PassCheckpoints<'a> {
+    context: &'a Context<'a>,
+    /// The key of the stage.
+    key: u64,
+}
+
+impl PassCheckpoints<'_> {
+    fn slot(&self, pass: usize) -> Slot<'_> {
+        Slot { context: self.context, key: digest(&(self.key, pass)), role: Role::Supplement }
+    }
+}
+
+impl PassStore for PassCheckpoints<'_> {
+    fn save(
+        &self,
+        pass: usize,
+        open_before: Option<u64>,
+        parts: usize,
+        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<()> {
+        self.slot(pass).save(&open_before, parts, part).map(drop)
+    }
+
+    fn find(&self, pass: usize) -> Result<Option<SavedPass>> {
+        Ok(self.slot(pass).find()?.map(|found| SavedPass {
+            open_before: found.summary(),
+            parts: found.share.len(),
+            read: Box::new(move |index| (found.read)(found.share[index])),
+        }))
+    }
+}
+
 /// The options that the contigs depend on, apart from those of the graph.
 pub(crate) fn options(options: &Options) -> impl Serialize {
     (options.haplotypes, options.min_contig_len)
 }
 
 /// Gives this node's share of the contigs and alternates, or the reason why the pairs cannot be used. The whole team must call this.
-pub(crate) fn run(context: &Context, memo: &PairsMemo, mut assembly: Assembly) -> Result<Result<Finished, Unusable>> {
+pub(crate) fn run(
+    context: &Context,
+    memo: &PairsMemo,
+    mut assembly: Assembly,
+    key: u64,
+) -> Result<Result<Finished, Unusable>> {
     let (k, summary) = (assembly.graph.k(), context.reads.summary);
     context.enter(k, ANCHOR);
     let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
@@ -60,7 +100,7 @@ pub(crate) fn run(context: &Context, memo: &PairsMemo, mut assembly: Assembly) -
     if rules.expects_alleles() {
         (assembly, merged_bubbles) = merge_alleles(context, assembly, &rules)?;
     }
-    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest));
+    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);
     // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
@@ -106,7 +146,13 @@ fn merge_alleles(context: &Context, assembly: Assembly, rules: &PairRules) -> Re
     Ok((Assembly { graph, kmers, ..assembly }, arms))
 }
 
-fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) -> Result<Result<Joined, Unusable>> {
+fn join(
+    context: &Context,
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    memo: &Memo,
+    key: u64,
+) -> Result<Result<Joined, Unusable>> {
     let reads = &context.reads;
     let get = |number| reads.store.get(number).inspect(|_| context.progress.advance());
     let lane_starts = &reads.lanes.iter().map(|lane| lane.first_batch).collect::<Vec<_>>();
@@ -118,6 +164,7 @@ fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) 
         get: &get,
     };
     context.progress.expect(reads.share.len());
+    let store = PassCheckpoints { context, key };
     let enter = |step| match step {
         Step::Recruit => {
             context.enter(rules.k, RECRUIT);
@@ -126,5 +173,5 @@ fn join(context: &Context, graph: &UnitigGraph, rules: &PairRules, memo: &Memo) 
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };
-    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, memo, enter))
+    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, memo, &store, enter))
 }

@@ -11,7 +11,7 @@
 use serde::Serialize;
 use thresh_exchange::Result;
 
-use crate::checkpoint::{Checkpoint, Slot};
+use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
 
 /// A computation that gives a `T` on every node of the team.
@@ -32,13 +32,29 @@ impl<'a, T: 'a> Stage<'a, T> {
     /// Adds a stage that takes the output of this one. `options` must hold everything else that its output depends on,
     /// apart from the reads.
     pub fn then<U>(self, name: &str, options: impl Serialize, run: impl FnOnce(T) -> Result<U> + 'a) -> Stage<'a, U> {
-        let (context, key, number) = (self.context, digest(&(self.key, name, options)), self.number + 1);
+        let (context, key, number) = (self.context, self.next_key(name, &options), self.number + 1);
         let compute = move || {
             let input = self.run()?;
             context.progress.begin_stage(number);
             run(input)
         };
         Stage { context, key, number, compute: Box::new(compute) }
+    }
+
+    /// Like [`Self::then`], for a stage that saves some of its work as it goes. It is given its own key, from which it
+    /// derives those of its supplements.
+    pub fn then_with_key<U>(
+        self,
+        name: &str,
+        options: impl Serialize,
+        run: impl FnOnce(T, u64) -> Result<U> + 'a,
+    ) -> Stage<'a, U> {
+        let key = self.next_key(name, &options);
+        self.then(name, options, move |input| run(input, key))
+    }
+
+    fn next_key(&self, name: &str, options: &impl Serialize) -> u64 {
+        digest(&(self.key, name, options))
     }
 
     /// Saves the output of this stage with `save`. If the team holds it already, it is read back with `load` instead,
@@ -49,9 +65,10 @@ impl<'a, T: 'a> Stage<'a, T> {
         load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
     ) -> Stage<'a, U> {
         let (context, key, number) = (self.context, self.key, self.number);
-        let compute = move || match context.checkpoints.find(key)?.map_or(Ok(None), |found| load(context, found))? {
+        let slot = Slot { context, key, role: Role::Replacement };
+        let compute = move || match slot.find()?.map_or(Ok(None), |found| load(context, found))? {
             Some(output) => Ok(output),
-            None => save(self.run()?, Slot { context, key }),
+            None => save(self.run()?, slot),
         };
         Stage { context, key, number, compute: Box::new(compute) }
     }

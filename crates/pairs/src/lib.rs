@@ -7,7 +7,7 @@
 //! | `placing` | [`survey`] | Every node, for its own unitigs | Histograms of depth |
 //! | | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 14 bytes for every third k-mer near an end of an anchor |
 //! | | `PlacedReads::place` | The same owners | 5 bytes there and up to 8 back, for one or two k-mers of each read |
-//! | `evidence` | `Recruits::gather` | The node that holds each batch | About one read for each pair, to its anchor's owner |
+//! | `evidence` | `Recruiter` | The node that holds each batch | About one read for each pair, to its anchor's owner |
 //! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
@@ -37,7 +37,8 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 
-use crate::evidence::{Evidence, ExtensionMemo, Recruits};
+use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
+pub use crate::evidence::{PassStore, SavedPass};
 pub use crate::layout::Figures;
 use crate::layout::Layout;
 use crate::placing::{AnchorIndex, PlacedReads, PlacementMemo};
@@ -51,15 +52,14 @@ use crate::totals::Totals;
 ///
 /// The two dearest steps give small results: where the reads of a batch lie, and the extension of an end. Both are
 /// pure functions of the graph and the reads, and batch numbers and unitig ids do not depend on the team. So a new team
-/// runs all steps again from the top, but looks up only the batches and extends only the ends that nobody remembers.
+/// looks up only the batches, and recruits for and extends only the ends, that nobody remembers. Once a pass of extension
+/// is complete it is in the [`PassStore`], and is not repeated at all.
 /// Nothing here is needed for a right answer.
 #[derive(Default)]
 pub struct Memo {
     placements: PlacementMemo,
     /// The extensions by the reads of each end alone.
     first_extensions: ExtensionMemo,
-    /// The extensions of open ends by the reads of the anchors behind them too, for each time that they are made.
-    later_extensions: [ExtensionMemo; MOST_LATER_EXTENSIONS],
 }
 
 /// What the pairs have made of a graph.
@@ -88,13 +88,14 @@ pub enum Step {
 }
 
 /// Joins the unitigs of a graph into contigs, or says why the pairs cannot be used. If the team is interrupted,
-/// each node should pass the same `memo` to the next attempt.
+/// each node should pass the same `memo` and `store` to the next attempt.
 pub fn contigs<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
     rules: &PairRules,
     batches: &Batches,
     memo: &Memo,
+    store: &dyn PassStore,
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
@@ -108,22 +109,31 @@ pub fn contigs<const W: usize>(
 
     announce(Step::Recruit);
     let setting = Setting { graph, rules, library: &library, totals };
-    let recruits = Recruits::gather(team, setting, placed.clone(), batches)?;
-
-    announce(Step::Extend);
-    let mut evidence = Evidence::extend::<W>(team, setting, &index, &recruits, &memo.first_extensions)?;
-    let mut layout = Layout::of(team, &evidence)?;
-    let mut open_ends = layout.open_ends(team)?;
-    for memo in &memo.later_extensions {
-        let requests = layout.requests_of_open_ends(team)?;
-        evidence.extend_again::<W>(team, &index, &recruits, requests, memo)?;
-        layout = Layout::of(team, &evidence)?;
-        let open_before = std::mem::replace(&mut open_ends, layout.open_ends(team)?);
-        if !is_worth_extending_again(open_before, open_ends) {
-            break;
+    let mut recruiter = Recruiter::new(setting, &placed, batches);
+    let mut evidence = match Evidence::restore(team, setting, store)? {
+        Some(evidence) => {
+            announce(Step::Extend);
+            evidence
         }
-    }
-    drop((index, recruits));
+        None => {
+            let (memo, on_recruited) = (&memo.first_extensions, || announce(Step::Extend));
+            let evidence = Evidence::extend::<W>(team, setting, &index, &mut recruiter, memo, on_recruited)?;
+            evidence.save(store)?;
+            evidence
+        }
+    };
+    let layout = loop {
+        let layout = Layout::of(team, &evidence)?;
+        let open_ends = layout.open_ends(team)?;
+        let is_worthwhile = evidence.open_before.is_none_or(|before| is_worth_extending_again(before, open_ends));
+        if evidence.pass == MOST_LATER_EXTENSIONS || !is_worthwhile {
+            break layout;
+        }
+        let requests = layout.requests_of_open_ends(team)?;
+        evidence.extend_again::<W>(team, &index, &recruiter, requests, open_ends)?;
+        evidence.save(store)?;
+    };
+    drop((index, recruiter));
 
     announce(Step::Spell);
     let alternates = layout.alternates(team)?;

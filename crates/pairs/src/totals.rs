@@ -38,6 +38,8 @@ pub(crate) struct Totals {
     pub recruited_reads: Conserved,
     /// The bases of those reads.
     pub recruited_bases: Conserved,
+    /// The ends that are read from saved passes, and those that have reached their owners.
+    pub restored_ends: Conserved,
     /// The connections that are sent to an end, and those that have been judged.
     pub connections: Conserved,
     /// The ends that are joined, and the joined ends that the spelling of a chain has passed through.
@@ -67,6 +69,7 @@ impl Totals {
             ("the pairs that were placed", &self.pairs),
             ("the reads that reached the ends of the anchors", &self.recruited_reads),
             ("the bases of the reads that reached those ends", &self.recruited_bases),
+            ("the extensions that were restored", &self.restored_ends),
             ("the connections that were judged", &self.connections),
             ("the joined ends in the contigs", &self.joined_ends),
             ("the pairs that may span a gap", &self.spanning_pairs),

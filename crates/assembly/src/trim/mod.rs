@@ -21,7 +21,7 @@ use thresh_reads::{Batch, Summary};
 use thresh_report::Trimming;
 
 use self::kernel::Tails;
-use crate::checkpoint::{Slot, save_value};
+use crate::checkpoint::{Role, Slot, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
 use crate::reads::{BatchStore, Reads, WorkStealing};
@@ -62,9 +62,10 @@ impl<'a> TrimmedReads<'a> {
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
         let mut reads = Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None };
         if given.options.trim {
-            reads.totals = Some(match given.checkpoints.find(reads.digest)? {
+            let slot = Slot { context: given, key: reads.digest, role: Role::Replacement };
+            reads.totals = Some(match slot.find()? {
                 Some(checkpoint) => checkpoint.summary(),
-                None => save_value(reads.add_up()?, Slot { context: given, key: reads.digest })?,
+                None => save_value(reads.add_up()?, slot)?,
             });
         }
         Ok(reads)

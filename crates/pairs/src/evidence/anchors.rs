@@ -32,6 +32,8 @@ pub(crate) struct End {
     pub extension: Extension,
     /// The anchors that the extension runs through.
     pub path: Vec<Hit>,
+    /// The pass that made the extension, counted from 0.
+    pub pass: u8,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -102,6 +104,11 @@ impl AnchorBucket {
 
     pub fn end(&self, end: UnitigEnd) -> &End {
         &self.unitig(end.unitig()).ends.as_ref().expect("the unitig is an anchor")[end.side()]
+    }
+
+    /// The ends of the anchors, in order.
+    pub(super) fn ends_of_anchors(&self) -> impl Iterator<Item = (UnitigEnd, &End)> {
+        self.ids().filter(|&id| self.is_anchor(id)).flat_map(UnitigEnd::both).map(|end| (end, self.end(end)))
     }
 
     pub(super) fn end_mut(&mut self, end: UnitigEnd) -> &mut End {

@@ -6,11 +6,12 @@ use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 
-use super::anchors::{AnchorBucket, Extension};
+use super::anchors::{AnchorBucket, End, Extension};
 use super::consensus::Extender;
 use super::memo::ExtensionMemo;
 use super::read::Read;
-use super::recruit::Recruits;
+use super::recruit::Recruiter;
+use super::wanted::WantedEnds;
 use crate::placing::{AnchorIndex, Question, Syncmers};
 use crate::setting::Setting;
 
@@ -19,6 +20,10 @@ pub(crate) struct Evidence<'a> {
     pub setting: Setting<'a>,
     /// One for each of the graph's buckets on this node.
     pub buckets: Vec<SpillCell<AnchorBucket>>,
+    /// The latest pass of extension, counted from 0.
+    pub pass: usize,
+    /// The number of ends that were open before that pass, unless it is the first.
+    pub open_before: Option<u64>,
 }
 
 /// Asks for the reads of the end `behind`, on behalf of the `open` end that lies `distance` bases further on.
@@ -61,15 +66,21 @@ impl<'a> Record<'a> for Supplied<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    /// Extends each end of each anchor by the reads that it has recruited.
+    /// Extends each end of each anchor by the reads that it recruits. Calls `on_recruited` once those have arrived.
     pub fn extend<const W: usize>(
         team: &Team,
         setting: Setting<'a>,
         index: &AnchorIndex,
-        recruits: &Recruits,
+        recruiter: &mut Recruiter,
         memo: &ExtensionMemo,
+        on_recruited: impl FnOnce(),
     ) -> Result<Self> {
         let (graph, recalled) = (setting.graph, memo.recall(team, setting)?);
+        let recruits = match recalled.other_ends(team, graph)? {
+            Some(wanted) => recruiter.recruit(team, &wanted)?,
+            None => recruiter.recruit_all(team)?,
+        };
+        on_recruited();
         let extended = team.map(graph.buckets(), |bucket| {
             let unitigs = graph.bucket(bucket)?;
             let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
@@ -90,26 +101,32 @@ impl<'a> Evidence<'a> {
             setting.totals.recruited_reads.came_out(received);
             setting.totals.recruited_bases.came_out(bases);
             memo.remember(team, &new)?;
-            let extended = adopt(&mut anchors, known.into_iter().chain(new));
+            let extended = adopt(&mut anchors, 0, known.into_iter().chain(new));
             Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
         })?;
         let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
-        let mut evidence = Self { setting, buckets };
+        let mut evidence = Self { setting, buckets, pass: 0, open_before: None };
         evidence.find_paths::<W>(team, index, &extended)?;
         Ok(evidence)
     }
 
     /// Extends some ends once more, with the reads of other ends as well as their own. `requests` has the
-    /// [`Request`]s that each of this node's buckets must answer.
+    /// [`Request`]s that each of this node's buckets must answer, and `open_ends` is the number of open ends on all nodes.
     pub fn extend_again<const W: usize>(
         &mut self,
         team: &Team,
         index: &AnchorIndex,
-        recruits: &Recruits,
+        recruiter: &Recruiter,
         requests: Vec<RecordList>,
-        memo: &ExtensionMemo,
+        open_ends: u64,
     ) -> Result<()> {
-        let setting = self.setting;
+        let (setting, pass) = (self.setting, self.pass + 1);
+        (self.pass, self.open_before) = (pass, Some(open_ends));
+        let asked = |bucket: usize| Ok(Request::read_all(&requests[bucket].read()?).map(|it| it.behind).collect());
+        let (recruits, are_new) = match recruiter.kept() {
+            Some(recruits) => (recruits, false),
+            None => (recruiter.recruit(team, &WantedEnds::of(team, setting.graph, asked)?)?, true),
+        };
         let tasks = self.buckets.iter().enumerate().zip(requests).collect();
         let (_, inbox) = all_to_all(team, setting.buckets_per_unitig(team, 16), tasks, |task, outbox| {
             let ((bucket, anchors), requests) = task;
@@ -119,14 +136,19 @@ impl<'a> Evidence<'a> {
             let firsts: Vec<_> = (0..=anchors.ends())
                 .map(|place| requests.partition_point(|request| anchors.place(request.behind) < place) as u32)
                 .collect();
-            let mut moved = vec![Vec::new(); requests.len()];
+            let (mut moved, mut received, mut bases) = (vec![Vec::new(); requests.len()], 0, 0);
             recruits.for_each(bucket, |read| {
+                (received, bases) = (received + 1, bases + read.header.len());
                 let place = anchors.place_of(read.header);
                 let own = firsts[place] as usize..firsts[place + 1] as usize;
                 for (request, out) in requests[own.clone()].iter().zip(&mut moved[own]) {
                     read.write_moved(request.open, request.distance, setting.library, out);
                 }
             })?;
+            if are_new {
+                setting.totals.recruited_reads.came_out(received);
+                setting.totals.recruited_bases.came_out(bases);
+            }
             requests.iter().zip(&moved).try_for_each(|(&Request { behind, open, .. }, reads)| {
                 setting.send(
                     outbox,
@@ -136,11 +158,10 @@ impl<'a> Evidence<'a> {
             })
         })?;
 
-        let recalled = memo.recall(team, setting)?;
+        drop(recruits);
         let extended = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, anchors)| {
-            let (unitigs, known, bucket) = (setting.graph.bucket(bucket)?, recalled.take(bucket)?, inbox.take(bucket)?);
-            let mut supplied: Vec<Supplied> =
-                bucket.records().filter(|it: &Supplied| !is_among(&known, it.open)).collect();
+            let (unitigs, bucket) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
+            let mut supplied: Vec<Supplied> = bucket.records().collect();
             supplied.sort_unstable_by_key(|supplied| supplied.open);
             let (mut new, mut extender) = (Vec::new(), Extender::new());
             for supplied in supplied.chunk_by(|a, b| a.open == b.open) {
@@ -154,8 +175,7 @@ impl<'a> Evidence<'a> {
                     ));
                 }
             }
-            memo.remember(team, &new)?;
-            Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, known.into_iter().chain(new)))?, team.pool())?)
+            Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, pass, new.into_iter()))?, team.pool())?)
         })?;
         self.find_paths::<W>(team, index, &extended)
     }
@@ -207,15 +227,19 @@ fn is_among(extensions: &[(UnitigEnd, Extension)], end: UnitigEnd) -> bool {
 
 /// Gives each end its new extension, unless the one that it has is better. Returns the records of the ends
 /// whose bases have changed, and whose paths must therefore be found again.
-fn adopt(anchors: &mut AnchorBucket, extensions: impl Iterator<Item = (UnitigEnd, Extension)>) -> Vec<Word> {
+fn adopt(
+    anchors: &mut AnchorBucket,
+    pass: usize,
+    extensions: impl Iterator<Item = (UnitigEnd, Extension)>,
+) -> Vec<Word> {
     let mut extended = Vec::new();
     for (end, new) in extensions {
-        let earlier = &mut anchors.end_mut(end).extension;
+        let End { extension: earlier, pass: made_in, .. } = anchors.end_mut(end);
         if new.stop.replaces(new.len(), earlier.len()) {
             if new.len() != earlier.len() || !new.bases.sequence().words().eq(earlier.bases.sequence().words()) {
                 end.write(&mut extended);
             }
-            *earlier = new;
+            (*earlier, *made_in) = (new, pass as u8);
         }
     }
     extended

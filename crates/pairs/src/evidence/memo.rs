@@ -5,16 +5,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
-use thresh_graph::{Sequence, UnitigEnd};
+use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
 use thresh_pool::Priority;
 use thresh_rules::pairs::consensus::Stop;
 
 use super::anchors::Extension;
+use super::wanted::WantedEnds;
 use crate::setting::Setting;
 
 const STOPS: [Stop; 3] = [Stop::OutOfReads, Stop::Disagreement, Stop::Repeat];
 
-/// The extensions that this node has made in one pass, in any team.
+/// The extensions that this node has made in the first pass, in any team.
 #[derive(Default)]
 pub(crate) struct ExtensionMemo(Mutex<Vec<Arc<RecordList>>>);
 
@@ -67,6 +68,19 @@ impl ExtensionMemo {
 pub(super) struct Recalled(Option<Inbox>);
 
 impl Recalled {
+    /// The ends of all nodes that are not among them, or `None` if no node remembers any. The whole team must call this.
+    pub fn other_ends(&self, team: &Team, graph: &UnitigGraph) -> Result<Option<WantedEnds>> {
+        let Some(inbox) = &self.0 else { return Ok(None) };
+        let others = |bucket| {
+            let mut known = Vec::new();
+            inbox.buckets().scan(bucket, |records| known.extend(Remembered::read_all(records).map(|it| it.end)))?;
+            known.sort_unstable();
+            let ends = graph.ids().of_local_bucket(bucket).flat_map(UnitigEnd::both);
+            Ok(ends.filter(|end| known.binary_search(end).is_err()).collect())
+        };
+        WantedEnds::of(team, graph, others).map(Some)
+    }
+
     /// Takes out those of one bucket, in the order of their ends.
     pub fn take(&self, bucket: usize) -> Result<Vec<(UnitigEnd, Extension)>> {
         let Some(inbox) = &self.0 else { return Ok(Vec::new()) };

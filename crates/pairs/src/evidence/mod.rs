@@ -1,6 +1,6 @@
 //! The second stage: from the placed reads to the evidence that one end of an anchor is followed by another.
 //!
-//! Each end is sent the reads that it [recruits](Recruits), and is extended by their consensus. The extension is looked
+//! Each end is sent the reads that it [recruits](Recruiter), and is extended by their consensus. The extension is looked
 //! up in the index, which gives its path. The [`Evidence`] is those extensions and paths, each kept by the owner of its
 //! anchor. A layout asks it for the [connections](Evidence::send_connections) between the anchors that are not set aside.
 
@@ -11,9 +11,12 @@ mod extend;
 mod memo;
 mod read;
 mod recruit;
+mod saved;
+mod wanted;
 
 pub(crate) use self::anchors::AnchorBucket;
 pub(crate) use self::connections::{ChangedSource, Connections, SkippedHits, SourceState};
 pub(crate) use self::extend::{Evidence, Request};
 pub(crate) use self::memo::ExtensionMemo;
-pub(crate) use self::recruit::Recruits;
+pub(crate) use self::recruit::Recruiter;
+pub use self::saved::{PassStore, SavedPass};

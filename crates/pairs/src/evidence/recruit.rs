@@ -1,7 +1,8 @@
 //! Sends each end of an anchor the reads that it recruits.
 //!
 //! This is a second pass over each node's own batches. The inserts have been measured by then, so it sends only the
-//! reads that can reach beyond an end.
+//! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
+//! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use thresh_rules::pairs::{Recruit, Signature};
 
 use super::anchors::AnchorBucket;
 use super::read::{Header, Read};
+use super::wanted::WantedEnds;
 use crate::bits::{BitReader, width_of};
 use crate::packed::{Streams, all_to_all_packed};
 use crate::placing::{Batches, PlacedBatch, PlacedRead, PlacedReads};
@@ -22,20 +24,59 @@ use crate::setting::Setting;
 /// The memory that a task may take for recruited reads when the pool has none to give.
 const UNRESERVED_BYTES: usize = 4 << 20;
 
+/// Gives each pass of extension the reads that it needs.
+pub(crate) struct Recruiter<'a> {
+    setting: Setting<'a>,
+    placed: &'a PlacedReads,
+    batches: &'a Batches<'a>,
+    /// The reads of all ends, if they have been gathered.
+    all: Option<Recruits>,
+}
+
+impl<'a> Recruiter<'a> {
+    pub fn new(setting: Setting<'a>, placed: &'a PlacedReads, batches: &'a Batches<'a>) -> Self {
+        Self { setting, placed, batches, all: None }
+    }
+
+    /// Gathers the reads of all ends, and keeps them for the later passes.
+    pub(super) fn recruit_all(&mut self, team: &Team) -> Result<Recruits> {
+        let recruits = self.recruit(team, &WantedEnds::ALL)?;
+        self.all = Some(recruits.clone());
+        Ok(recruits)
+    }
+
+    /// The reads that [`Self::recruit_all`] has kept.
+    pub(super) fn kept(&self) -> Option<Recruits> {
+        self.all.clone()
+    }
+
+    /// Gathers the reads of some ends. Any other end may get some of its reads, which must not be used.
+    pub(super) fn recruit(&self, team: &Team, wanted: &WantedEnds) -> Result<Recruits> {
+        Recruits::gather(team, self.setting, self.placed, self.batches, wanted)
+    }
+}
+
 /// The reads that the ends of this node's anchors have recruited.
-pub(crate) struct Recruits {
+#[derive(Clone)]
+pub(super) struct Recruits {
     /// For each bucket of the graph, the records of its reads in no particular order.
     buckets: Arc<RecordBuckets>,
 }
 
 impl Recruits {
-    /// Sends each read to the ends that recruit it.
-    pub fn gather(team: &Team, setting: Setting, placed: PlacedReads, batches: &Batches) -> Result<Self> {
-        let send = |(number, placed): (usize, Arc<PlacedBatch>), streams: &mut Streams| {
+    /// Sends each read to the wanted ends that recruit it.
+    fn gather(
+        team: &Team,
+        setting: Setting,
+        placed: &PlacedReads,
+        batches: &Batches,
+        wanted: &WantedEnds,
+    ) -> Result<Self> {
+        let send = |&(number, ref placed): &(usize, Arc<PlacedBatch>), streams: &mut Streams| {
             let mut sent = Sent::default();
             placed.for_each_pair(&(batches.get)(number)?, |[first, second]| {
-                send_recruits(setting, &first, &second, streams, &mut sent)?;
-                send_recruits(setting, &second, &first, streams, &mut sent)
+                send_recruits(setting, wanted, &first, &second, streams, &mut sent)?;
+                send_recruits(setting, wanted, &second, &first, streams, &mut sent)
             })?;
             setting.totals.recruited_reads.went_in(sent.reads);
             setting.totals.recruited_bases.went_in(sent.bases);
@@ -48,7 +89,13 @@ impl Recruits {
             ids.local_bucket_of(end.unitig())
         };
         Ok(Self {
-            buckets: all_to_all_packed(team, placed.batches, send, setting.graph.ids().local_buckets(), unpack)?,
+            buckets: all_to_all_packed(
+                team,
+                placed.batches.iter().collect(),
+                send,
+                setting.graph.ids().local_buckets(),
+                unpack,
+            )?,
         })
     }
 
@@ -113,6 +160,7 @@ fn end_bits(ids: &Range<UnitigId>) -> u32 {
 #[inline]
 fn send_recruits(
     setting: Setting,
+    wanted: &WantedEnds,
     own: &PlacedRead,
     other: &PlacedRead,
     streams: &mut Streams,
@@ -126,6 +174,9 @@ fn send_recruits(
                 Recruit::Behind { end, bases } => (end, [read, mate], 0..bases, true, None),
                 Recruit::Mate { end, insert_start } => (end, [mate, read], 0..mate.len(), true, Some(insert_start)),
             };
+            if !wanted.contains(end) {
+                continue;
+            }
             let signature = Signature::new(sent.first_bases(), other.first_bases());
             if signature.is_kept_by(&placement) {
                 (totals.reads, totals.bases) = (totals.reads + 1, totals.bases + range.len());

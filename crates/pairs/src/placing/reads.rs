@@ -52,7 +52,6 @@ impl Batches<'_> {
 }
 
 /// Where the pairs of this node's batches lie in the anchors.
-#[derive(Clone)]
 pub(crate) struct PlacedReads {
     /// The lanes that are not paired-end.
     pub lanes_without_pairs: Vec<usize>,

@@ -9,6 +9,7 @@ use thresh_reference::{Reads, gfa};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::sample::{Letters, Pair, Sequencer, mutated, options, random, reverse_complement, sequences};
+use crate::store::Passes;
 use crate::team::SCALE;
 
 /// Unique sequence between direct, inverted and diverged repeats, tandem repeats, palindromes and microsatellites.
@@ -107,17 +108,23 @@ fn any_team_gives_the_contigs_of_the_reference() {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
         }
         if seed % 4 == 0 {
-            let mut memos: [Memo; 4] = Default::default();
+            let (mut memos, passes): ([Memo; 4], Passes) = Default::default();
             let attempt = |memos: &[Memo], are_readable| {
-                crate::team::join_with_memos(memos, 64 << 10, &graph, &batches, are_readable, &options)
+                crate::team::join_with_memos(memos, &passes, 64 << 10, &graph, &batches, are_readable, &options)
             };
             assert!(attempt(&memos, true) == expected);
             assert!(
                 attempt(&memos, false) == expected,
                 "seed {seed}: a team that remembers everything needed the reads"
             );
+            for saved in (1..=passes.count()).rev() {
+                passes.truncate(saved);
+                assert!(attempt(&memos[saved % 3..], true) == expected, "seed {seed}: from {saved} saved passes");
+            }
+            passes.truncate(0);
             assert!(attempt(&memos[1..], true) == expected, "seed {seed}: after a node was lost");
             memos[2] = Memo::default();
+            passes.truncate(0);
             assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");
         }
         let [fasta, gfa, alternates, _, scaffolds, agp] = expected.unwrap_or_default();

@@ -5,4 +5,5 @@ mod paths;
 mod rules;
 mod sample;
 mod scaffolds;
+mod store;
 mod team;

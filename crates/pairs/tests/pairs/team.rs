@@ -9,6 +9,8 @@ use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
 use thresh_rules::table::DepthScale;
 
+use crate::store::{Passes, Store};
+
 pub const SCALE: DepthScale = DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2 };
 
 /// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa`, `contigs.tsv`, `scaffolds.fa` and `scaffolds.agp`. Each node has a pool of `pool_bytes`.
@@ -18,12 +20,21 @@ pub fn join(
     batches: &[Batch],
     options: &Options,
 ) -> Result<[Vec<u8>; 6], Unusable> {
-    join_with_memos(&Vec::from_iter((0..nodes).map(|_| Memo::default())), pool_bytes, graph, batches, true, options)
+    join_with_memos(
+        &Vec::from_iter((0..nodes).map(|_| Memo::default())),
+        &Passes::default(),
+        pool_bytes,
+        graph,
+        batches,
+        true,
+        options,
+    )
 }
 
 /// Like [`join`], with one node for each memo. Unless `are_readable`, every batch turns out to be empty.
 pub fn join_with_memos(
     memos: &[Memo],
+    passes: &Passes,
     pool_bytes: u64,
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
@@ -52,7 +63,7 @@ pub fn join_with_memos(
             lane_starts: &[0],
             get: &get,
         };
-        let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], drop))?
+        let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], &Store(team, passes), drop))?
         {
             Ok(joined) => joined,
             Err(unusable) => return Ok(Err(unusable)),

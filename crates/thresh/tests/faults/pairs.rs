@@ -60,3 +60,29 @@ fn a_loss_among_the_pairs_does_not_undo_the_graph() {
         |event: &Event| matches!(event, Event::Entered(at) if at.epoch > epoch && at.phase == Phase::SCATTER);
     assert!(!job.events().iter().any(|(_, event)| is_redone(event)));
 }
+
+/// Every third wait, so that losses fall before, within and after the saving of a pass.
+#[test]
+fn a_node_is_lost_around_the_saving_of_each_pass() {
+    for steps in (4..40).step_by(3) {
+        a_node_is_lost_with_its_disk(Spot { steps, ..Spot::EXTEND });
+    }
+}
+
+#[test]
+fn no_reads_are_recruited_again_once_the_last_pass_is_saved() {
+    for is_requeued in [false, true] {
+        let mut job = start(4);
+        let epoch = job.run_until([3], Spot::SPELL);
+        let recruiting = Spot { steps: 1, ..Spot::RECRUIT }.after_epoch(epoch);
+        (0..3).for_each(|node| job.hold(node, recruiting));
+        if is_requeued {
+            job.kill(job.all());
+            (0..3).for_each(|node| job.start_node(node));
+        } else {
+            job.destroy(3);
+        }
+        assert_pairs_were_used(&job.succeeds());
+        assert!(!job.events().iter().any(|(_, event)| matches!(event, Event::Held(at) if recruiting.covers(at))));
+    }
+}

@@ -8,7 +8,7 @@
 //!
 //! - A checkpoint is used only if the present team holds a sound copy of every part of one *version*. A version is
 //!   what one team saved in one attempt, so parts that were cut in different ways are never mixed.
-//! - An earlier checkpoint is deleted only after every node has written all that it was sent of the new one.
+//! - An earlier checkpoint is deleted only after every node has written all that it was sent of its replacement.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
 
@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_assembly::{Checkpoint, Checkpoints};
+use thresh_assembly::{Checkpoint, Checkpoints, Role};
 use thresh_exchange::{Post, Result, Sink};
 
 use self::file::{DESCRIPTION, Name, Record, Writer};
@@ -51,8 +51,8 @@ pub(super) struct DiskCheckpoints<'a> {
     context: &'a EpochContext,
     /// The keys under which some node had a file when the epoch began.
     keys_on_disk: BTreeSet<u64>,
-    /// The keys of the checkpoints without parts that this job has used. All others are of earlier jobs.
-    summaries_in_use: Mutex<BTreeSet<u64>>,
+    /// The keys of the supplements, and of the checkpoints without parts, that this job has used in this epoch.
+    in_use: Mutex<BTreeSet<u64>>,
 }
 
 impl<'a> DiskCheckpoints<'a> {
@@ -60,7 +60,7 @@ impl<'a> DiskCheckpoints<'a> {
     pub fn open(context: &'a EpochContext) -> Result<Self> {
         let own: BTreeSet<u64> = Name::list(&*context.node.disk)?.iter().map(|name| name.key).collect();
         let keys_on_disk = context.team.all_reduce(own, |a, b| &a | &b)?;
-        Ok(Self { context, keys_on_disk, summaries_in_use: Mutex::default() })
+        Ok(Self { context, keys_on_disk, in_use: Mutex::default() })
     }
 
     /// Reads and checks all that this node has under a key, and gives it by version. Whatever cannot be read is left out.
@@ -129,11 +129,13 @@ impl<'a> DiskCheckpoints<'a> {
         if partners.is_empty() { Ok(()) } else { post.send(partners[part % partners.len()], part as u64, body) }
     }
 
-    /// Deletes this node's files of all checkpoints but the given one and the summaries in use.
-    fn delete_others(&self, key: u64, version: u64) -> Result<()> {
-        let (disk, summaries) = (&*self.context.node.disk, self.summaries_in_use.lock().clone());
+    /// Deletes this node's files of the other versions of a checkpoint, and of all others that have one of some roles
+    /// and are not in use.
+    fn delete_others(&self, key: u64, version: u64, roles: &[Role]) -> Result<()> {
+        let (disk, in_use) = (&*self.context.node.disk, self.in_use.lock().clone());
         for name in Name::list(disk)? {
-            if (name.key, name.version) != (key, version) && !summaries.contains(&name.key) {
+            let is_needless = roles.contains(&role_of(name.key)) && !in_use.contains(&name.key);
+            if (name.key, name.version) != (key, version) && (name.key == key || is_needless) {
                 disk.remove(&name.text())?;
             }
         }
@@ -142,9 +144,9 @@ impl<'a> DiskCheckpoints<'a> {
 }
 
 impl Checkpoints for DiskCheckpoints<'_> {
-    fn find(&self, key: u64) -> Result<Option<Checkpoint>> {
-        let key = of_this_build(key);
-        if !self.keys_on_disk.contains(&key) && !self.summaries_in_use.lock().contains(&key) {
+    fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>> {
+        let key = key_on_disk(key, role);
+        if !self.keys_on_disk.contains(&key) && !self.in_use.lock().contains(&key) {
             return Ok(None);
         }
         let mut holdings = self.holdings(key)?;
@@ -154,11 +156,11 @@ impl Checkpoints for DiskCheckpoints<'_> {
         for (version, description) in versions {
             let own = holdings.remove(&version).unwrap_or_default();
             if let Some(found) = self.take_up(key, version, description, own)? {
-                if version == SUMMARY_ONLY {
-                    self.summaries_in_use.lock().insert(key);
+                if version == SUMMARY_ONLY || role == Role::Supplement {
+                    self.in_use.lock().insert(key);
                 } else {
                     // The team that saved it may have been interrupted before it could do this.
-                    self.delete_others(key, version)?;
+                    self.delete_others(key, version, &[Role::Replacement])?;
                 }
                 return Ok(Some(found));
             }
@@ -169,11 +171,12 @@ impl Checkpoints for DiskCheckpoints<'_> {
     fn save(
         &self,
         key: u64,
+        role: Role,
         summary: Vec<u8>,
         parts: usize,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint> {
-        let (key, team) = (of_this_build(key), &*self.context.team);
+        let (key, team) = (key_on_disk(key, role), &*self.context.team);
         let writers = team.all_gather((parts, self.writer_id()))?;
         let parts_before = |rank: usize| writers[..rank].iter().map(|&(parts, _)| parts).sum::<usize>();
         let (version, first) = (hash_of(&writers), parts_before(team.rank()));
@@ -187,14 +190,20 @@ impl Checkpoints for DiskCheckpoints<'_> {
                 Ok((number, writer.append(number as u64, &body)?))
             })
         })?;
-        self.context.barrier()?;
-        self.delete_others(key, version)?;
+        if role == Role::Replacement {
+            self.context.barrier()?;
+            self.delete_others(key, version, &[Role::Replacement, Role::Supplement])?;
+        } else {
+            // A job saves its supplements in order, so those that it has not used by now are of no use to it.
+            self.in_use.lock().insert(key);
+            self.delete_others(key, version, &[Role::Supplement])?;
+        }
         Ok(checkpoint(version, description, share, records.into_iter().collect()))
     }
 
     fn save_summary(&self, key: u64, summary: Vec<u8>) -> Result<()> {
-        let key = of_this_build(key);
-        self.summaries_in_use.lock().insert(key);
+        let key = key_on_disk(key, Role::Replacement);
+        self.in_use.lock().insert(key);
         self.create(key, SUMMARY_ONLY, &Description { parts: 0, summary }).map(drop)
     }
 }
@@ -206,9 +215,14 @@ impl Sink for Writer {
     }
 }
 
-/// Another build of thresh may assemble differently, so it must not find this build's checkpoints.
-fn of_this_build(key: u64) -> u64 {
-    hash_of(&(VERSION, key))
+/// Another build of thresh may assemble differently, so it must not find this build's checkpoints. The lowest bit
+/// tells the role.
+fn key_on_disk(key: u64, role: Role) -> u64 {
+    hash_of(&(VERSION, key)) << 1 | u64::from(role == Role::Supplement)
+}
+
+fn role_of(key_on_disk: u64) -> Role {
+    if key_on_disk & 1 == 1 { Role::Supplement } else { Role::Replacement }
 }
 
 fn checkpoint(
