@@ -53,7 +53,7 @@ use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
 pub use crate::count::{ServedShards, Tables};
 pub use crate::measure::{Lengths, lengths, measure};
-pub use crate::memory::{Workload, mebibytes};
+pub use crate::memory::{Room, Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};

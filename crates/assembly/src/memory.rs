@@ -58,6 +58,17 @@ pub struct Workload {
     pub send_budget: usize,
 }
 
+/// How much memory a node has beside what its input needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    /// None may be wasted.
+    Short,
+    /// Memory that has been freed may stay with the process for a moment.
+    Enough,
+    /// It may stay until it is used again.
+    Ample,
+}
+
 impl Workload {
     /// What nodes assume for [`Self::peak_bytes_per_base`], which suits a slightly heterozygous genome at 40x.
     pub const USUAL_PEAK_BYTES_PER_BASE: f64 = 0.85;
@@ -76,6 +87,15 @@ impl Workload {
     pub fn liked(&self) -> u64 {
         let peak = self.own_bases() as f64 * self.peak_bytes_per_base;
         self.minimum().max(self.overhead() + self.with_slack(peak as u64))
+    }
+
+    /// The room that a node has with this much memory.
+    pub fn room(&self, memory: u64) -> Room {
+        match memory / self.liked() {
+            ..2 => Room::Short,
+            2..4 => Room::Enough,
+            4.. => Room::Ample,
+        }
     }
 
     /// About the most that a node has on disk besides its batches, if it has this much memory.

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::memory::Room;
+
 /// Follows the work of one node. The leader of the job also uses these reports to tell a busy node from a stuck one.
 pub trait Progress: Sync {
     /// A stage begins, which has `number` stages before it. The number tells whether a team has got further than an
@@ -19,8 +21,8 @@ pub trait Progress: Sync {
     fn advance(&self);
     /// Ends the whole job with this message. No other team will try again.
     fn fail(&self, message: String);
-    /// The input needs so much of this node's memory that freed memory should be returned to the system at once.
-    fn note_memory_is_short(&self);
+    /// Says how much memory this node has beside what the input needs.
+    fn note_room(&self, room: Room);
     /// This node has received so many bytes of super-k-mers, and has sent so many frames and bytes.
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64);
     /// This node has made so many insertions into hash tables in the latest round.

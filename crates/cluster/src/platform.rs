@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use thresh_assembly::Room;
 use thresh_exchange::Scheduler;
 use thresh_files::NodeFiles;
 use thresh_transport::{Endpoint, Stream};
@@ -60,8 +61,10 @@ pub trait Observer: Send + Sync {
     fn enter(&self, _epoch: u64, _k: usize, _phase: Phase) {}
     /// It has done one more unit of that phase's work.
     fn advance(&self) {}
-    /// The input turns out to need so much of the node's memory that none may be wasted.
-    fn run_short(&self) {}
+    /// It has read a batch of so many bytes from a file.
+    fn note_batch(&self, _bytes: usize) {}
+    /// It has found out how much of the node's memory the input needs.
+    fn note_room(&self, _room: Room) {}
 }
 
 impl Observer for () {}

@@ -2,8 +2,12 @@
 //!
 //! Small arrays come from the allocator. Large ones are mapped from the system, on huge pages where possible, which
 //! saves page faults and address translations and returns the memory as soon as the array is dropped.
+//!
+//! In a virtual machine, though, a page that comes from the system can cost thirty times as much as one that is used
+//! again. So a process with memory to spare can [keep what it frees](keep_freed_memory).
 
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytemuck::Pod;
 use memmap2::MmapMut;
@@ -14,6 +18,14 @@ pub(crate) const HUGE_PAGE: usize = 2 << 20;
 pub(crate) const MAPPED_MIN: usize = 128 << 10;
 /// The same limit for [`Pages::touched_apart`].
 const APART_MIN: usize = 16 << 10;
+
+static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
+
+/// Says whether the arrays that are used throughout come from the allocator, whatever their size, in this whole process. The
+/// allocator can then give their memory to any later use.
+pub fn keep_freed_memory(keep: bool) {
+    KEEPS_FREED_MEMORY.store(keep, Relaxed);
+}
 
 /// An array that starts as zeros. One of a huge page or more lies on huge pages, where the system has them.
 pub enum Pages<T> {
@@ -46,13 +58,26 @@ impl<T: Pod> Pages<T> {
     /// each page, above all if a page is read before it is written: replacing the system's shared page of zeros
     /// interrupts every other thread of the process.
     pub fn touched(len: usize) -> Self {
-        Self::zeroed(len).touch()
+        Self::touched_from(MAPPED_MIN, len)
     }
 
     /// Like [`Pages::touched`], but it maps smaller arrays too. It is meant for many arrays that are freed in no
     /// particular order, which on the heap would stay resident until their neighbours were freed as well.
     pub fn touched_apart(len: usize) -> Self {
-        Self::mapped_from(APART_MIN, len).touch()
+        Self::touched_from(APART_MIN, len)
+    }
+
+    fn touched_from(bytes_min: usize, len: usize) -> Self {
+        if !KEEPS_FREED_MEMORY.load(Relaxed) {
+            return Self::mapped_from(bytes_min, len).touch();
+        }
+        let mut items = vec![T::zeroed(); len];
+        // Fresh memory is known to be zero, so the allocator has not touched it.
+        items
+            .iter_mut()
+            .step_by(SMALL_PAGE.div_ceil(size_of::<T>()))
+            .for_each(|item| *item = std::hint::black_box(T::zeroed()));
+        Self::Allocated(items)
     }
 
     fn touch(mut self) -> Self {

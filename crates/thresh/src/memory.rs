@@ -3,10 +3,14 @@
 //! By default the allocator uses huge pages, and keeps freed memory for a second before it returns it to the system.
 //! That is fast, but can double the resident memory. A node that is short of memory therefore turns huge pages off and
 //! returns freed memory within milliseconds.
+//!
+//! A node with ample memory does the opposite, because fresh pages are dear in a virtual machine. It keeps what it frees,
+//! so that the graph and the pairs use the table's pages again. It also [touches the table's pages](Reserve) ahead of time.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 
-use thresh_cluster::{Config, Observer, Phase};
+use parking_lot::Mutex;
+use thresh_cluster::{Config, Observer, Phase, Room};
 
 use crate::machine;
 
@@ -14,44 +18,125 @@ use crate::machine;
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// This is still long enough for a freed buffer to be reused for the next message or batch.
 const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
+/// This is longer than the time from one large phase to the next.
+const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
+/// The super-k-mers of a batch take about this many times its bytes.
+const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
+/// A node whose table takes more of its memory than one byte in so many has no ample room.
+const MEMORY_PER_RESERVED_BYTE: u64 = 8;
 /// A node with less than this many times its least possible memory counts as short from the start. Memory that the
 /// allocator has taken while the input was read is not returned if it is tuned only afterwards, and only a node with
 /// more than this can spare that much.
 const READING_SLACK: u64 = 16;
 
-/// Watches a node, and tunes the allocator for a small footprint once the node finds that it is short of memory.
-#[derive(Default)]
+/// Watches a node, and tunes the allocator to the room that the node finds it has.
 pub struct AllocatorTuning {
-    is_on: AtomicBool,
+    room: Mutex<Room>,
+    reserve: Mutex<Option<Reserve>>,
 }
 
 impl AllocatorTuning {
     /// Tunes the allocator at once if the node would otherwise exceed its limit just by reading its input.
     pub fn new(config: &Config) -> Self {
-        let tuning = Self::default();
+        let tuning = Self { room: Mutex::new(Room::Enough), reserve: Mutex::new(None) };
         if is_short(config) {
-            tuning.run_short();
+            tuning.note_room(Room::Short);
+        } else {
+            *tuning.reserve.lock() = Some(Reserve::start((config.memory / MEMORY_PER_RESERVED_BYTE) as usize));
         }
         tuning
+    }
+
+    fn release_reserve(&self) {
+        self.reserve.lock().take().into_iter().for_each(Reserve::release);
     }
 }
 
 impl Observer for AllocatorTuning {
-    fn run_short(&self) {
-        disable_huge_pages();
-        // SAFETY: the option is one word that other threads only read, and either value is valid for them.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, SHORT_PURGE_DELAY_MILLISECONDS) };
-        self.is_on.store(true, Relaxed);
-        return_free_memory();
+    fn note_batch(&self, bytes: usize) {
+        self.reserve.lock().as_ref().inspect(|reserve| reserve.grow(TABLE_BYTES_PER_BATCH_BYTE * bytes));
     }
 
-    /// Returns free memory between phases, because the next phase seldom needs blocks of the same sizes. That is done
-    /// before every scatter, even with memory to spare, since it can reuse nothing that the previous round has freed.
-    fn enter(&self, _: u64, _: usize, phase: Phase) {
-        if self.is_on.load(Relaxed) || phase == Phase::SCATTER {
+    fn note_room(&self, room: Room) {
+        let mut present = self.room.lock();
+        if *present != Room::Short {
+            *present = room;
+        }
+        thresh_pool::keep_freed_memory(*present == Room::Ample);
+        match *present {
+            Room::Short => {
+                disable_huge_pages();
+                set_purge_delay(SHORT_PURGE_DELAY_MILLISECONDS);
+            }
+            Room::Enough => (),
+            Room::Ample => set_purge_delay(LONG_PURGE_DELAY_MILLISECONDS),
+        }
+        self.release_reserve();
+        // The scatter comes next. Unless its pages come from the allocator, it can use nothing that has been freed.
+        if *present != Room::Ample {
             return_free_memory();
         }
     }
+
+    /// A node that is short returns free memory between phases, because the next seldom needs blocks of the same sizes.
+    fn enter(&self, _: u64, k: usize, phase: Phase) {
+        // A job that resumes from a checkpoint has no scatter.
+        if k > 0 && phase != Phase::SCATTER {
+            self.release_reserve();
+        }
+        if *self.room.lock() == Room::Short {
+            return_free_memory();
+        }
+    }
+}
+
+/// Memory that a thread of the lowest priority touches while the files are read, for the table to use afterwards. Only one
+/// thread can decompress a file, so there are usually idle cores then, whereas in the scatter every page fault holds up a link.
+struct Reserve {
+    /// Each message is a number of further bytes to touch. There is one for each batch.
+    wanted: mpsc::Sender<usize>,
+    blocks: Arc<Mutex<Option<Vec<Vec<u8>>>>>,
+}
+
+impl Reserve {
+    const BLOCK_BYTES: usize = 8 << 20;
+
+    fn start(most_bytes: usize) -> Self {
+        let ((wanted, requests), blocks) = (mpsc::channel(), Arc::new(Mutex::new(Some(Vec::new()))));
+        let reserve = Self { wanted, blocks: blocks.clone() };
+        std::thread::spawn(move || {
+            // On Linux this concerns only the calling thread. If it fails, the thread merely competes with the others.
+            let _ = rustix::process::nice(19);
+            let (mut due, mut held) = (0, 0);
+            for bytes in requests {
+                due = most_bytes.min(due + bytes);
+                while held + Self::BLOCK_BYTES <= due {
+                    let mut block = vec![0; Self::BLOCK_BYTES];
+                    block.iter_mut().step_by(4 << 10).for_each(|byte| *byte = 1);
+                    let mut blocks = blocks.lock();
+                    let Some(blocks) = blocks.as_mut() else { return };
+                    blocks.push(block);
+                    held += Self::BLOCK_BYTES;
+                }
+            }
+        });
+        reserve
+    }
+
+    fn grow(&self, bytes: usize) {
+        // The thread ends only after the release.
+        let _ = self.wanted.send(bytes);
+    }
+
+    /// Gives what has been touched so far back to the allocator, and stops the thread.
+    fn release(self) {
+        drop(self.blocks.lock().take());
+    }
+}
+
+fn set_purge_delay(milliseconds: std::ffi::c_long) {
+    // SAFETY: the option is one word that other threads only read, and any of its values is valid for them.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
 }
 
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken

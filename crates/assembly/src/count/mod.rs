@@ -116,9 +116,7 @@ impl Table {
         let (plan, inventories) = self.take_inventory(input, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         let placement = placement::place(&inventories, &weights, &pace::shares(context, &plan, &inventories)?);
-        if context.node.memory < 2 * context.node.workload.liked() {
-            context.progress.note_memory_is_short();
-        }
+        context.progress.note_room(context.node.workload.room(context.node.memory));
         self.take_on(input, &plan, &placement)?;
 
         let binned = || self.inboxes.iter().map(|(_, inbox)| inbox.bins.bytes()).sum::<u64>();

@@ -3,7 +3,8 @@
 //! Saved batches stay the reads as given. One pass over them finds the tails that are to go, and adds up what remains.
 //! Each node remembers the tails of the batches that it has seen, and hands the stages a view of each batch that shares
 //! its bytes and leaves the tails out. The tails depend only on the batch, so a node that takes over a batch from
-//! another, or has restarted, simply finds them again.
+//! another, or has restarted, simply finds them again. A node that reads a batch from a file finds its tails at once, since
+//! decompression leaves most cores idle.
 
 mod kernel;
 #[cfg(test)]
@@ -39,8 +40,34 @@ pub struct TailCache(Mutex<Remembered>);
 #[derive(Default)]
 struct Remembered {
     /// The key is the digest of the batch.
-    tails: HashMap<u64, Arc<[Range<u32>]>>,
+    tails: HashMap<u64, FoundTails>,
     bytes: u64,
+}
+
+/// The tails of one batch, and their totals.
+type FoundTails = (Arc<[Range<u32>]>, Trimming);
+
+impl TailCache {
+    /// Finds the tails of a batch ahead of time, if a node with this much memory has room to remember them.
+    pub fn prepare(&self, batch: &Batch, memory: u64) {
+        if self.0.lock().bytes < memory / MEMORY_DIVISOR {
+            self.trim(batch, memory);
+        }
+    }
+
+    /// Gives the batch without its tails, and their totals. It finds and remembers the tails unless they are known.
+    fn trim(&self, batch: &Batch, memory: u64) -> (Batch, Trimming) {
+        let known = self.0.lock().tails.get(&batch.digest()).cloned();
+        let (spans, totals) = known.unwrap_or_else(|| {
+            let Tails { spans, totals } = Tails::of(batch);
+            let (found, mut cache) = ((Arc::<[_]>::from(spans), totals), self.0.lock());
+            if cache.bytes < memory / MEMORY_DIVISOR && cache.tails.insert(batch.digest(), found.clone()).is_none() {
+                cache.bytes += size_of_val(&*found.0) as u64;
+            }
+            found
+        });
+        (batch.without_tails(spans), totals)
+    }
 }
 
 /// The reads of a job after trimming. If the options ask for none, they are the reads as given.
@@ -89,7 +116,7 @@ impl<'a> TrimmedReads<'a> {
         let context = self.given;
         context.enter(0, TRIM);
         let visit = |totals: &mut Totals, _, batch: &Batch| {
-            let (batch, trimmed) = self.trim(batch);
+            let (batch, trimmed) = self.cache.trim(batch, context.node.memory);
             totals.remaining.merge(&batch.summary());
             totals.trimmed += trimmed;
             Ok(())
@@ -103,26 +130,11 @@ impl<'a> TrimmedReads<'a> {
         }
         Ok(totals)
     }
-
-    /// Finds the tails of a batch, and remembers them if there is room.
-    fn trim(&self, batch: &Batch) -> (Batch, Trimming) {
-        let Tails { spans, totals } = Tails::of(batch);
-        let (spans, mut cache) = (Arc::<[_]>::from(spans), self.cache.0.lock());
-        let bytes = cache.bytes + size_of_val(&*spans) as u64;
-        if bytes <= self.given.node.memory / MEMORY_DIVISOR
-            && cache.tails.insert(batch.digest(), spans.clone()).is_none()
-        {
-            cache.bytes = bytes;
-        }
-        (batch.without_tails(spans), totals)
-    }
 }
 
 impl BatchStore for TrimmedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        let batch = self.given.reads.store.get(number)?;
-        let remembered = self.cache.0.lock().tails.get(&batch.digest()).cloned();
-        Ok(remembered.map_or_else(|| self.trim(&batch).0, |spans| batch.without_tails(spans)))
+        Ok(self.cache.trim(&self.given.reads.store.get(number)?, self.given.node.memory).0)
     }
 
     fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {

@@ -45,7 +45,7 @@ pub(crate) struct Cache {
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     preflight::check(context)?;
-    let reads = ingest::ingest(context, &mut cache.files)?;
+    let reads = ingest::ingest(context, &mut cache.files, &cache.tails)?;
     let (saved_reads, checkpoints) = (SavedReads::new(context, &reads), DiskCheckpoints::open(context)?);
     let untrimmed = context_for_stages(context, &saved_reads, &checkpoints);
     let trimmed = TrimmedReads::new(&untrimmed, &cache.tails)?;

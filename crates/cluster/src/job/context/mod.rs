@@ -164,8 +164,8 @@ impl thresh_assembly::Progress for EpochContext {
         EpochContext::fail(self, Outcome::Failed(message));
     }
 
-    fn note_memory_is_short(&self) {
-        self.node.observer.run_short();
+    fn note_room(&self, room: thresh_assembly::Room) {
+        self.node.observer.note_room(room);
     }
 
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64) {

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Input, InputError, Scratch};
 use thresh_slices::AccessPoints;
@@ -25,6 +26,7 @@ pub(super) struct FileReader<'a> {
     inventories: &'a [BatchInventory],
     /// This member's inputs, as it saw them when the inventories were taken.
     files: &'a [Declared],
+    tails: &'a TailCache,
     writer: BatchWriter<'a>,
 }
 
@@ -34,8 +36,9 @@ impl<'a> FileReader<'a> {
         sources: &'a [Source],
         inventories: &'a [BatchInventory],
         files: &'a [Declared],
+        tails: &'a TailCache,
     ) -> Self {
-        Self { context, sources, inventories, files, writer: BatchWriter::new(context) }
+        Self { context, sources, inventories, files, tails, writer: BatchWriter::new(context) }
     }
 
     /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one member must read instead.
@@ -136,7 +139,13 @@ impl<'a> FileReader<'a> {
     }
 
     fn save(&self, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
-        self.writer.save(BatchId { source: self.sources[source].id, ordinal }, batch)
+        self.writer.save(BatchId { source: self.sources[source].id, ordinal }, batch.clone())?;
+        let (node, config) = (&self.context.node, self.context.config());
+        node.observer.note_batch(batch.bytes().len());
+        if config.spec.options.trim {
+            self.tails.prepare(&batch, config.memory);
+        }
+        Ok(())
     }
 
     /// Fails if a source's files have been modified since the inventory was taken, because what has just been read may

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use thresh_assembly::TailCache;
 use thresh_exchange::Result;
 use thresh_reads::Summary;
 use thresh_slices::AccessPoints;
@@ -63,7 +64,7 @@ pub(super) struct FileCache {
 }
 
 /// Returns once every source is complete, however long that takes. The whole team must call this.
-pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Reads> {
+pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
     context.enter(0, Phase::INGEST);
     let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
     let threads = context.team.all_reduce(context.team.threads(), usize::min)?;
@@ -101,7 +102,7 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache) -> Result<Re
         let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
         if !assignment.is_empty() {
             context.reporter.set_state(State::Working);
-            let reader = FileReader::new(context, &sources, &inventories, &files);
+            let reader = FileReader::new(context, &sources, &inventories, &files, tails);
             unsliceable.extend(reader.read_together(&assignment.sliced, &mut cache.access_points)?);
             reader.read_alone(&assignment.tasks[context.team.rank()])?;
             reader.finish()?;
