@@ -8,12 +8,14 @@
 
 mod instructions;
 mod kmer;
+mod prefetch;
 mod spectrum;
 
 use std::ops::Range;
 
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
+pub use prefetch::prefetch;
 pub use spectrum::Spectrum;
 
 /// The letter of each base.

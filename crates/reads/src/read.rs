@@ -170,7 +170,7 @@ impl<'a> PackedReads<'a> {
 impl<'a> Iterator for PackedReads<'a> {
     type Item = PackedRead<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<PackedRead<'a>> {
         while self.repeats == 0 {
             let [length, repeats] = self.runs.next()?;

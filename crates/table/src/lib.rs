@@ -38,7 +38,6 @@ mod layout;
 mod merge_policy;
 mod message;
 mod plan;
-mod prefetch;
 mod quota;
 mod record;
 mod sample;

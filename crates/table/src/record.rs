@@ -16,7 +16,7 @@
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::Kmer;
 
-use crate::prefetch::prefetch;
+use thresh_dna::prefetch;
 
 /// Records are loaded and stored in whole words, so this many bytes must be accessible from the start of any record.
 pub const SLACK: usize = 80;

@@ -15,9 +15,9 @@ use thresh_dna::Kmer;
 use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
-use crate::prefetch::prefetch;
 use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
 use thresh_dna::Instructions;
+use thresh_dna::prefetch;
 
 const STRIDE: usize = 8;
 /// A seed is crowded if its bucket of the index has at least this many entries.

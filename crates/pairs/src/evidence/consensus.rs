@@ -18,9 +18,6 @@ use super::read::Read;
 const SLOT_BITS: u32 = 13;
 const NO_SEED: u16 = u16::MAX;
 
-/// The lower bit of every base in a word.
-const LOW_BITS: u64 = 0x5555_5555_5555_5555;
-
 /// One thread's memory for extending ends.
 pub(crate) struct Extender {
     consensus: Vec<u8>,
@@ -90,12 +87,12 @@ impl Pileup {
         }
     }
 
-    /// The base at a position, if at least two voters have it and none has another.
+    /// The bases from a position on, and how many of those at least two voters have and none disputes.
     #[inline]
-    fn unanimous(&self, position: usize) -> Option<u8> {
+    fn unanimous(&self, position: usize) -> (u64, usize) {
         let Column { ones, zeros, twice } = self.0[(position + Self::SPARE_POSITIONS) / 32];
         let (agreed, shift) = (twice & (ones ^ zeros), 2 * (position % 32));
-        ((agreed & agreed >> 1 & LOW_BITS) >> shift & 1 == 1).then_some((ones >> shift) as u8 & 3)
+        (ones >> shift, (agreed >> shift).trailing_ones() as usize / 2)
     }
 }
 
@@ -115,21 +112,27 @@ impl Extender {
         let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
         let mut reach = caller.reach(end);
         let mut seed = self.consensus[..SEED - 1].iter().fold(0, |seed, &base| with_base(seed, base));
-        let mut last_base = self.consensus[SEED - 1];
+        let (mut position, limit) = (SEED - 1, end + library.longest as usize);
 
-        for position in SEED..end + library.longest as usize {
-            seed = with_base(seed, last_base);
-            if self.slots[slot_of(seed)] != NO_SEED {
+        while position < limit {
+            let (bases, known) = match position.checked_sub(end) {
+                None => (anchor.window((anchor.len() - end + position) as isize), (end - position).min(32)),
+                Some(_) => self.pileup.unanimous(position),
+            };
+            if known > 0 {
+                // A mate that is placed may dispute the next base, so the run ends at the first seed that a mate may have.
+                let (most, mut taken) = (known.min(limit - position), 0);
+                while taken < most && (taken == 0 || self.slots[slot_of(seed)] == NO_SEED) {
+                    seed = with_base(seed, (bases >> (2 * taken)) as u8 & 3);
+                    taken += 1;
+                }
+                if position >= end {
+                    self.consensus.extend_from_slice(&unpacked(bases));
+                    self.consensus.truncate(position + taken);
+                    reach.note(position + taken - 1, true);
+                }
+                position += taken;
                 self.try_seed(reads, seed, position, end, library);
-            }
-            if position < end {
-                last_base = self.consensus[position];
-                continue;
-            }
-            if let Some(base) = self.pileup.unanimous(position) {
-                self.consensus.push(base);
-                reach.note(position, true);
-                last_base = base;
                 continue;
             }
             let mut votes = self.votes(reads);
@@ -153,7 +156,8 @@ impl Extender {
             reach.note(position, call != Call::Unconfirmed(base));
             self.penalise_dissent(reads, base, penalty);
             self.consensus.push(base);
-            last_base = base;
+            (seed, position) = (with_base(seed, base), position + 1);
+            self.try_seed(reads, seed, position, end, library);
         }
         let (kept, stop) = reach.kept(stop);
         let uncontested = first_contested.unwrap_or(kept) - end;
@@ -166,8 +170,7 @@ impl Extender {
         self.consensus.clear();
         let end = anchor.len().min(CONTEXT);
         for at in (anchor.len() - end..anchor.len()).step_by(32) {
-            let word = anchor.window(at as isize);
-            self.consensus.extend_from_slice(&std::array::from_fn::<_, 32, _>(|base| (word >> (2 * base)) as u8 & 3));
+            self.consensus.extend_from_slice(&unpacked(anchor.window(at as isize)));
         }
         self.consensus.truncate(end);
         self.pileup.clear(end + library.longest as usize);
@@ -192,9 +195,12 @@ impl Extender {
     }
 
     /// Tries to place the mates that have the seed with which the consensus ends before this position.
-    #[inline(never)]
+    #[inline]
     fn try_seed(&mut self, reads: &[Read], seed: u32, position: usize, end: usize, library: &Library) {
-        let mut next = if is_periodic(seed) { NO_SEED } else { self.slots[slot_of(seed)] };
+        let mut next = self.slots[slot_of(seed)];
+        if next == NO_SEED || is_periodic(seed) {
+            return;
+        }
         while next != NO_SEED {
             let found = self.seeds[usize::from(next)];
             self.seeds[usize::from(next)].is_tried |= found.bases == seed;
@@ -249,8 +255,15 @@ impl Extender {
             return false;
         }
         let before_end = len.min(self.consensus.len() as i32 - start);
-        let differs = |&at: &i32| read.base(at as usize) != self.consensus[(start + at) as usize];
-        let mismatches = ((-start).max(0)..before_end).filter(differs).count();
+        // A mate may begin before the context does.
+        let (mut mismatches, mut at) = (0, (-start).max(0) as usize);
+        while at < before_end as usize {
+            let (first, count) = (at % 32, (32 - at % 32).min(before_end as usize - at));
+            let own = &unpacked(u64::from_le_bytes(read.words[at / 32]))[first..first + count];
+            mismatches +=
+                own.iter().zip(&self.consensus[(start + at as i32) as usize..]).filter(|(a, b)| a != b).count();
+            at += count;
+        }
         let is_placed = may_place(mismatches, before_end as usize);
         if is_placed && mismatches < MOST_MISMATCHES && before_end < len {
             self.pileup.add(read, start);
@@ -283,6 +296,19 @@ impl Extender {
             self.voters.iter().for_each(|voter| self.pileup.add(&reads[usize::from(voter.read)], voter.start));
         }
     }
+}
+
+/// The 32 bases of a word, a byte each.
+#[inline]
+fn unpacked(bases: u64) -> [u8; 32] {
+    let mut bytes = [0; 32];
+    for (eight, first) in bytes.as_chunks_mut::<8>().0.iter_mut().zip((0..64).step_by(16)) {
+        let halves = bases >> first & 0xffff;
+        let quarters = (halves | halves << 24) & 0x0000_00ff_0000_00ff;
+        let eighths = (quarters | quarters << 12) & 0x000f_000f_000f_000f;
+        *eight = ((eighths | eighths << 6) & 0x0303_0303_0303_0303).to_le_bytes();
+    }
+    bytes
 }
 
 /// Moves a seed on by one base.

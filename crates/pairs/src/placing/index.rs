@@ -15,7 +15,7 @@ use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position, fingerprint};
 
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
 use super::syncmers::Syncmers;
-use super::table::{Bins, Entry, Table};
+use super::table::{Bin, Bins, Candidates, Entry, Table};
 use crate::bits::{BitReader, BitWriter};
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
@@ -23,7 +23,7 @@ use crate::totals::Totals;
 /// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
 const LEAST_PASS_BYTES: u64 = 16 << 10;
 /// The number of questions whose entries are fetched from memory together.
-const QUESTIONS_AT_ONCE: usize = 64;
+const QUESTIONS_AT_ONCE: usize = 32;
 
 /// One node's part of the index.
 pub(crate) struct AnchorIndex {
@@ -136,15 +136,16 @@ impl AnchorIndex {
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
     fn answer(&self, runs: &[Word], tables: &[Bins], outbox: &mut Outbox) -> Result<()> {
-        let (mut reply, mut lookups) = (BitWriter::default(), Vec::with_capacity(QUESTIONS_AT_ONCE));
-        let candidates = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].candidates(key);
+        let (mut reply, mut bins, mut lookups) = (BitWriter::default(), Vec::new(), Vec::new());
+        let bin = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].bin(key);
         for run in QuestionRun::read_all(runs) {
             let mut keys = run.keys();
-            while keys.len() > 0 {
-                lookups.clear();
-                lookups.extend(keys.by_ref().take(QUESTIONS_AT_ONCE).map(candidates));
-                std::hint::black_box(lookups.iter().fold(0, |touched, lookup| touched ^ lookup.touch()));
-                lookups.iter().for_each(|lookup| ReplyRun::put(&mut reply, lookup.position(), self.position_bits));
+            // Two groups of questions are under way, one a step ahead of the other.
+            while keys.len() + bins.len() + lookups.len() > 0 {
+                let answer = |it: Candidates| ReplyRun::put(&mut reply, it.position(), self.position_bits);
+                lookups.drain(..).for_each(answer);
+                lookups.extend(bins.drain(..).map(Bin::candidates));
+                bins.extend(keys.by_ref().take(QUESTIONS_AT_ONCE).map(bin));
             }
             outbox.send(run.reply_to, &run.reply(reply.words()))?;
             reply.clear();

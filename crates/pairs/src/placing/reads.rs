@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
-use thresh_reads::Batch;
+use thresh_reads::{Batch, PackedRead};
 use thresh_rules::pairs::{
     InsertSample, Orientation, PairRules, Placement, Position, lanes_without_pairs, needs_last_kmer,
 };
@@ -100,7 +100,7 @@ impl Starts {
     /// The starts. One that is missing has an arbitrary value.
     #[inline]
     fn both(self) -> [usize; 2] {
-        self.0.map(usize::from)
+        [self.0[0].into(), self.0[1].into()]
     }
 }
 
@@ -275,12 +275,17 @@ impl PlacedBatch {
         let mut positions = positions.iter().copied().map(Position::from_word);
         for (pair, starts) in batch.pairs().zip(starts.as_chunks::<2>().0) {
             if starts.iter().any(|read| read.has(0) || read.has(1)) {
-                visit([0, 1].map(|mate| {
-                    let found = [0, 1].map(|kmer| starts[mate].has(kmer).then(|| positions.next()).flatten());
-                    PlacedRead { read: Usable::of(pair[mate]), found, starts: starts[mate].both() }
-                }))?;
+                visit([place(pair[0], starts[0], &mut positions), place(pair[1], starts[1], &mut positions)])?;
             }
         }
         Ok(())
     }
+}
+
+/// Gives a read the next of its batch's positions, as far as its k-mers were found.
+#[inline(always)]
+fn place<'a>(read: PackedRead<'a>, starts: Starts, positions: &mut impl Iterator<Item = Position>) -> PlacedRead<'a> {
+    let first = if starts.has(0) { positions.next() } else { None };
+    let last = if starts.has(1) { positions.next() } else { None };
+    PlacedRead { read: Usable::of(read), found: [first, last], starts: starts.both() }
 }

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
 
+use thresh_dna::prefetch;
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::{Pages, Spill};
@@ -94,12 +95,33 @@ impl<'a> Bins<'a> {
     /// A table without entries.
     pub const EMPTY: Self = Self { entries: &[Entry { key: 0, position: ABSENT }; COMPARED], starts: &[0, 0] };
 
-    /// The entries among which a key must be, if it is in the table. This does not read them yet.
+    /// Finds the bin of a key, and asks the memory for its place in the directory.
     #[inline]
-    pub fn candidates(self, key: u64) -> Candidates<'a> {
-        let bin = bin_of(key, self.starts.len() - 1);
-        let (start, end) = (self.starts[bin] as usize, self.starts[bin + 1] as usize);
-        Candidates { key, entries: &self.entries[start..end.max(start + COMPARED)] }
+    pub fn bin(self, key: u64) -> Bin<'a> {
+        let range = self.starts[bin_of(key, self.starts.len() - 1)..].first_chunk().expect("each bin has an end");
+        prefetch(range);
+        Bin { key, range, entries: self.entries }
+    }
+}
+
+/// The bin of one key. Each step of a lookup asks for the memory that the next needs, so each should be taken for many keys
+/// in a row.
+#[derive(Clone, Copy)]
+pub(super) struct Bin<'a> {
+    key: u64,
+    range: &'a [u32; 2],
+    entries: &'a [Entry],
+}
+
+impl<'a> Bin<'a> {
+    /// The entries among which the key must be, if it is in the table.
+    #[inline]
+    pub fn candidates(self) -> Candidates<'a> {
+        let (start, end) = (self.range[0] as usize, self.range[1] as usize);
+        let entries = &self.entries[start..end.max(start + COMPARED)];
+        prefetch(&entries[0]);
+        prefetch(&entries[COMPARED - 1].position);
+        Candidates { key: self.key, entries }
     }
 }
 
@@ -111,12 +133,6 @@ pub(super) struct Candidates<'a> {
 }
 
 impl Candidates<'_> {
-    /// Reads the entries into the cache. Doing so for many lookups in a row lets their misses overlap.
-    #[inline]
-    pub fn touch(self) -> u64 {
-        self.entries[0].key ^ self.entries[COMPARED - 1].position
-    }
-
     /// The least word of a position that the key has, or [`ABSENT`].
     #[inline]
     pub fn position(self) -> u64 {
@@ -176,7 +192,7 @@ mod tests {
             bucket.append(0, &records).unwrap();
             let table = Table::from_bytes(&Table::of(&bucket, 0).unwrap().to_bytes());
             for key in (0..count + 10).map(key) {
-                assert_eq!(table.bins().candidates(key).position(), map.get(&key).copied().unwrap_or(ABSENT));
+                assert_eq!(table.bins().bin(key).candidates().position(), map.get(&key).copied().unwrap_or(ABSENT));
             }
         }
     }

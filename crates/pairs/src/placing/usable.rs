@@ -16,41 +16,47 @@ const _: () = assert!(SEARCHED_KMERS.is_multiple_of(KMERS_AT_ONCE));
 /// The part of a read that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
 #[derive(Clone, Copy)]
 pub(crate) struct Usable<'a> {
-    /// The read up to the end of that part.
-    read: PackedRead<'a>,
-    start: usize,
+    /// The bases of the whole batch, which are followed by padding.
+    packed: &'a [u8],
+    start: u32,
+    len: u32,
 }
 
 impl<'a> Usable<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn of(read: PackedRead<'a>) -> Self {
-        let longer = |best: Range<usize>, run: Range<usize>| if run.len() > best.len() { run } else { best };
-        let run = if read.has_unknown() { read.stretches().fold(0..0, longer) } else { 0..read.len() };
-        Self { read: read.truncated(run.end.min(run.start + LONGEST_READ)), start: run.start }
+        let run = if read.has_unknown() { longest_run(read) } else { 0..read.len() };
+        Self {
+            packed: read.packed(),
+            start: read.span().start + run.start as u32,
+            len: run.len().min(LONGEST_READ) as u32,
+        }
     }
 
     #[inline]
     pub fn len(self) -> usize {
-        self.read.len() - self.start
+        self.len as usize
     }
 
-    /// Up to 32 bases from a position on, of which the first `count` are kept.
-    #[inline]
-    fn word(self, at: usize, count: usize) -> u64 {
-        self.read.word(self.start + at) & u64::MAX >> (64 - 2 * count)
+    /// The 32 bases from a position on. Those beyond the end are arbitrary.
+    #[inline(always)]
+    fn word(self, at: usize) -> u64 {
+        let at = self.start as usize + at;
+        let bytes = self.packed[at / 4..].first_chunk().expect("the bases are followed by padding");
+        (u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64
     }
 
     #[inline]
     pub fn first_bases(self) -> u64 {
-        if self.len() == 0 { 0 } else { self.word(0, SIGNATURE_BASES) }
+        self.word(0) & ((1 << (2 * self.len().min(SIGNATURE_BASES))) - 1)
     }
 
     /// Where the two k-mers that are looked up start.
-    #[inline]
+    #[inline(always)]
     pub fn outermost_indexed(self, k: usize, syncmers: Syncmers) -> [Option<usize>; 2] {
         let kmers = (self.len() + 1).saturating_sub(k);
         let indexed = |group: Range<usize>| {
-            let bases = self.word(group.start + middle_start(k), 32);
+            let bases = self.word(group.start + middle_start(k));
             syncmers.among::<KMERS_AT_ONCE>(bases) & ((1 << group.len()) - 1)
         };
         let searched = (0..kmers.min(SEARCHED_KMERS)).step_by(KMERS_AT_ONCE);
@@ -65,9 +71,13 @@ impl<'a> Usable<'a> {
         [first, last]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
-        Kmer(std::array::from_fn(|word| self.word(at + 32 * word, 32))).prefix(k)
+        let mut kmer = Kmer([0; W]);
+        for word in 0..W {
+            kmer.0[word] = self.word(at + 32 * word);
+        }
+        kmer.prefix(k)
     }
 
     /// Packs some of the bases, or their reverse complement.
@@ -76,10 +86,15 @@ impl<'a> Usable<'a> {
         for done in (0..range.len()).step_by(32) {
             let count = (range.len() - done).min(32);
             let bases = match is_reversed {
-                false => self.word(range.start + done, count),
-                true => reverse_complement_word(self.word(range.end - done - count, 32)) >> (64 - 2 * count),
+                false => self.word(range.start + done) & u64::MAX >> (64 - 2 * count),
+                true => reverse_complement_word(self.word(range.end - done - count)) >> (64 - 2 * count),
             };
             bits.put(bases, 2 * count as u32);
         }
     }
+}
+
+#[cold]
+fn longest_run(read: PackedRead) -> Range<usize> {
+    read.stretches().fold(0..0, |best, run| if run.len() > best.len() { run } else { best })
 }

@@ -8,7 +8,7 @@ use bytemuck::Pod;
 use thresh_pool::Pages;
 
 use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
-use crate::prefetch::prefetch;
+use thresh_dna::prefetch;
 
 const NUMBERS_PER_KEY: usize = 4;
 /// Once the entries take more than this, they cannot all be in the cache, and are prefetched.

@@ -13,7 +13,7 @@ use bytemuck::{Pod, Zeroable};
 
 use self::dense::Dense;
 use self::inline::Inline;
-use crate::prefetch::prefetch;
+use thresh_dna::prefetch;
 
 /// The value of a key: its count, shifted up by [`FLAG_BITS`], and flags in the bits below. Zero marks an empty slot.
 pub type State = u64;
