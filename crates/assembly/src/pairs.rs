@@ -97,7 +97,7 @@ pub(crate) fn run(
     let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
     let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
     let mut merged_bubbles = 0;
-    if rules.expects_alleles() {
+    if rules.collapses {
         (assembly, merged_bubbles) = merge_alleles(context, assembly, &rules)?;
     }
     let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);

@@ -1,4 +1,4 @@
-//! Merges the two arms of each simple bubble that the rules take for alleles, and glues what is left.
+//! Merges the two arms of each simple bubble that the rules take for alleles, and glues the one that stays to its flanks.
 //!
 //! A *fork* is a junction with one unitig on one side, the *flank*, and two on the other, the *arms*. A bubble is two
 //! arms that share a fork at each of their ends. The steps are these.
@@ -6,7 +6,8 @@
 //! 1. The owner of each fork describes it to both arms.
 //! 2. Each arm that hears of the same other arm at both ends decides, by [`PairRules::merged_arm`]. The two see the same
 //!    bubble, so they agree. One leaves the graph. The other takes over its count, and tells the flanks.
-//! 3. The unitigs are glued at those junctions, and at any other that has one unitig on either side.
+//! 3. The unitigs are glued at those junctions and nowhere else. Where a likely error has been left out, it may have
+//!    been a true variant, so its neighbours must still stop at the branch.
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
@@ -29,31 +30,22 @@ pub struct Merged {
     pub kmers: KmerChecksum,
 }
 
-/// Tells an end what is at its junction.
-#[derive(Clone, Copy)]
-struct Report {
-    end: UnitigEnd,
-    /// `None` if the junction has no other branch, so that the end is to be glued.
-    fork: Option<Fork>,
-}
-
-/// A fork as one of its arms sees it. The coverages are corrected.
+/// Describes a fork to one of its arms. The coverages are corrected.
 #[derive(Clone, Copy)]
 struct Fork {
+    end: UnitigEnd,
     other_arm: (UnitigEnd, Coverage),
     flank: (UnitigEnd, Coverage),
 }
 
-impl Record<'_> for Report {
+impl Record<'_> for Fork {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.end.number() << 1 | u64::from(self.fork.is_some())).write(out);
-        self.fork.iter().for_each(|fork| (fork.other_arm, fork.flank).write(out));
+        (self.end, self.other_arm, self.flank).write(out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let first = u64::take(words);
-        let fork = (first & 1 == 1).then(|| Fork { other_arm: Record::take(words), flank: Record::take(words) });
-        Self { end: UnitigEnd::from_number(first >> 1), fork }
+        let (end, other_arm, flank) = Record::take(words);
+        Self { end, other_arm, flank }
     }
 }
 
@@ -88,15 +80,13 @@ pub fn merge_alleles<const W: usize>(
     Ok((UnitigGraph::new::<W>(team, k, glued.sources().collect())?, Merged { arms, kmers }))
 }
 
-/// Tells the ends at one junction if they are the arms of a fork, or if they have no branch beside them.
+/// If a junction is a fork, tells its arms.
 fn report<const W: usize>(ends: &[EndRecord<W>], outbox: &mut Outbox) -> Result<()> {
-    let unitig = |it: &EndRecord<W>| (UnitigEnd::from_number(it.end), it.coverage);
-    for own in ends.iter().filter(|own| !own.side.palindrome) {
-        let (mut across, mut beside) =
-            (own.neighbours(ends), ends.iter().filter(|it| it.side == own.side && it.end != own.end));
-        if let (Some(flank), None, other_arm, None) = (across.next(), across.next(), beside.next(), beside.next()) {
-            let fork = other_arm.map(|other_arm| Fork { other_arm: unitig(other_arm), flank: unitig(flank) });
-            outbox.send(own.reply_to, &Report { end: UnitigEnd::from_number(own.end), fork })?;
+    let &[a, b, c] = ends else { return Ok(()) };
+    let unitig = |it: EndRecord<W>| (UnitigEnd::from_number(it.end), it.coverage);
+    for [own, other, flank] in [[a, b, c], [b, a, c], [a, c, b], [c, a, b], [b, c, a], [c, b, a]] {
+        if own.side == other.side && own.side != flank.side {
+            outbox.send(own.reply_to, &Fork { end: unitig(own).0, other_arm: unitig(other), flank: unitig(flank) })?;
         }
     }
     Ok(())
@@ -111,14 +101,13 @@ fn decide<const W: usize>(
     decided: &RecordBuckets,
     outbox: &mut Outbox,
 ) -> Result<Merged> {
-    let mut reports: Vec<Report> = reports.take(bucket)?.records().collect();
+    let mut reports: Vec<Fork> = reports.take(bucket)?.records().collect();
     reports.sort_unstable_by_key(|report| report.end);
-    let report_of = |end| reports.binary_search_by_key(&end, |it| it.end).ok().map(|at| reports[at].fork);
+    let report_of = |end| reports.binary_search_by_key(&end, |it| it.end).ok().map(|at| reports[at]);
     let (unitigs, mut merged, mut records) = (graph.bucket(bucket)?, Merged::default(), Vec::new());
     for (id, piece) in unitigs.pieces() {
-        let heard = UnitigEnd::both(id).map(report_of);
-        let (mut open, mut total_count) = (heard.map(|report| matches!(report, Some(None))), piece.total_count);
-        if let [Some(Some(first)), Some(Some(last))] = heard
+        let (mut open, mut total_count) = ([false; 2], piece.total_count);
+        if let [Some(first), Some(last)] = UnitigEnd::both(id).map(report_of)
             && let (other_end, other) = first.other_arm
             && last.other_arm.0 == other_end.opposite()
             && other_end.unitig() != id

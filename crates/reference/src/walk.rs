@@ -57,7 +57,16 @@ pub fn junctions<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Junction
 
 /// The maximal unitigs of the k-mers of `pieces`, in canonical form and order.
 pub fn unitigs<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Vec<Unitig> {
-    let partners = Partners::of(pieces, k);
+    joined_at(pieces, k, |_| true)
+}
+
+/// Like [`unitigs`], but two pieces are joined only if one of the two ends `may_join`.
+pub fn joined_at<const W: usize>(
+    pieces: &[impl Piece<W>],
+    k: usize,
+    may_join: impl Fn(End) -> bool + Sync,
+) -> Vec<Unitig> {
+    let partners = Partners::of(pieces, k, may_join);
     let visited: Vec<_> = pieces.iter().map(|_| AtomicBool::new(false)).collect();
     let spell = |start: End| {
         let mut walk = Unitig::default();
@@ -88,13 +97,14 @@ struct Partners(Vec<AtomicUsize>);
 impl Partners {
     const NONE: usize = usize::MAX;
 
-    fn of<const W: usize>(pieces: &[impl Piece<W>], k: usize) -> Self {
+    fn of<const W: usize>(pieces: &[impl Piece<W>], k: usize, may_join: impl Fn(End) -> bool + Sync) -> Self {
         let partners: Vec<_> = (0..2 * pieces.len()).into_par_iter().map(|_| AtomicUsize::new(Self::NONE)).collect();
         let pair_up = |group: &[EndAtJunction<W>]| {
             // An end that leads to itself is at a junction that is its own reverse complement.
             if let [a, b] = group
                 && a.leads_to(b)
                 && !a.leads_to(a)
+                && (may_join(a.end) || may_join(b.end))
             {
                 partners[a.end.index()].store(b.end.index(), Relaxed);
                 partners[b.end.index()].store(a.end.index(), Relaxed);

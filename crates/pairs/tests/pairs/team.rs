@@ -49,7 +49,7 @@ pub fn join_with_memos(
         let own: Vec<_> = own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
         let mut graph = UnitigGraph::of_unitigs(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
         let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k), None);
-        if rules.expects_alleles() {
+        if rules.collapses {
             (graph, _) = with_width!(k, W => thresh_graph::merge_alleles::<W>(team, graph, &rules))?;
         }
 

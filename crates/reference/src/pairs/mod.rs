@@ -38,7 +38,7 @@ pub fn contigs(
     let mut survey = DepthSurvey::default();
     graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
     let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths);
-    if rules.expects_alleles() {
+    if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
     }
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();

@@ -15,7 +15,9 @@ const MOST_KMERS_COUNTED: u64 = 500;
 /// The least odds, in tenths, at which an end takes its neighbours for alleles in a heterozygous sample.
 const LEAST_ODDS: i64 = 10;
 /// The same in a sample that has hardly any alleles, where a place needs far better evidence of its own.
-const LEAST_ODDS_IF_INBRED: i64 = 300;
+const LEAST_ODDS_IF_INBRED: i64 = 150;
+/// The least odds at which a bubble of such a sample is merged. In a heterozygous one, even odds are enough.
+const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 150;
 /// What it adds to the odds that a path steps over one neighbour to reach the other. That is usual if only one haplotype
 /// has an anchor there.
 const ODDS_OF_A_STEP: i64 = 10;
@@ -61,7 +63,8 @@ impl PairRules {
         let odds: i64 = of_arms.into_iter().chain(flanks.map(|flank| self.odds_of_one_copy(flank))).sum();
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
-        (odds >= 0 && own_bases < MOST_BASES_MERGED).then_some(lesser)
+        (odds >= if self.is_heterozygous { 0 } else { LEAST_BUBBLE_ODDS_IF_INBRED } && own_bases < MOST_BASES_MERGED)
+            .then_some(lesser)
     }
 
     /// The total count of the arm that stays, once it stands for both alleles. The two coverages are corrected, and the

@@ -7,7 +7,7 @@
 //! 1. **Choose the anchors.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy, and a
 //!    [`DepthSurvey`] of all unitigs says whether the sample is heterozygous. The *anchors* are the unitigs for which
 //!    [`PairRules::is_anchor`] holds.
-//!    Depths are [corrected](PairRules::corrected) for GC bias. If the sample is heterozygous, the alleles of its simple
+//!    Depths are [corrected](PairRules::corrected) for GC bias. If alleles are collapsed, those of the simple
 //!    bubbles are [merged](PairRules::merged_arm) first, which makes the anchors fewer and longer.
 //! 2. **Place the reads.** The first and the last [indexed](is_indexed) k-mer of each read are looked up in the anchors,
 //!    which gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
