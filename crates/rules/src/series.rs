@@ -1,7 +1,7 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge
-//! gaps themselves, so they need only one round unless they are thin. For single reads there are at most three rounds. The first
+//! gaps themselves, so they need only one round unless they are thin or the genome is small and simple. For single reads there are at most three rounds. The first
 //! has a k that is small enough for ample coverage, and it measures that coverage. The middle one has the greatest k
 //! that still leaves few gaps. The last has the greatest k whose gaps can be filled by carried and rescued k-mers.
 //!
@@ -24,6 +24,10 @@ const UNITIGS_K: usize = 31;
 /// to bridge all gaps, and such reads are few enough to count twice.
 const LEAST_K_WITH_FEW_GAPS: usize = 69;
 const GAP_FILLING_K: usize = 25;
+/// At any coverage, a real library has dips that hardly a pair spans. In a genome with as few repeats as a bacterium's, they
+/// cause most of the breaks. So it too gets a round at [`GAP_FILLING_K`], if that takes no more than some seconds.
+const NEARLY_UNIQUE_PERMILLE: u64 = 850;
+const MOST_OCCURRENCES_COUNTED_TWICE: u64 = 2_000_000_000;
 /// A graph for pairs needs this coverage of its k-mers, and 8 more for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
@@ -140,11 +144,20 @@ impl Choice<'_> {
             return self.ks_without_pairs();
         }
         let k = self.k_for_pairs();
-        let has_many_gaps = (GAP_FILLING_K + LEAST_RISE..LEAST_K_WITH_FEW_GAPS).contains(&k);
-        // In a genome that is mostly repeats, unitigs at a small k are too short to span any gap.
-        let fills_gaps = || self.peak(GAP_FILLING_K).is_none_or(|(peak, _)| peak.is_mostly_unique);
+        let fills_gaps = self.fills_gaps_first(k);
         let k = k.min(self.greatest_k_for_alleles().unwrap_or(k));
-        (has_many_gaps && fills_gaps()).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
+        (fills_gaps && k > GAP_FILLING_K).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
+    }
+
+    /// Whether a round at [`GAP_FILLING_K`] comes before the one for pairs. In a genome that is mostly repeats, unitigs at
+    /// so small a k are too short to span any gap.
+    fn fills_gaps_first(&self, k: usize) -> bool {
+        let unique_permille = || self.peak(GAP_FILLING_K).map(|(peak, _)| peak.unique_permille);
+        if k < LEAST_K_WITH_FEW_GAPS {
+            return k >= GAP_FILLING_K + LEAST_RISE && unique_permille().is_none_or(|unique| unique >= 500);
+        }
+        (self.facts.occurrences)(GAP_FILLING_K) <= MOST_OCCURRENCES_COUNTED_TWICE
+            && unique_permille().is_some_and(|unique| unique >= NEARLY_UNIQUE_PERMILLE)
     }
 
     /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves

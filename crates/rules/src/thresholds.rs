@@ -83,8 +83,8 @@ pub struct SpectrumPeak {
     pub coverage_tenths: u64,
     /// The share of all occurrences that lie beyond the valley, in thousandths.
     pub true_permille: u64,
-    /// Whether most of those belong to the peak, rather than to repeats.
-    pub is_mostly_unique: bool,
+    /// The share of those that belong to the peak, rather than to repeats, in thousandths.
+    pub unique_permille: u64,
 }
 
 impl SpectrumPeak {
@@ -115,7 +115,7 @@ impl SpectrumPeak {
             valley,
             least_count,
             coverage_tenths: (10 * peak.occurrences / peak.kmers) as u64,
-            is_mostly_unique: 2 * peak.occurrences > beyond.occurrences,
+            unique_permille: (1000 * peak.occurrences / beyond.occurrences) as u64,
             true_permille: (1000 * beyond.occurrences / Totals::of(spectrum, ..).occurrences) as u64,
         })
     }

@@ -71,6 +71,12 @@ fn bacterium_with_low_quality_tails() {
 }
 
 #[test]
+fn bacterium_with_dropouts() {
+    let floor = Quality { genome_fraction: 99.9, exact_aung: 0.0, cuts_per_mb: 1.2, duplication: 1.01 };
+    assert_at_least("--profile haploid --read-length 100 --insert-size 230 --coverage 50 --dropouts-per-mb 50", floor);
+}
+
+#[test]
 fn inbred_plant() {
     let floor = Quality { genome_fraction: 97.3, exact_aung: 23_100.0, cuts_per_mb: 3.1, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0", floor);
