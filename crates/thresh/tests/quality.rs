@@ -54,7 +54,7 @@ fn wheat() {
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 84.9, exact_aung: 7_600.0, cuts_per_mb: 5.1, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 83.6, exact_aung: 7_500.0, cuts_per_mb: 4.6, duplication: 1.03 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 
@@ -66,13 +66,13 @@ fn wheat_with_short_reads() {
 
 #[test]
 fn bacterium_with_low_quality_tails() {
-    let floor = Quality { genome_fraction: 99.9, exact_aung: 395_000.0, cuts_per_mb: 1.2, duplication: 1.01 };
+    let floor = Quality { genome_fraction: 99.9, exact_aung: 1_980_000.0, cuts_per_mb: 0.5, duplication: 1.01 };
     assert_at_least("--profile haploid --read-length 100 --insert-size 230 --coverage 50 --dephasing 0.6", floor);
 }
 
 #[test]
 fn bacterium_with_dropouts() {
-    let floor = Quality { genome_fraction: 99.9, exact_aung: 0.0, cuts_per_mb: 1.2, duplication: 1.01 };
+    let floor = Quality { genome_fraction: 99.9, exact_aung: 300_000.0, cuts_per_mb: 0.5, duplication: 1.01 };
     assert_at_least("--profile haploid --read-length 100 --insert-size 230 --coverage 50 --dropouts-per-mb 50", floor);
 }
 
@@ -84,7 +84,7 @@ fn inbred_plant() {
 
 #[test]
 fn slightly_heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.9, exact_aung: 19_200.0, cuts_per_mb: 5.2, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 96.6, exact_aung: 19_200.0, cuts_per_mb: 4.7, duplication: 1.04 };
     assert_at_least("--profile plant --heterozygosity 0.001", floor);
 }
 

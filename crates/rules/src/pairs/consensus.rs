@@ -101,7 +101,7 @@ pub struct Caller {
     expects_alleles: bool,
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
-    longest_dip: usize,
+    crosses_dips: bool,
     k: usize,
 }
 
@@ -116,7 +116,7 @@ impl PairRules {
             is_deep: self.depth(anchors).is_deep(),
             expects_alleles: self.expects_alleles() && is_one_copy,
             anchor_kmers: anchors.kmers,
-            longest_dip: 0,
+            crosses_dips: false,
             k: self.k,
         }
     }
@@ -126,17 +126,16 @@ impl Caller {
     /// The same caller for an end that is extended again.
     ///
     /// An anchor that one or two substitutions could make may be an error that recurs in a repeat. Each of its reads then
-    /// comes from another copy, so no single one of them is followed far.
+    /// comes from another copy, so no single one of them is followed.
     pub fn for_later_extension(self) -> Self {
-        let is_short = self.anchor_kmers <= 2 * self.k as u64;
-        Self { longest_dip: if is_short { MOST_UNCONFIRMED_WRITTEN } else { LONGEST_DIP }, ..self }
+        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64, ..self }
     }
 
     /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
     /// been placed are tried in their order. The first one is placed that is longer than a seed, whose first seed is not
     /// periodic, that begins with those last bases of the consensus, and whose insert is then within the library's range.
     pub fn short_overlaps(self) -> impl Iterator<Item = usize> {
-        (if self.longest_dip > 0 { LEAST_OVERLAP } else { SEED }..SEED).rev()
+        (if self.crosses_dips { LEAST_OVERLAP } else { SEED }..SEED).rev()
     }
 
     /// The reach of an extension that begins after `context` bases, before any base is called.
@@ -155,7 +154,9 @@ impl Caller {
             let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && ends_in_tandem_repeat(consensus);
             return match top - rival {
                 2.. => Call::Clear(base),
-                1 if dip < self.longest_dip && !is_long_dip_in_tandem_repeat() => Call::Unconfirmed(base),
+                1 if self.crosses_dips && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
+                    Call::Unconfirmed(base)
+                }
                 _ => Call::Stop(Stop::OutOfReads),
             };
         }
