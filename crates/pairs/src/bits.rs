@@ -14,6 +14,8 @@ pub(crate) struct BitWriter {
     /// The words that have been begun, and perhaps some more. Bits beyond `len` in the last that was begun are zero.
     words: Vec<Word>,
     len: usize,
+    /// The latest number that was [put as a repeating one](Self::put_repeating).
+    repeating: u64,
 }
 
 impl BitWriter {
@@ -28,6 +30,14 @@ impl BitWriter {
         let both = u128::from(number) << used | u128::from(u64::from_le_bytes(self.words[word]));
         self.words[word..word + 2].copy_from_slice(both.to_le_bytes().as_chunks().0);
         self.len += width as usize;
+    }
+
+    /// Appends a number that is often the same as the last one that was put in this way, and then takes only one bit.
+    #[inline(always)]
+    pub fn put_repeating(&mut self, number: u64, width: u32) {
+        let is_new = std::mem::replace(&mut self.repeating, number) != number;
+        self.put(is_new.into(), 1);
+        self.put(number * u64::from(is_new), width * u32::from(is_new));
     }
 
     #[cold]
@@ -49,7 +59,7 @@ impl BitWriter {
     /// Starts again, and keeps the memory.
     pub fn clear(&mut self) {
         self.words.iter_mut().take(1).for_each(|word| *word = Word::default());
-        self.len = 0;
+        (self.len, self.repeating) = (0, 0);
     }
 }
 
@@ -57,11 +67,12 @@ impl BitWriter {
 pub(crate) struct BitReader<'a> {
     words: &'a [Word],
     position: usize,
+    repeating: u64,
 }
 
 impl<'a> BitReader<'a> {
     pub fn new(words: &'a [Word]) -> Self {
-        Self { words, position: 0 }
+        Self { words, position: 0, repeating: 0 }
     }
 
     /// Takes the next number, which was put with the same `width`.
@@ -72,6 +83,15 @@ impl<'a> BitReader<'a> {
         let number = (both >> (self.position % 64)) as u64 & !u64::MAX.unbounded_shl(width);
         self.position += width as usize;
         number
+    }
+
+    /// Takes a number that was [put as a repeating one](BitWriter::put_repeating).
+    #[inline(always)]
+    pub fn take_repeating(&mut self, width: u32) -> u64 {
+        let is_new = self.take(1) == 1;
+        let new = self.take(width * u32::from(is_new));
+        self.repeating = std::hint::select_unpredictable(is_new, new, self.repeating);
+        self.repeating
     }
 
     /// Passes over so many bits.
@@ -101,6 +121,18 @@ mod tests {
             assert_eq!(writer.words().len(), widths.iter().sum::<u32>().div_ceil(64) as usize);
             let mut reader = BitReader::new(writer.words());
             assert!(widths.iter().map(|&width| reader.take(width)).eq(numbers));
+        }
+    }
+
+    #[test]
+    fn a_number_that_repeats_takes_one_bit_until_the_writer_is_cleared() {
+        let (numbers, mut writer) = ([7, 7, 7, 0, 0, 7], BitWriter::default());
+        for _ in 0..2 {
+            writer.clear();
+            numbers.into_iter().for_each(|number| writer.put_repeating(number, 20));
+            assert_eq!(writer.len(), numbers.len() + 3 * 20);
+            let mut reader = BitReader::new(writer.words());
+            assert_eq!(numbers.map(|_| reader.take_repeating(20)), numbers);
         }
     }
 }

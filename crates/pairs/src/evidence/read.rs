@@ -56,10 +56,14 @@ impl Header {
     /// Packs all but the end. [`Read::unpack`] reads it back.
     #[inline]
     pub fn pack(self, bits: &mut BitWriter) {
-        let (distance, is_mate) = self.insert_start().map_or((0, false), |start| (-start as u64, true));
+        bits.put(u64::from(self.signature()) << 1 | u64::from(self.insert_start().is_some()), u16::BITS + 1);
+        let Some(distance) = self.insert_start().map(|start| -start as u64) else {
+            return bits.put(self.len() as u64, LEN_BITS);
+        };
         assert!(distance >> START_BITS == 0, "an insert is too long");
-        let fixed = (self.len() as u64) << 17 | u64::from(self.signature()) << 1 | u64::from(is_mate);
-        bits.put(distance << (17 + LEN_BITS) | fixed, 17 + LEN_BITS + START_BITS * u32::from(is_mate));
+        bits.put(distance, START_BITS);
+        // Most mates are whole reads of one length.
+        bits.put_repeating(self.len() as u64, LEN_BITS);
     }
 }
 
@@ -74,10 +78,11 @@ impl Read<'_> {
     /// Appends the record of a read for this end, given its [packed header](Header::pack) and then its bases.
     #[inline]
     pub fn unpack(end: UnitigEnd, bits: &mut BitReader, out: &mut Vec<Word>) {
-        let fixed = bits.take(17 + LEN_BITS);
-        let (len, signature, is_mate) = ((fixed >> 17) as usize, (fixed >> 1) as u16, fixed & 1 == 1);
-        let distance = bits.take(START_BITS * u32::from(is_mate)) as i32;
-        Header::new(end, signature, is_mate.then_some(-distance), len).0.write(out);
+        let first = bits.take(u16::BITS + 1);
+        let (signature, is_mate) = ((first >> 1) as u16, first & 1 == 1);
+        let insert_start = is_mate.then(|| -(bits.take(START_BITS) as i32));
+        let len = if is_mate { bits.take_repeating(LEN_BITS) } else { bits.take(LEN_BITS) } as usize;
+        Header::new(end, signature, insert_start, len).0.write(out);
         take_bases(bits, len, out);
     }
 

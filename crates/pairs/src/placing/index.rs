@@ -9,19 +9,21 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Shares, Team};
 use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, total};
-use thresh_graph::{Unitig, UnitigGraph};
+use thresh_graph::{Unitig, UnitigEnd, UnitigGraph};
 use thresh_pool::SpillCell;
-use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position, fingerprint};
+use thresh_rules::pairs::{Depth, FINGERPRINT_BITS, PairRules, Position, fingerprint};
 
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
 use super::syncmers::Syncmers;
 use super::table::{Bin, Bins, Candidates, Entry, Table};
-use crate::bits::{BitReader, BitWriter};
+use crate::bits::{BitReader, BitWriter, width_of};
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
 /// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
 const LEAST_PASS_BYTES: u64 = 16 << 10;
+/// The bits that the distance from an end of an anchor takes.
+const DISTANCE_BITS: u32 = Position::FAR.ilog2() + 1;
 /// The number of questions whose entries are fetched from memory together.
 const QUESTIONS_AT_ONCE: usize = 32;
 
@@ -49,6 +51,7 @@ impl AnchorIndex {
         let table_bytes = Table::USUAL_BYTES.min(pass_bytes / 4);
         let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
+        let id_bits = width_of(graph.ids().total());
         let send_entries = |bucket, streams: &mut Streams| {
             let (mut starts, mut sent) = (Vec::new(), 0);
             for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
@@ -59,10 +62,7 @@ impl AnchorIndex {
                     let Some(position) = Position::new(anchor.id, depth, at as u64, coverage.kmers) else { continue };
                     let kmer = anchor.sequence.kmer::<W>(at, k);
                     let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
-                    streams.send(shares.rank_of(key), |bits| {
-                        bits.put(key >> (64 - FINGERPRINT_BITS), FINGERPRINT_BITS);
-                        bits.put(position.reversed_if(!is_lesser).to_word(), position_bits);
-                    })?;
+                    streams.send(shares.rank_of(key), |bits| pack_entry(key, is_lesser, position, id_bits, bits))?;
                     sent += 1;
                 }
             }
@@ -70,9 +70,9 @@ impl AnchorIndex {
             Ok(())
         };
         let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
-            let key = bits.take(FINGERPRINT_BITS) << (64 - FINGERPRINT_BITS);
-            Entry { key, position: bits.take(position_bits) }.write(out);
-            owners.locate(key, tables).1 as usize
+            let entry = unpack_entry(id_bits, bits);
+            entry.write(out);
+            owners.locate(entry.key, tables).1 as usize
         };
         let entries = all_to_all_packed(team, graph.buckets(), send_entries, tables as usize, unpack)?;
 
@@ -152,6 +152,28 @@ impl AnchorIndex {
         }
         Ok(())
     }
+}
+
+/// Packs an entry, given its position on the anchor's own strand. What it says of the anchor as a whole is often the same as in
+/// the entry before.
+#[inline]
+fn pack_entry(key: u64, is_lesser: bool, position: Position, id_bits: u32, bits: &mut BitWriter) {
+    let Position { end, before, after, depth } = position;
+    let anchor = (end.unitig() << u8::BITS | u64::from(depth.0)) << (DISTANCE_BITS + 1) | u64::from(before + after);
+    bits.put_repeating(anchor, id_bits + u8::BITS + DISTANCE_BITS + 1);
+    bits.put(key >> (64 - FINGERPRINT_BITS), FINGERPRINT_BITS);
+    bits.put(u64::from(before) << 1 | u64::from(is_lesser), DISTANCE_BITS + 1);
+}
+
+#[inline]
+fn unpack_entry(id_bits: u32, bits: &mut BitReader) -> Entry {
+    let anchor = bits.take_repeating(id_bits + u8::BITS + DISTANCE_BITS + 1);
+    let (both_distances, anchor) = (anchor % (2 << DISTANCE_BITS), anchor >> (DISTANCE_BITS + 1));
+    let ([_, end], depth) = (UnitigEnd::both(anchor >> u8::BITS), Depth(anchor as u8));
+    let (key, place) = (bits.take(FINGERPRINT_BITS) << (64 - FINGERPRINT_BITS), bits.take(DISTANCE_BITS + 1));
+    let (before, is_lesser) = (place >> 1, place & 1 == 1);
+    let position = Position { end, before: before as u16, after: (both_distances - before) as u16, depth };
+    Entry { key, position: position.reversed_if(!is_lesser).to_word() }
 }
 
 /// The replies to one node's tasks.
