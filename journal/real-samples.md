@@ -10,6 +10,8 @@ Scores are genome fraction / exact auNG / cuts per Mb, one run each, and NGA50 b
 
 ## Collapsing alleles
 
+The rules of this section have since been [replaced](alleles.md).
+
 Alleles are found in the same step as repeats. An end with two neighbours is a repeat, unless it has the depth of one
 copy and all neighbours but the deepest have clearly less. Then those are the other allele, and are stepped over. That
 needs no simple bubble, so it works for indels, for clusters of variants and inside repeats. Two homoeologues each have a
