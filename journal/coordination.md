@@ -1,5 +1,7 @@
 # Simpler coordination, and sick hosts
 
+The probes for sick hosts that are described here have since been [replaced](leaving-hosts-out.md).
+
 **Problem.** Two things were wrong at `1e8ecc8`.
 
 1. With two hosts and three or more nodes, losing the first host stranded acknowledged reads. It had most of the voters,
