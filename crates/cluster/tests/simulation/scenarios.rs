@@ -554,6 +554,7 @@ fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
     job.wait(seconds(18));
     let faults = job.status().faults;
     assert!(faults.iter().all(|fault| fault.node.is_some_and(|node| far.contains(&node))), "{faults:?}");
+    assert_eq!(job.status().epoch, 2, "all four go at once");
     job.heal();
     job.await_whole_team();
     job

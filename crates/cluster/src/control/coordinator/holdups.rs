@@ -34,6 +34,8 @@ struct Account {
     lag: f64,
     /// The time lost to each cause since the debt was last zero.
     lost: BTreeMap<Cause, f64>,
+    /// All the time that has ever been lost to it.
+    total: f64,
 }
 
 #[derive(Default)]
@@ -45,6 +47,8 @@ pub(super) struct Holdups {
     reconnected: BTreeSet<Link>,
     /// The nodes that the user has been told are sick.
     named: BTreeSet<usize>,
+    /// Those that the user has been told are costly.
+    mentioned: BTreeSet<usize>,
 }
 
 impl Holdups {
@@ -80,6 +84,7 @@ impl Holdups {
                 let effort = member.report.map(|report| (report.phase, report.effort));
                 tracing::debug!("node {node} has a debt of {:.0} s: {:.1?}, {effort:.2?}", account.debt, account.lost);
             }
+            account.total += lost.min(1.0) * passed;
             account.lost.retain(|_, _| account.debt > 0.0);
             account.lag = if waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };
         }
@@ -96,6 +101,21 @@ impl Holdups {
             .filter(|(_, it)| it.lag > link_timeout.as_secs_f64() / 2.0)
             .map(|(&node, _)| node)
             .collect()
+    }
+
+    /// Tells the user of a host that has cost far more time than the others, even if too seldom to be left out.
+    pub fn mention(&mut self, roster: &Roster) -> Option<Effect> {
+        let mut totals = Vec::from_iter(self.accounts.iter().map(|(&node, account)| (node, account.total)));
+        totals.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let (&(node, total), &(_, usual)) = totals.first().zip(totals.get(totals.len() / 2))?;
+        let least = roster.manifest().view.link_timeout.as_secs_f64() / 2.0;
+        let limit = least.max(PART_REPEATED * f64::from(median(roster, |it| it.worked))) + 2.0 * usual;
+        let host = &roster.followers[&node].hello.location.host;
+        (total > limit && self.mentioned.insert(node)).then(|| {
+            Effect::Warn(format!(
+                "the others have waited {total:.1} s for node {node}; check the disk and network of {host}"
+            ))
+        })
     }
 
     /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if it can be spared.

@@ -106,7 +106,10 @@ impl Liveness {
             // Its heartbeats may be lost in a crowded network while it does its part.
             _ => timeout * TIMEOUTS_IN_DOUBT,
         };
-        silences().filter(|&(node, silence)| silence > limit(node)).collect()
+        // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
+        let is_any_due = are_many && silences().any(|(node, silence)| silence > limit(node));
+        let slack = if is_any_due { (2 * self.heartbeat_interval).min(timeout / 2) } else { Duration::ZERO };
+        silences().filter(|&(node, silence)| silence + slack > limit(node)).collect()
     }
 }
 

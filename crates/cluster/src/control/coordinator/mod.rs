@@ -166,6 +166,7 @@ impl Coordinator {
                 self.deadline.note_job_has_advanced();
             }
             self.holdups.tick(&self.roster, &self.liveness, now, passed);
+            self.effects.extend(self.holdups.mention(&self.roster));
             let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
             self.carry_out(now, orders);
         }

@@ -361,6 +361,18 @@ fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_no
 }
 
 #[test]
+fn a_host_that_holds_the_others_up_now_and_then_is_named_but_stays() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(60, |leader, node| {
+        let waiting = node != 1 && leader.now.as_secs().is_multiple_of(4);
+        let awaited = waiting.then_some(Awaited { node: 1, is_behind: true, step: 1 });
+        Report { waiting, awaited, phase: Phase::COUNT, activity: leader.now.as_secs(), ..Report::default() }
+    });
+    assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]));
+    assert!(matches!(&leader.warnings[..], [it] if it.contains("network of host1")), "{:?}", leader.warnings);
+}
+
+#[test]
 fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
     let mut leader = Leader::in_first_epoch();
     for team in [(2, vec![0, 1, 2, 3]), (3, vec![0, 2, 3])] {
