@@ -65,7 +65,7 @@ def spread(values):
 def keep(path, name, seconds, commit):
     run = load(path)
     nodes = run.pop("per_node")
-    numbers = [key for key in nodes[0] if key not in ("node", "host", "busy_seconds")]
+    numbers = [key for key, value in nodes[0].items() if key != "node" and isinstance(value, (int, float))]
     summary = {key: spread([node[key] for node in nodes]) for key in numbers}
     busy = {phase: spread([node["busy_seconds"].get(phase, 0) for node in nodes]) for phase in nodes[0]["busy_seconds"]}
     run.update(sources=len(run["sources"]), per_node_summary={**summary, "busy_seconds": busy})
