@@ -67,7 +67,7 @@ time between two heartbeats. The reports that the leader follows are then from d
 Having each step pass on the name of its latest member would cure that; it was not built. Since these runs, a host is also named
 when the time lost to it stands out, whether or not it is left out.
 
-The two slow runs with a slow disk spent up to 10 s before that node had joined. It then cost 2 to 3 s, all in publishing, which is
+The slowest run with a slow disk spent 10 s before that node had joined. It then cost 2 to 3 s, all in publishing, which is
 less than an epoch. The old code did not blame a node for its partners in this partition either.
 
 On hosts of 2 cores, `c578a45` tolerated half of the time and took 24 to 29 s with the stutterer and 32 to 43 s with the lossy
@@ -101,8 +101,8 @@ that own their state need more words to pass it around.
 
 ## What remains
 
-- A hot owner whose connections are each limited by their window looks like a slow host. The simulator showed that once, with
-  windows of a few hundred bytes and two of five nodes on that host.
+- A hot owner whose connections are each limited by their window can look like a slow host. That probably explains one
+  seed of the simulator, in which a sound host with two of the five nodes was left out.
 - A program that spins for ever counts as computing, so it is neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node that was out of touch for 2 s, and then finds most voters gone for 10 s, gives up even if they had only crashed.
