@@ -12,7 +12,7 @@ use thresh_exchange::Result;
 
 use crate::context::Context;
 
-/// How a checkpoint stands to those before it.
+/// Whether a checkpoint replaces the earlier ones or adds to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// It makes them needless, so they are deleted.

@@ -26,11 +26,11 @@ pub(crate) struct Assembly {
 
 /// One node's share of all that is published.
 pub struct Finished {
-    /// The contigs and the alternates.
+    /// The contigs, the alternates and the scaffolds.
     pub sequences: Sequences,
     /// The graph that they were made from.
     pub graph: UnitigGraph,
-    /// What the counts of their k-mers stand for.
+    /// How the counts of their k-mers convert to depths in reads and in copies.
     pub scale: DepthScale,
     /// The figures for the report.
     pub statistics: Statistics,

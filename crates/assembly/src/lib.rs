@@ -64,8 +64,8 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// Assembles the reads. Gives this node's share of the contigs, and of the graph that they were made from. The whole team
 /// must call this.
 ///
-/// Pairs join the unitigs of the graph into contigs. Without pairs, or if they turn out not to be of a short-insert
-/// library, the unitigs themselves are the contigs.
+/// Pairs join the unitigs of the graph into contigs, and order those into scaffolds. Without pairs, or if they turn out
+/// not to be of a short-insert library, the unitigs themselves are the contigs.
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {

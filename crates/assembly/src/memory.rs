@@ -58,7 +58,7 @@ pub struct Workload {
     pub send_budget: usize,
 }
 
-/// How much memory a node has beside what its input needs.
+/// How much more memory a node has than its input needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
     /// None may be wasted.

@@ -21,7 +21,7 @@ pub trait Progress: Sync {
     fn advance(&self);
     /// Ends the whole job with this message. No other team will try again.
     fn fail(&self, message: String);
-    /// Says how much memory this node has beside what the input needs.
+    /// Says how much more memory this node has than the input needs.
     fn note_room(&self, room: Room);
     /// This node has received so many bytes of super-k-mers, and has sent so many frames and bytes.
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64);
@@ -29,7 +29,7 @@ pub trait Progress: Sync {
     fn note_inserts(&self, inserts: u64);
 }
 
-/// What a job has to go through, from which its user is told how much of it is done.
+/// The rounds and stages that a job will run. The progress line estimates from them how much of it is done.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Course {
     /// The k of each round. It is empty until they have been chosen.

@@ -1,8 +1,8 @@
 //! The stage that chooses the k and the solid threshold of each round, from a sample of the k-mers.
 //!
-//! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One
-//! pass over the reads finds the occurrences of the sampled centres, and sends each to the node that owns its centre.
-//! Each node counts what it has received, and the team adds up the spectra.
+//! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One pass over the reads finds the
+//! occurrences of the sampled centres, and sends each to the node that owns its centre. Each node counts what it has
+//! received, and the team adds up the spectra.
 
 use std::collections::HashMap;
 use std::convert::Infallible;

@@ -96,7 +96,7 @@ pub struct Config {
     pub spec: JobSpec,
     /// This node's place in [`JobSpec::peers`].
     pub node: usize,
-    /// Drawn at random for each process, so that a node that restarts is never taken for its former self.
+    /// A random number that tells this process from any earlier or later process of the same node.
     pub incarnation: u64,
     /// Tells this job's Raft state from that of other jobs.
     pub job_id: u64,
@@ -104,7 +104,7 @@ pub struct Config {
     pub location: Location,
     /// The files and streams that this node's command names.
     pub inputs: Vec<Declared>,
-    /// What the command has found doubtful about them. The node that publishes adds its own to the report.
+    /// Warnings about those inputs. Only those of the node that publishes get into the report.
     pub input_warnings: Vec<String>,
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.

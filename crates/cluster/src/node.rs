@@ -153,7 +153,7 @@ impl Node {
         }
         on_end(&outcome);
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
-        // A lone node has no fellow to tell, but its answer to the closing of a stream may still be on its way out.
+        // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.
         if is_voter && (peers.len() > 1 || self.context.sources().iter().any(Source::is_stream)) {
             let was_turned_away = self.context.job_update.borrow().job == 0;
             tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;

@@ -21,7 +21,7 @@ pub struct Awaited {
     pub step: u32,
 }
 
-/// The steps whose last frame on one link is needed, and has come.
+/// For one link, the latest step that needs a last frame, and the latest step whose last frame has come.
 #[derive(Default)]
 pub(crate) struct LastFrame {
     needed: AtomicU32,

@@ -1,8 +1,8 @@
 //! An exclusive prefix scan over a team, like `MPI_Exscan`, for several independent sequences at once.
 //!
 //! It uses the tree of reductions with node 0 as its root, so that every subtree is a run of consecutive ranks that
-//! begins with its own root. On the way up, each node merges the values of its subtree. On the way down, it is told what lies before its subtree,
-//! and tells each child what lies before the child's.
+//! begins with its own root. On the way up, each node merges the values of its subtree. On the way down, it is told
+//! what lies before its subtree, and tells each child what lies before the child's.
 
 use std::collections::BTreeMap;
 

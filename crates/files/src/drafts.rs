@@ -146,7 +146,8 @@ impl Drafts {
         name::checked(DRAFT_PREFIX, [self.epoch, self.id, writer], name)
     }
 
-    /// Nothing can be moved into a folder that has been deleted, even while it is open, so this does not undo the fence.
+    /// Nothing can be moved into a folder that has been deleted, even while it is open, so a writer whose folder a
+    /// later attempt has deleted can still publish nothing.
     fn private_folder(&self) -> io::Result<Folder> {
         self.folder()?.users_folder(&self.draft_of(SWAP), REMEDY)
     }

@@ -28,7 +28,7 @@ pub(crate) const PRIVATE: u32 = 0o600;
 const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 const ROOT: u32 = 0;
-/// Linux gives up after as many.
+/// The most symbolic links in a row that are followed. Linux has the same limit.
 const MOST_LINKS: usize = 40;
 
 pub(crate) struct Folder {

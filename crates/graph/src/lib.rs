@@ -9,7 +9,8 @@
 //! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
 //!    also leaves out the unitigs that are too short or too likely to be errors to be written.
 //! 5. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
-//! 6. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
+//! 6. [`merge_alleles()`] merges the simple bubbles of a heterozygous sample, before the read pairs are used.
+//! 7. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
 //!    named, and give the [`Text`] of each file.
 //!
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call

@@ -1,7 +1,7 @@
 //! Finds where unitigs pass from one k-mer of a partition to the next.
 //!
 //! The ends of k-mer `i` are numbered `2i` and `2i + 1`. Two ends are *partners* if they are the only ends at a
-//! junction that this partition owns, and lie on opposite hashed_ends of it. One pass with a hash table groups the ends by
+//! junction that this partition owns, and lie on opposite sides of it. One pass with a hash table groups the ends by
 //! junction.
 //!
 //! There are two implementations, which a test compares. The fast one has almost no branches, and takes over 100 bytes
@@ -115,7 +115,7 @@ impl<const W: usize> Partners<W> {
 /// Returns the partner of each end. To save memory it stores no junction, and computes each again from the first end
 /// that was seen there.
 pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
-    // Even if no two ends add_end, a fifth of the slots stay empty.
+    // Even if no two ends meet, a fifth of the slots stay empty.
     let (mut slots, mut partners) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
     for end in (0..partners.len() as u32).filter(|&end| !solids[end as usize / 2].foreign[end as usize % 2]) {
         let own = side_of(solids, end, k);

@@ -50,11 +50,11 @@ use crate::totals::Totals;
 /// What a node remembers of its work when the team changes, so that the loss of another node does not undo it. It may be
 /// used only with one graph and one set of reads.
 ///
-/// The two dearest steps give small results: where the reads of a batch lie, and the extension of an end. Both are
+/// The two most costly steps give small results: where the reads of a batch lie, and the extension of an end. Both are
 /// pure functions of the graph and the reads, and batch numbers and unitig ids do not depend on the team. So a new team
-/// looks up only the batches, and recruits for and extends only the ends, that nobody remembers. Once a pass of extension
-/// is complete it is in the [`PassStore`], and is not repeated at all.
-/// Nothing here is needed for a right answer.
+/// looks up only the batches, and recruits for and extends only the ends, that nobody remembers. Once a pass of
+/// extension is complete it is in the [`PassStore`], and is not repeated at all. Nothing here is needed for a right
+/// answer.
 #[derive(Default)]
 pub struct Memo {
     placements: PlacementMemo,

@@ -4,9 +4,9 @@
 //! ordinary hash maps, junctions are found by sorting, and unitigs are walked from end to end. It runs on rayon's
 //! current thread pool, whose size changes no result.
 //!
-//! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered. Its unitigs are joined by the read pairs
-//! if there are any, and are otherwise written as the contigs.
-//! Writing does not depend on the graph: [`Sequences`] can be any paths.
+//! Each round builds a cleaned [`UnitigGraph`]. The last one is filtered. If there are read pairs, they join its
+//! unitigs into contigs and order those into scaffolds. Otherwise the unitigs are the contigs. Writing does not depend
+//! on the graph: [`Sequences`] can be any paths.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -65,7 +65,7 @@ impl Origin {
 }
 
 impl Place {
-    /// Combines what the two ends of an alternate say. If they do not fit together, the first end has its way.
+    /// Combines what the two ends of an alternate say. If they do not fit together, what the first end says is taken.
     pub fn of_ends(ends: [Option<Self>; 2]) -> Option<Self> {
         let [Some(first), Some(last)] = ends else { return ends[0].or(ends[1]) };
         let both = Self { begin: first.begin.or(last.begin), end: first.end.or(last.end), ..first };

@@ -1,4 +1,4 @@
-//! Defines what an assembly is: its options, its canonical form, the cleaning rules and the file formats.
+//! Defines what an assembly is: its options, its canonical form, the rules of each step and the file formats.
 //!
 //! The cluster and the single-machine reference share these definitions and the parser, and nothing else.
 //!
@@ -25,10 +25,23 @@
 //! The sort key begins with a hash, so equal ranges of keys hold equal shares of any graph, and nodes can sort
 //! without sampling.
 //!
-//! # Contigs
+//! # The assembly
 //!
-//! An assembly has one *round* for each k. [`Series::choose`] chooses each k and its solid threshold, from a
-//! [sample](Sampling) of the k-mers. A round goes as follows. With [`Options::unitigs`], steps 4 to 6 are left out.
+//! 1. The reads are [trimmed](trim).
+//! 2. A [sample](Sampling) of their k-mers gives the [`GenomeProfile`]. From that, [`Series::choose`] chooses one or
+//!    more values of k, each with its solid threshold.
+//! 3. Each k has one *round*, as described below. The last round leaves a cleaned graph of unitigs.
+//! 4. The read pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are collapsed, what only
+//!    the other haplotype has becomes the [`alternates`]. If there are no pairs, the unitigs are the contigs. If the
+//!    pairs turn out to be [unusable](pairs::Unusable), step 3 is done again as for single reads.
+//! 5. If pairs were used, they also order the contigs into [scaffolds](pairs::scaffolds).
+//!
+//! With [`Options::unitigs`], there is only step 3, and the unitigs themselves are written. The modules
+//! [`format`](mod@format), [`table`] and [`agp`] define the text of the files.
+//!
+//! # A round
+//!
+//! With [`Options::unitigs`], steps 4 to 6 are left out.
 //!
 //! 1. **Count** the k-mers of the reads. The round's other [`Rules`] follow from their spectrum.
 //! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.
@@ -42,14 +55,12 @@
 //!    unitigs, so this joins unitigs and never splits one.
 //! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
 //!    the graph again. This is done [`CLEANING_PASSES`] times.
-//! 6. **Filter**, in the last round only. Leave out each unitig that fails [`Rules::is_long_enough`], or for which
-//!    [`Rules::is_likely_error`] holds at either end. All ends are judged before any unitig is left out, and the graph
-//!    is not compacted afterwards.
+//! 6. **Filter**, in the last round only. Leave out each unitig for which [`Rules::is_likely_error`] holds at either
+//!    end. Unless pairs are to join them, also leave out those that fail [`Rules::is_long_enough`]. All ends are judged
+//!    before any unitig is left out, and the graph is not compacted afterwards.
 //!
-//! The unitigs that remain after the last round are written as the contigs, and `graph.gfa` has the links among them.
-//!
-//! No rule depends on a strand, an order or a name, so there are no ties to settle. A unitig with credible coverage is
-//! never removed, however deep its neighbours are. That keeps the subgenomes of a polyploid apart.
+//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. A round never removes a
+//! unitig with credible coverage, however deep its neighbours are. That keeps the subgenomes of a polyploid apart.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -104,7 +115,7 @@ pub struct Options {
     pub trim: bool,
     /// What is done with the alleles of a heterozygous sample. It needs pairs.
     pub haplotypes: Haplotypes,
-    /// The bases in one haplotype of the genome, if the user knows them. They decide which peak is that of one copy.
+    /// The bases in one haplotype of the genome, if the user knows them. This decides which peak is that of one copy.
     pub genome_size: Option<u64>,
     /// What the names of the contigs begin with, unless `unitigs` is set.
     pub prefix: Cow<'static, str>,

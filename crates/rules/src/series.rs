@@ -1,9 +1,10 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
-//! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge
-//! gaps themselves, so they need only one round unless they are thin or the genome is small and simple. For single reads there are at most three rounds. The first
-//! has a k that is small enough for ample coverage, and it measures that coverage. The middle one has the greatest k
-//! that still leaves few gaps. The last has the greatest k whose gaps can be filled by carried and rescued k-mers.
+//! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge gaps
+//! themselves, so they need only one round unless they are thin or the genome is small and has few repeats. For single
+//! reads there are at most three rounds. The first has a k that is small enough for ample coverage, and it measures
+//! that coverage. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
+//! can be filled by carried and rescued k-mers.
 //!
 //! In this file, `occurrences(k)` is the number of k-mers in the reads, counted with repetition.
 
@@ -19,7 +20,6 @@ const GREATEST_K: usize = 127;
 /// The default k for `--unitigs`, which is the one that other tools for building unitigs use.
 const UNITIGS_K: usize = 31;
 
-/// The least k-mer coverage, in tenths, that leaves few gaps.
 /// Pairs that are too thin or too short for this k get a round at [`GAP_FILLING_K`] first. There are then too few mates
 /// to bridge all gaps, and such reads are few enough to count twice.
 const LEAST_K_WITH_FEW_GAPS: usize = 69;
@@ -28,8 +28,9 @@ const GAP_FILLING_K: usize = 25;
 /// cause most of the breaks. So it too gets a round at [`GAP_FILLING_K`], if that takes no more than some seconds.
 const NEARLY_UNIQUE_PERMILLE: u64 = 850;
 const MOST_OCCURRENCES_COUNTED_TWICE: u64 = 2_000_000_000;
-/// A graph for pairs needs this coverage of its k-mers, and 8 more for every 100 bases of k.
+/// A graph for pairs needs this k-mer coverage, in tenths, and a further 8x for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
+/// The least k-mer coverage, in tenths, that leaves few gaps.
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 /// The least k-mer coverage, in tenths, whose gaps can be filled.
 const LAST_COVERAGE_TENTHS: u64 = 40;
@@ -61,7 +62,7 @@ pub struct RoundSpec {
     /// The least count of a solid k-mer. It is `None` only for unitigs without a given threshold, which then follows
     /// from the spectrum of all k-mers.
     pub min_count: Option<u64>,
-    /// The genome's peak, if the spectrum of all k-mers would mislead by itself.
+    /// The genome's peak, if a contaminant or reads that were given twice would hide it in the spectrum of all k-mers.
     pub peak: Option<SpectrumPeak>,
     /// The mean count, in tenths, that the [`GenomeProfile`] gives a k-mer of one copy.
     pub copy_tenths: Option<u64>,
@@ -79,7 +80,8 @@ impl RoundSpec {
 pub struct Series {
     /// The rounds that build the graph in which pairs are used, or `None` if there are no pairs to use.
     pub with_pairs: Option<Vec<RoundSpec>>,
-    /// The rounds for single reads, and for pairs that turn out to be [unusable](crate::pairs::Unusable). There is at least one.
+    /// The rounds for single reads, and for pairs that turn out to be [unusable](crate::pairs::Unusable). There is at
+    /// least one.
     pub without_pairs: Vec<RoundSpec>,
     /// The profile of the genome, if a sample was taken and has a peak.
     pub profile: Option<GenomeProfile>,

@@ -27,7 +27,7 @@ const SHORTEST_ODD_GC: u64 = 10_000;
 /// A GC content is odd if it differs from the genome's by more than this, in thousandths.
 const ODD_GC: u64 = 150;
 
-/// What the mean counts of the last round's k-mers stand for.
+/// How the mean count of the last round's k-mers converts to a depth in reads and in copies of the genome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DepthScale {
     /// The mean count, in tenths, of the k-mers of single-copy sequence, or 0 if that is not known.

@@ -65,7 +65,7 @@ impl Rules {
         }
     }
 
-    /// What the counts stand for, if this is the last round.
+    /// How this round's counts convert to depths. Only that of the last round is used.
     pub fn depth_scale(&self, read_bases: u64) -> DepthScale {
         DepthScale { copy_tenths: self.copy_tenths.unwrap_or(0), read_bases, solid_occurrences: self.solid_occurrences }
     }

@@ -1,10 +1,10 @@
 //! Defines which bases are trimmed from the 3' end of each read before it is assembled.
 //!
 //! A read that is longer than its insert runs on into the adapter. On two-colour sequencers it then continues with G,
-//! which is what they call when there is no signal. Any read may also end in bases that were hardly legible. Their errors
+//! which is what they call when there is no signal. Any read may also end in bases of very low quality. Their errors
 //! are not random: after some motifs, most reads of one strand have the same wrong bases. Trimming depends only on one
-//! read or one pair. An unknown letter is compared as if it were A.
-//! Reads are shortened, perhaps to nothing, but never removed.
+//! read or one pair. An unknown letter is compared as if it were A. Reads are shortened, perhaps to nothing, but never
+//! removed.
 //!
 //! 1. **Known adapters.** An adapter begins at a position of a read if the bases from there on resemble the start of
 //!    one of the [`ADAPTERS`], as [`is_adapter`] decides. The first such position counts. An adapter dimer often lacks

@@ -72,7 +72,7 @@ fn long_run(k: usize) -> Option<u8> {
 }
 
 /// The least run with which any slot is split. Each piece repeats k-1 bases, and is one more exchange for a walk that
-/// bridges a gap, so short runs are dear when k is long. But in a very large team, longer runs would give one owner
+/// bridges a gap, so short runs are costly when k is long. But in a very large team, longer runs would give one owner
 /// too much of a satellite.
 fn least_run(k: usize, nodes: usize) -> u8 {
     if k >= 63 && nodes <= 256 { 5 } else { 1 }
@@ -332,9 +332,9 @@ impl SlotCounts {
         f64::from(self.first) - f64::from(self.second)
     }
 
-    /// How many consecutive junctions stay together if the slot is split, and a long run will not do. Larger groups cost fewer bytes, but send all
-    /// variants of a repeat to the same place. Even the variants of an adapter then overload an owner if combining has
-    /// removed most other records, as it does with sorted reads.
+    /// How many consecutive junctions stay together if the slot is split, and a long run will not do. Larger groups
+    /// cost fewer bytes, but send all variants of a repeat to the same place. Even the variants of an adapter then
+    /// overload an owner if combining has removed most other records, as it does with sorted reads.
     fn short_run(&self, usual_lone_share: f64, total_load: f64, is_mostly_spared: bool) -> u8 {
         match self.lone() {
             lone if lone < DISTINCT_SHARE_MIN * usual_lone_share * f64::from(self.all) => 1,

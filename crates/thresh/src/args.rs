@@ -23,7 +23,7 @@ pub const NOWHERE: &str = "127.0.0.1:0";
 /// The options that say what to assemble. The result depends on no others.
 #[derive(Args)]
 pub struct Assembly {
-    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates (R1 and R2, _1 and _2, and so on) are paired
+    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates, as R1 and R2, are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
 
@@ -75,7 +75,7 @@ pub struct Assembly {
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 
-    /// The size of one haplotype with all its subgenomes, as in 16G. It says which k-mers are single-copy [default: estimated]
+    /// The size of one haplotype with all its subgenomes, as in 16G. It decides which peak is single-copy [default: estimated]
     #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
     genome_size: Option<u64>,
 

@@ -11,12 +11,12 @@ use anyhow::{Result, bail};
 pub struct FolderLock(#[expect(dead_code, reason = "they are locked while they are open")] Vec<File>);
 
 impl FolderLock {
-    /// For a process that is the whole job, or has started all of its nodes.
+    /// Locks the folders for a process that is the whole job, or has started all of its nodes.
     pub fn exclusive(folders: &[&Path]) -> Result<Self> {
         Self::take(folders, File::try_lock)
     }
 
-    /// For one node of several that may use the same folders.
+    /// Locks the folders for one node of a job whose other nodes may lock them too.
     pub fn shared(folders: &[&Path]) -> Result<Self> {
         Self::take(folders, File::try_lock_shared)
     }

@@ -22,7 +22,8 @@ use crate::context::Context;
 const TRIAL_ONE_IN: usize = 8;
 /// So many batches take about a tenth of a second, which is enough to show a shared processor.
 const TRIAL_BATCHES_PER_THREAD_MAX: usize = 18;
-/// The trial has so many parts, and the fastest counts. Otherwise a moment's delay would make a host look slow.
+/// The trial is run in this many parts, of which only the fastest is used. Otherwise a moment's delay would make a host
+/// look slow.
 const TRIAL_PARTS: usize = 3;
 /// A node is slow if it has less than this fraction of the median speed. Trials on equal hosts differ by a quarter.
 const SLOW_IN_TRIAL: f64 = 0.75;

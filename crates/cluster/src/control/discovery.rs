@@ -5,7 +5,8 @@
 //!
 //! 1. none of them hears a leader either;
 //! 2. they are a majority of the last known team, so no other group can have been founded without them. If they are
-//!    just half of it, or no team is known, they must be most of all nodes, and if they are half of those, of the voters;
+//!    just half of it, or no team is known, they must be a majority of all nodes. If they are just half of those too,
+//!    they must be a majority of the voters;
 //! 3. the last known voters that are silent are too few to be a quorum, so the old group cannot still be running.
 //!
 //! A voter whose address refuses connections is not silent: its process has ended, and its part in the old group has
@@ -270,7 +271,7 @@ fn founding_voters(
     };
     available(founder)?;
     let mut candidates: Vec<_> = answers.keys().copied().filter_map(available).collect();
-    // Compares those of some nodes that have answered with those that have not.
+    // Says whether more or fewer than half of some nodes have answered.
     let balance = |some: &[usize]| (2 * some.iter().filter_map(|&it| available(it)).count()).cmp(&some.len());
     let all = Vec::from_iter(sample_below(nodes));
     let is_majority = balance(&last.members).then(balance(&all)).then(balance(&last.voters)).is_gt();

@@ -18,7 +18,7 @@ pub struct Status {
     pub voters: Vec<usize>,
     /// Whether all of them are alive, and none is about to be replaced.
     pub is_raft_group_whole: bool,
-    /// What the job has to go through, as far as that is known.
+    /// The rounds and stages that the job will run, as far as they are known.
     pub course: Course,
     /// That of the slowest member.
     pub phase: Phase,

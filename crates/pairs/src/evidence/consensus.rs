@@ -236,8 +236,8 @@ impl Extender {
         false
     }
 
-    /// Takes those seeds of a placed mate out of the table that come after this one in the mate, and that are first in their
-    /// lists. Most of them would soon be found, each at the cost of a branch that the processor has not foreseen.
+    /// Takes those seeds of a placed mate out of the table that come after this one in the mate, and that are first in
+    /// their lists. Most of them would soon be found, each at the cost of a mispredicted branch.
     fn unlist_later_seeds(&mut self, index: usize) {
         let read = self.seeds[index].read;
         for (index, seed) in self.seeds[..index].iter().enumerate().rev().take_while(|(_, seed)| seed.read == read) {

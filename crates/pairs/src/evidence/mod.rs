@@ -1,8 +1,9 @@
 //! The second stage: from the placed reads to the evidence that one end of an anchor is followed by another.
 //!
-//! Each end is sent the reads that it [recruits](Recruiter), and is extended by their consensus. The extension is looked
-//! up in the index, which gives its path. The [`Evidence`] is those extensions and paths, each kept by the owner of its
-//! anchor. A layout asks it for the [connections](Evidence::send_connections) between the anchors that are not set aside.
+//! Each end is sent the reads that it [recruits](Recruiter), and is extended by their consensus. The extension is
+//! looked up in the index, which gives its path. The [`Evidence`] is those extensions and paths, each kept by the owner
+//! of its anchor. A layout asks it for the [connections](Evidence::update_connections) between the anchors that are not
+//! set aside.
 
 mod anchors;
 mod connections;

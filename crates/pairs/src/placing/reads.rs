@@ -1,7 +1,7 @@
 //! Looks up the pairs of this node's batches, and keeps their positions.
 //!
-//! The first k-mer of every read is looked up in one round. A second round looks up the last k-mer of the reads for which
-//! that still says anything, which are about half of them.
+//! The first k-mer of every read is looked up in one round. A second round looks up the last k-mer of the reads for
+//! which it may give another position, which are about half of them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -74,7 +74,8 @@ pub(crate) struct PlacedBatch {
 #[derive(Default)]
 pub(crate) struct PlacementMemo(Mutex<BTreeMap<usize, Arc<PlacedBatch>>>);
 
-/// At which bases the first and the last indexed k-mer of a read start, as far as they are still of interest.
+/// At which bases the first and the last indexed k-mer of a read start. A start is missing if its k-mer is not looked
+/// up or was not found.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
 struct Starts([u16; 2]);

@@ -1,7 +1,7 @@
 //! One part of the index on one node: a table from fingerprints to positions, which is built once and then only read.
 //!
 //! The entries are sorted into *bins* by a hash of their keys, and a directory says where each bin begins. A lookup
-//! compares a fixed number of entries from there on, so it seldom takes a branch that the processor has not foreseen.
+//! compares a fixed number of entries from there on, so it seldom takes a branch that the processor mispredicts.
 
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
@@ -78,7 +78,7 @@ impl Table {
         Ok(Self(memory))
     }
 
-    /// Lookups go all over the tables, so huge pages save them most translations of addresses.
+    /// Lookups go all over the tables, so huge pages spare them most TLB misses.
     fn allocate(words: usize) -> Pages<u64> {
         const HUGE_PAGE_WORDS: usize = (2 << 20) / size_of::<u64>();
         Pages::touched(if 4 * words > 3 * HUGE_PAGE_WORDS { words.max(HUGE_PAGE_WORDS) } else { words })
@@ -95,7 +95,7 @@ impl<'a> Bins<'a> {
     /// A table without entries.
     pub const EMPTY: Self = Self { entries: &[Entry { key: 0, position: ABSENT }; COMPARED], starts: &[0, 0] };
 
-    /// Finds the bin of a key, and asks the memory for its place in the directory.
+    /// Finds the bin of a key, and prefetches its place in the directory.
     #[inline]
     pub fn bin(self, key: u64) -> Bin<'a> {
         let range = self.starts[bin_of(key, self.starts.len() - 1)..].first_chunk().expect("each bin has an end");
@@ -104,8 +104,8 @@ impl<'a> Bins<'a> {
     }
 }
 
-/// The bin of one key. Each step of a lookup asks for the memory that the next needs, so each should be taken for many keys
-/// in a row.
+/// The bin of one key. Each step of a lookup prefetches the memory that the next needs, so each should be taken for
+/// many keys in a row.
 #[derive(Clone, Copy)]
 pub(super) struct Bin<'a> {
     key: u64,

@@ -13,7 +13,8 @@ use crate::store::{Passes, Store};
 
 pub const SCALE: DepthScale = DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2 };
 
-/// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa`, `contigs.tsv`, `scaffolds.fa` and `scaffolds.agp`. Each node has a pool of `pool_bytes`.
+/// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa`, `contigs.tsv`, `scaffolds.fa` and `scaffolds.agp`.
+/// Each node has a pool of `pool_bytes`.
 pub fn join(
     (nodes, pool_bytes): (usize, u64),
     graph: &thresh_reference::UnitigGraph,

@@ -43,8 +43,9 @@ impl PairRules {
         self.collapses && self.is_heterozygous
     }
 
-    /// How much more likely a unitig is to have `expected` as its true depth than twice that, in tenths of a natural
-    /// logarithm. This is Myers' A-statistic: the reads that it is expected to have, less ln 2 times those that it has.
+    /// How much more likely a unitig is to have `expected` as its true depth than twice that, as a log-odds ratio in
+    /// tenths. All *odds* in these rules are such natural logarithms, so 0 means even odds. This is Myers' A-statistic:
+    /// the reads that it is expected to have, less ln 2 times those that it has.
     fn odds(&self, kmers: u64, depth: Depth, expected: Depth) -> i64 {
         let read_starts = (kmers.min(MOST_KMERS_COUNTED) + self.kmers_per_read - 1) as i64;
         let excess = 1000 * expected.parts() - 693 * depth.parts();

@@ -1,4 +1,4 @@
-//! From paths to the joins between anchors.
+//! Decides from the paths which anchors are joined.
 //!
 //! No single extension is trusted to make a join: all that run into an end must come from the same neighbour. Where they
 //! do not, a repeat or an allele is set aside, and the paths step over it.
@@ -22,9 +22,9 @@ pub fn is_worth_threading_again(set_aside: u64, anchors: u64) -> bool {
 /// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
 /// ambiguous end stays open, and its other end can still be joined.
 const LONGEST_REPEAT_KMERS: u64 = 250;
-/// An allele with more k-mers than this is sequence of its own, and no [bridge](PairRules::bridge).
+/// An allele with more k-mers than this is too long to make a [bridge](PairRules::bridge).
 const LONGEST_BRIDGE_KMERS: u64 = 1000;
-/// A connection tells the length of its neighbour up to this many k-mers. The index knows it that far.
+/// A connection gives the length of its neighbour up to this many k-mers. The index knows every length up to that.
 const MOST_KMERS_TOLD: i32 = 1500;
 /// A neighbour is faint if both the anchor and another neighbour have more than this many times its depth.
 const FAINT_RATIO: i64 = 3;
@@ -71,7 +71,7 @@ pub type BothSides = [(UnitigEnd, Connection); 2];
 pub enum Verdict {
     /// It has no connection, or they contradict each other in a way that nothing can be done about.
     Open,
-    /// All that count lead to the same neighbour. This is the position of the first of them.
+    /// All connections that count lead to the same neighbour. This is the position of the first of them.
     Unique(usize),
     /// Its anchor has several copies with different neighbours, and is set aside.
     Repeat,
@@ -187,7 +187,8 @@ impl PairRules {
         by.neighbour.unitig() != end.unitig() && !is_contained && (reaches_neighbour || stop != Stop::Repeat)
     }
 
-    /// Whether two anchors are joined that differ at so many bases of their overlap. The one that is spelt first has its way.
+    /// Whether two anchors are joined that differ at so many bases of their overlap. The contig then gets the bases of
+    /// the one that is spelt first.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
         mismatches <= if self.expects_alleles() { MOST_ALLELES_IN_OVERLAP } else { 0 }
     }

@@ -41,8 +41,8 @@ pub const SEED: usize = 16;
 pub const MOST_MISMATCHES: usize = 4;
 /// The most unconfirmed bases in a row. Two mates that are further apart than this are seldom connected by a third.
 pub const LONGEST_DIP: usize = 128;
-/// The most unconfirmed bases in a row that may be written between two anchors. A mate votes only after its first seed, so
-/// it bears out that many of them in hindsight. Each of the others is wrong as often as a base of a read is.
+/// The most unconfirmed bases in a row that may be written between two anchors. A mate votes only after its first seed,
+/// so it confirms that many of them afterwards. Each of the others is wrong as often as a base of a read is.
 const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
 /// The least overlap by which a mate is placed. One of the few dozen mates of an end has it by chance once in 20,000 times.
 const LEAST_OVERLAP: usize = 10;
@@ -206,7 +206,8 @@ impl Reach {
     }
 }
 
-/// Whether the last word of a consensus occurs in it before. A single read must not decide how many turns there are.
+/// Whether the last word of a consensus occurs in it before. A single read must not decide how many copies of the unit
+/// there are.
 fn ends_in_tandem_repeat(consensus: &[u8]) -> bool {
     let mut words = consensus.windows(TANDEM_WORD);
     words.next_back().is_some_and(|last| words.any(|word| word == last))

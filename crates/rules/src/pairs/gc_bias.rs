@@ -35,7 +35,7 @@ fn bin(unitig: Coverage, gc_bases: u64, k: usize) -> usize {
 }
 
 impl GcSurvey {
-    /// Adds a unitig, unless it is as short as an allele or an error makes it.
+    /// Adds a unitig, unless it is so short that a single SNP or error could have made it.
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
         if unitig.kmers > k as u64 {
             self.0[bin(unitig, gc_bases, k)].add(mean_tenths(unitig), unitig.kmers.min(MOST_WEIGHT));

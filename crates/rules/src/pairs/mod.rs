@@ -4,35 +4,41 @@
 //! mate. The mates beyond one end of the unitig therefore spell the sequence that follows it, for up to one insert
 //! length, however many other copies of that sequence the genome has. The steps are these.
 //!
-//! 1. **Choose the anchors.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy, and a
-//!    [`DepthSurvey`] of all unitigs says whether the sample is heterozygous. The *anchors* are the unitigs for which
-//!    [`PairRules::is_anchor`] holds.
-//!    Depths are [corrected](PairRules::corrected) for GC bias. If alleles are collapsed, those of the simple
-//!    bubbles are [merged](PairRules::merged_arm) first, which makes the anchors fewer and longer.
-//! 2. **Place the reads.** The first and the last [indexed](is_indexed) k-mer of each read are looked up in the anchors,
-//!    which gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is not one
-//!    of short inserts that face inwards, the reads are assembled as single reads instead.
-//! 3. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
+//! 1. **Survey the depths.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy. A
+//!    [`DepthSurvey`] of all unitigs measures the GC bias, and says whether the sample is heterozygous. From here on,
+//!    every depth is [corrected](PairRules::corrected) for that bias.
+//! 2. **Merge alleles**, if they are collapsed. Of each simple [`Bubble`] whose depths show two alleles, one arm is
+//!    [taken out](PairRules::merged_arm), and the other becomes one unitig with its flanks. The unitigs are then sorted
+//!    and numbered again.
+//! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The first and the
+//!    last [indexed](is_indexed) k-mer of each read are looked up in them, which gives a [`Position`] for each that is
+//!    found. The pairs that lie within one anchor give the [`Library`]. If it is not one of short inserts that face
+//!    inwards, the reads are assembled as single reads instead. A [lane that is not paired-end](lanes_without_pairs),
+//!    among others that are, takes no further part.
+//! 4. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
 //!    See [`PairRules::recruits`].
-//! 4. **Extend** each end by the consensus of those reads, as the module [`consensus`] describes. K-mers of the
+//! 5. **Extend** each end by the consensus of those reads, as the module [`consensus`] describes. K-mers of the
 //!    extension are looked up like those of reads, which gives its [path](PairRules::path): the anchors that it runs
 //!    through, in order.
-//! 5. **Join.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
+//! 6. **Join.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
 //!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
 //!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
-//!    that step over them, or that [bridge](PairRules::bridge) them.
-//!    This is repeated [while it pays](is_worth_threading_again). Then two ends are joined if each has the other as
-//!    its only neighbour.
-//! 6. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
-//!    in that direction, and do step 5 again from the beginning, with all anchors. The anchors behind an end are the
+//!    that step over them, or that [bridge](PairRules::bridge) them. This is repeated
+//!    [while it sets many aside](is_worth_threading_again), at most [`THREADING_ROUNDS`] times. Then two ends are
+//!    joined if each has the other as its only neighbour, and [offers the join](PairRules::offers_join).
+//! 7. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
+//!    in that direction, and do step 6 again from the beginning, with all anchors. The anchors behind an end are the
 //!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
-//!    This extension may cross a dip in the coverage, so an end that ran out of reads gets it even with no anchor behind.
-//!    The step is repeated while that [is worth it](is_worth_extending_again), at most [`MOST_LATER_EXTENSIONS`] times in all.
-//! 7. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
+//!    This extension may cross a dip in the coverage, so an end that ran out of reads is extended again even if it has
+//!    no anchor behind it. The step is repeated [while it joins many ends](is_worth_extending_again), at most
+//!    [`MOST_LATER_EXTENSIONS`] times in all.
+//! 8. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
 //!    [`PairRules::is_written_alone`] for the unitigs that are in no chain, and [`PairRules::is_alternate`] for those
 //!    that were set aside as the other allele.
+//! 9. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
+//!    [`scaffolds`].
 //!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on

@@ -16,16 +16,17 @@ pub const MOST_LATER_EXTENSIONS: usize = 5;
 
 /// Whether the open ends are extended once more, given their numbers before and after the last time.
 ///
-/// Mates lie a whole insert from their anchor. If reads are short beside the inserts, only an anchor or a chain that is
-/// nearly as long as an insert has reads for every base beyond it. Chains then grow outwards from the long anchors, and
-/// each time join a good share of the open ends. With reads of 150 bases at 40x, the first time joins less than a tenth.
+/// Mates lie a whole insert from their anchor. If the reads are much shorter than the inserts, only an anchor or a
+/// chain that is nearly as long as an insert has reads for every base beyond it. Chains then grow outwards from the
+/// long anchors, and each time join a good share of the open ends. With reads of 150 bases at 40x, the first time joins
+/// less than a tenth.
 pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
     8 * open_now < 7 * open_before
 }
 
-/// An extension that has the other allele of a site misses the k-mers that hold it. In a heterozygous sample it runs
-/// through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is seldom a
-/// merged bubble, and must be found whole, because a part of it may well be another copy's.
+/// An extension that has the other allele of a site lacks the anchor's k-mers over that site. In a heterozygous sample
+/// it runs through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is
+/// seldom a merged bubble, and must be found whole, because a part of it may well be another copy's.
 const LEAST_PERCENT_FOUND: usize = 40;
 /// Where a gap in coverage breaks each of two alleles, one anchor ends in the first and the next begins in the second.
 /// They may then have this many positions in common.

@@ -13,9 +13,9 @@ impl PairRules {
     /// extensions that ran into it have put it into the contig of each copy. A repeat of ordinary depth may lie between
     /// alleles that are not written themselves, so it is.
     ///
-    /// An anchor that is as short as one substitution makes it may be an error that recurs in the reads of a large
-    /// repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each other make
-    /// an anchor of up to twice that length, which only a few reads share.
+    /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
+    /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each
+    /// other make an anchor of up to twice that length, which only a few reads share.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
         let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);

@@ -34,12 +34,12 @@ use crate::{ReadFacts, SpectrumPeak};
 const SMALLER_K: usize = 21;
 /// Two sequences that differ by more than this are taken for subgenomes. Spectra cannot tell those from haplotypes.
 const GREATEST_HETEROZYGOSITY: f64 = 0.014;
-/// Two sequences that differ by so much could well be either.
+/// Two sequences whose divergence is in this range could well be either haplotypes or subgenomes.
 const DOUBTFUL_DIVERGENCE: Range<f64> = 0.012..0.045;
 /// Two copies of a genome make at least so many pairs for each position in a k-mer that only one of them has.
 const LEAST_PAIRED_SHARE: f64 = 0.003;
-/// A given genome size picks a peak only if the size that follows from that peak is so many times as large. Organelles
-/// make it larger.
+/// A given genome size picks a peak only if the size that follows from that peak, divided by the given one, is in this
+/// range. Organelles raise the ratio.
 const SIZE_TOLERANCE: Range<f64> = 0.75..1.6;
 /// Only so many peaks are compared with a given size.
 const MOST_PEAKS: usize = 3;
@@ -215,7 +215,8 @@ impl<'a> Sample<'a> {
         let are_haplotypes = divergence.is_some_and(|it| are_haplotypes.unwrap_or(it < GREATEST_HETEROZYGOSITY));
         let fit = if are_haplotypes { fit(2.0 * fullest.depth) } else { fullest };
 
-        // Uneven coverage swells the peak at half depth, and errors make pairs. Each errs upwards where the other holds.
+        // Uneven coverage swells the peak at half depth, and errors make pairs. So both estimates can be too high, but
+        // for different reasons.
         let by_peak = heterozygosity(fit.half, fit.single, self.k);
         let by_pairs = even_pairs.map_or(1.0, |pairs| pairs.sharing(1.0, fit.depth) / self.variant_positions(fit));
         let error_rate = per_base(fit.erroneous, self.k);

@@ -1,8 +1,9 @@
-//! Gives each step a deadline, for hangs that no one node's debt shows: of a reader, of the publisher, or of many nodes.
+//! Gives each step a deadline, for the hangs that [`holdups`](super::holdups) blames on no single node: those of a
+//! reader, of the publisher, or of many nodes.
 //!
 //! The time runs while no member makes progress or computes. When it is up, a new epoch starts. The members that were
-//! awaited are left out of it, if they are at most half of the team. The step may be slow
-//! wherever it is done, so the deadline doubles with each retry, until the job gets further than it has been.
+//! awaited are left out of it, if they are at most half of the team. The step may be slow wherever it is done, so the
+//! deadline doubles with each retry, until the job gets further than it has been.
 //!
 //! If nobody can be left out, the same team tries again. That seldom helps, and a long step on all nodes looks the
 //! same, so the first deadline is longer. The job fails if the retry stands still for the whole pause limit.

@@ -23,12 +23,12 @@ use crate::protocol::messages::{Awaited, Effort, Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f64 = 0.25;
-/// A loss of time that is this part of another is about the same.
+/// Two losses of time count as equal if the lesser is at least this part of the greater.
 const ABOUT_THE_SAME: f64 = 0.85;
 
 #[derive(Default)]
 struct Account {
-    /// In seconds, as are the others.
+    /// The time that the team has lost to this node beyond what is tolerated. All times here are in seconds.
     debt: f64,
     /// For how long most others have been waiting for it, even if that is excused.
     lag: f64,

@@ -41,7 +41,8 @@ impl<'a> FileReader<'a> {
         Self { context, sources, inventories, files, tails, writer: BatchWriter::new(context) }
     }
 
-    /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one member must read instead.
+    /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one
+    /// member must read instead.
     pub fn read_together(
         &self,
         sliced: &[(usize, Vec<usize>)],

@@ -1,9 +1,10 @@
 //! Writes the results, and puts them in place.
 //!
 //! Each member of the team holds a contiguous range of each file's text. Usually all ranges go into one draft, which
-//! rank 0 makes: members that can open it write there themselves, and the others send their text. Under `--parts`, each writes a part of its own, and a partner writes a copy of it. Drafts and
-//! parts are named for their epoch, so a node that has been left out of the team can harm none but its own.
-//! `contigs.fa`, or the manifest of the parts, appears last, when everything else is synced.
+//! rank 0 makes: members that can open it write there themselves, and the others send their text. Under `--parts`, each
+//! writes a part of its own, and a partner writes a copy of it. Drafts and parts are named for their epoch, so a node
+//! that has been left out of the team can harm none but its own. `contigs.fa`, or the manifest of the parts, appears
+//! last, when everything else is synced.
 
 mod checksum;
 mod confirm;

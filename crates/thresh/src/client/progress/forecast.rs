@@ -20,7 +20,8 @@ const PUBLISHING: [(&str, f64); 1] = [("publish", 2.0)];
 
 /// No time is forecast until the pace rests on this much of the job. The scatter alone is a poor guide to the rest.
 const LEAST_TIMED: f64 = 0.2;
-/// The clock alone takes a phase no further than this, so the figure stands still if the phase takes too long.
+/// By elapsed time alone, a phase is never taken to be more complete than this, so the figure stands still if the phase
+/// takes too long.
 const MOST_BY_CLOCK: f64 = 0.9;
 
 /// Where a job stands.
