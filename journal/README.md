@@ -1,6 +1,23 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, and what went wrong on the way.
+An entry tells how things stood when it was written, so it may name files that have since moved, or use
+[older words](names.md). If its subject is gone, its first line says so.
+
+## Ten to read first
+
+1. [Partitioning by junction](partitioning.md): why one exchange is enough to count the k-mers and to compact them.
+2. [Hot k-mers](hot-kmers.md): what keeps a satellite from overloading one node.
+3. [Cleaning](cleaning.md): removing errors without merging subgenomes.
+4. [Using the pairs](pairs.md): how contigs cross repeats.
+5. [Deciding alleles](alleles.md): telling two haplotypes from two copies.
+6. [Real reads](real-reads.md): where contigs of real samples break.
+7. [Epochs](epochs.md): why starting, recovering and resuming are one code path.
+8. [Simpler coordination](coordination.md): what Raft is still used for, and what was thrown away.
+9. [One pool of memory](pool.md): why a job that has started does not run out of it.
+10. [From 8 hosts to 400](separate-hosts.md): what separate hosts showed that one machine did not.
+
+## All entries
 
 Many entries measure on **the yardstick**. That is a read generator and a scorer which were written apart from thresh, as
 an outside check on its results. They are not in this repository, and nothing here needs them. The profiles
@@ -20,4 +37,4 @@ MEGABASES SEED` in an entry is that generator.
 | Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [fewer harnesses](fewer-harnesses.md), [checks before publishing](checks-before-publishing.md), [an independent review of promise 6 and of the changed tests](review-of-safety.md), [an independent audit](independent-audit.md), [a review of shared folders and false successes](review-of-shared-folders.md) |
 | Speed and scale | [Where the time goes](speed.md), [TLS](tls-cost.md), [routing and buffers](routing.md), [the bytes before the pairs](bytes-before-pairs.md), [memory](memory.md), [the pool in which everything spills](pool.md), [fresh memory](fresh-memory.md), [the default assembly](default-assembly.md) and [its speed](default-speed.md), [1,000 nodes](thousand-nodes.md), [400 hosts](separate-hosts.md), [slow hosts](slow-hosts.md), [the final measurements](final-measurements.md) |
 | For users | [Files ready to submit](files-to-submit.md), [scaffolds](scaffolds.md), [never destroying a user's file](users-files.md), [folders that others can write to](shared-folders.md), [exit 0 with another sample's contigs](other-samples.md), [meeting under Slurm](slurm-rendezvous.md), [what `thresh plan` says](plan.md), [the progress line](progress.md), [estimating the genome](estimates.md), [finding the right peak](right-peak.md), [releases and exit codes](releases.md) |
-| The code | [Old names and new](names.md), [An independent reading](code-review.md), [stages and checkpoints](stages.md) |
+| The code | [Old names and new](names.md), [an independent reading](code-review.md), [stages and checkpoints](stages.md) |

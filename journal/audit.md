@@ -1,5 +1,8 @@
 # An independent audit of the promises
 
+**The council, its ledger and the witnesses that this entry speaks of are gone.** See
+[the simpler coordination](coordination.md) and [versions of a batch](batch-versions.md).
+
 **Problem.** The fault tests, the simulator and the checker all passed, on at most 12 nodes and tiny inputs, and nearly
 always on one job in clean folders. The auditor wrote none of the code. The promises are listed in
 [promises.md](../docs/promises.md), with their tests and their gaps.

@@ -1,5 +1,7 @@
 # Can contigs go beyond the unitigs at k=127?
 
+**Contigs are no longer just unitigs.** This entry is from before [the pairs](pairs.md) were used.
+
 ## The problem
 
 On *V. cholerae* the default's NGA50 was 0.62 of MEGAHIT's, against an aim of 0.9 ([series-of-k.md](series-of-k.md)).

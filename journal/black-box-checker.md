@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**The program `checker/` is gone.** Its checks are now part of [the one harness](fewer-harnesses.md) for real processes.
+
 **Problem.** The fault tests and the simulator were written by people who knew the code, and share its blind spots.
 `checker/` was written from the promises and `--help`, and ran before its author had read any of `crates/`.
 

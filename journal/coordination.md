@@ -1,6 +1,6 @@
 # Simpler coordination, and sick hosts
 
-The probes for sick hosts that are described here have since been [replaced](leaving-hosts-out.md).
+**The probes for sick hosts are gone.** Hosts are now [left out by the time that they cost](leaving-hosts-out.md).
 
 **Problem.** Two things were wrong at `1e8ecc8`.
 

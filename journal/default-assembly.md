@@ -1,5 +1,8 @@
 # The cost of the default assembly
 
+**The default is no longer three rounds,** except for single reads. This entry is from before [the pairs](pairs.md) were
+used.
+
 ## The problem
 
 Unitigs at k=31 had all the tuning, but users run three rounds with cleaning. On `wheat` at 100 Mb that took 2.8 bytes a

@@ -1,5 +1,8 @@
 # Raft inside the nodes, with our own election timer
 
+**Our own election timer and Raft's logs on disk are gone.** `openraft` is still used, in memory and with its own
+timers: see [the simpler coordination](coordination.md).
+
 **Problem.** Membership and the phase must outlive any node, on clusters whose users can install no service. The log is
 tiny (dozens of commands), but founding and failover are on the critical path of a job that may last two seconds, on a
 machine that is oversubscribed and whose disk is busy.

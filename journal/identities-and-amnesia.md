@@ -1,5 +1,8 @@
 # Who may vote after a restart
 
+**This mechanism is gone.** A voter is now a process, and has no seat on disk: see
+[the simpler coordination](coordination.md).
+
 **Problem.** Raft assumes that a voter never forgets. Ours come back with their own disk, an old copy, an empty one or
 another job's, and an old copy looks just like a current one. Suppose A and C commit a command while B is cut off, A
 dies, and C returns empty. If C votes as C, then B is elected and the command is gone.

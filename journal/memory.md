@@ -1,5 +1,8 @@
 # Memory as a promise
 
+**The model and the leases described here are gone.** [One pool, in which everything can spill](pool.md), has replaced
+them.
+
 ## The problem
 
 `--memory` gave half of itself to the table's budget and hoped. With 100M, eight nodes of four threads peaked at 163 MiB

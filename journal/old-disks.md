@@ -1,5 +1,7 @@
 # When old disks set the ledger back
 
+**This mechanism is gone.** Raft keeps nothing on disk any more: see [the simpler coordination](coordination.md).
+
 **Problem.** A seat is revived when no quorum runs, and its disk may be an old copy. I had filed what follows as a limit
 that cannot be helped. [The checker](audit.md#an-epoch-that-went-back) showed two consequences that could: a client waited
 in silence for an epoch that the job had forgotten, and a voter that had stayed up tripped an assertion of `openraft`. In

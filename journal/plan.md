@@ -1,5 +1,8 @@
 # What `thresh plan` says, and what runs use
 
+**The first model of memory is gone,** and so is `bench/plan.py`. The graph now [spills](pool.md), and
+[Coverage, and the network](#coverage-and-the-network) describes the present model.
+
 ## The problem
 
 An allocation is asked for before the job runs. The aim was estimates within 30% of what a run then uses.

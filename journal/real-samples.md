@@ -1,5 +1,7 @@
 # Heterozygous, thin and uneven samples
 
+**The rules for alleles in this entry are gone.** They are now [decided place by place](alleles.md).
+
 ## The problem
 
 `1e8ecc8` wrote both haplotypes of an outbred genome in pieces, and had the lowest N50 of four assemblers on each real
@@ -9,8 +11,6 @@ Threading without any rule for alleles scored 96.5 / 1,493 / 3.9 on `outbred`, w
 Scores are genome fraction / exact auNG / cuts per Mb, one run each, and NGA50 by QUAST for the real reads.
 
 ## Collapsing alleles
-
-The rules of this section have since been [replaced](alleles.md).
 
 Alleles are found in the same step as repeats. An end with two neighbours is a repeat, unless it has the depth of one
 copy and all neighbours but the deepest have clearly less. Then those are the other allele, and are stepped over. That

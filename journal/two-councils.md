@@ -1,5 +1,7 @@
 # Two councils at the same addresses
 
+**This mechanism is gone.** Raft keeps nothing on disk any more: see [the simpler coordination](coordination.md).
+
 **Problem.** A test stops one node of a job, ends the job, starts another with the same peers and secret, and wakes the
 sleeper. It had always passed here, and then failed in CI. With 80 to 100 copies running at once it failed 68 times in
 800, in three ways: the *new* job's nodes were turned away as left over, `openraft` tripped an assertion, or it hung.

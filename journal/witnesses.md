@@ -1,5 +1,7 @@
 # What a name stands for while its holders are away
 
+**Witnesses are gone.** [Versions of a batch](batch-versions.md) have replaced them.
+
 **Problem.** A registrar learnt what a name stood for from the members that held the batch. With both holders away, it
 took the name for a new one. [The audit](audit.md) met this, and the first fix covered closed streams only: it
 acknowledged no unknown name while *any* node was away. Two more holes had been seen by reading. All three were
