@@ -5,7 +5,7 @@ base read. Cleaning took 19.6 s there, of which the median host was busy for 6.6
 the pairs. `run.json` now gives `sent_bytes` for each phase, counted at the sockets.
 
 The hosts below are virtual machines of 4 cores, whose network is tunnelled through those cores. Two sets of them differed by
-half in CPU time for the same job, so only runs on one set can be compared. Every figure from them is a single run.
+half in CPU time for the same job, so only runs on one set can be compared. Each figure from them is a single run.
 
 ## The limit
 
@@ -84,9 +84,10 @@ instead of 0.82. That changes what a saved batch is.
 - **Slow hosts get less of every shuffle.** Counting speed sets the team's [shares](../crates/exchange/src/shares.rs) of the hashes.
   The trial before the scatter had picked two hosts that were not slow, and missed the three that were slow in every later phase,
   so it now takes the best of three parts. The gain from either was not isolated.
-- **Lost packets.** About eight times in a job on 64 hosts, one node got the last frame of a step 0.2 to 0.4 s late. TCP's least
-  time-out is now 20 ms, where the kernel allows it, and CUBIC replaces BBR. On a lossy network of 48 hosts that took a job from
-  over 60 s to 46. On 64 sound hosts the stalls remained.
+- **Lost packets.** Several times in a job on 64 hosts, one node gets the last frame of a step 0.2 to 0.4 s late, which looks
+  like a time-out of TCP. Its least time-out is now 20 ms, where the kernel allows it, and CUBIC replaces BBR. The same settings, made
+  for the whole system, took a job on 48 hosts with a lossy network from over 60 s to 46. On 64 sound hosts, three to five stalls
+  remain, of about 1 s together, and their cause is not known.
 
 ## What did not help
 
@@ -96,8 +97,26 @@ instead of 0.82. That changes what a saved batch is.
 | Sorting by partition before merging equal records | 3.3, 4.5 | 3.6, 4.1 |
 | Not merging them at all | 4.5, 5.1 | 3.6, 4.1 |
 
+Nor did these, in turns on one set of 64 hosts, whose exchange alone moved 250 MB a second. All five runs had one checksum.
+
+| | Job, s | Scatter, s |
+|---|---|---|
+| As it is | 42.1, 42.3 | 6.5, 6.5 |
+| Send buffers of 256 KiB in the kernel, to keep the queues short | 45.6 | 6.2 |
+| Workers at a lower priority than the threads that serve the network | 42.8 | 6.1 |
+| Both | 42.2 | 6.1 |
+
+So the scatter takes 1.7 times as long as its bytes need. Our guess is that the slowest host's cores are full with receiving, and
+hold up every sender.
+
 **Counting while sending was not built.** The median host has about 1.5 cores to spare in the scatter. But the slowest needs
 about 9.5 s of all its cores for the scatter, its tunnel and counting, which now take 11.3, and a second wave costs another scan.
+
+## On one machine
+
+32 idle cores, with all the other changes of that hour, against `8f81d83`. `plant` at 100 Mb on 8 nodes took 5.9 and 6.5 s, and 146 and
+157 CPU seconds, against 6.3 to 8.0 and 160 to 181. `wheat`, `deep` and `--unitigs` were as before. At 500 Mb from gzip, 1,000 nodes
+took 65.7 s against 31.9 on 8, and the largest had 92 MiB.
 
 ## What is still weak
 
