@@ -1,4 +1,4 @@
-//! Carries the contigs of one round into the next.
+//! Carries the unitigs of one round into the next.
 //!
 //! They are packed into batches like reads, and those batches are the parts of the round's checkpoint. The next round
 //! scatters them along with the reads.

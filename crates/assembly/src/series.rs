@@ -1,4 +1,5 @@
-//! The stage that chooses the k and the solid threshold of each round, from a sample of the k-mers.
+//! The stage that chooses the k and the solid threshold of each round, from the profile of the genome that a sample of
+//! the k-mers gives.
 //!
 //! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One pass over the reads finds the
 //! occurrences of the sampled centres, and sends each to the node that owns its centre. Each node counts what it has

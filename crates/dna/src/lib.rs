@@ -1,4 +1,5 @@
-//! K-mers, packed sequences and the k-mer spectrum.
+//! K-mers, packed sequences and the k-mer spectrum. The choice of vector instructions and prefetching are here too,
+//! since the kernels of several crates need them.
 //!
 //! A base is two bits: A = 0, C = 1, G = 2, T = 3, so its complement is `base ^ 3`. Every packed form puts the first
 //! base in the lowest bits. A k-mer can therefore be loaded straight from a packed sequence, but the numeric order of

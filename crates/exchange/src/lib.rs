@@ -25,9 +25,8 @@
 //!
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
-//! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one.
-//! `shares` says which node owns a hash.
-//! `awaited` tells whom a step is waiting for.
+//! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
+//! says which node owns a hash, and `awaited` tells whom a step is waiting for.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

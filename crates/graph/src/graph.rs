@@ -2,7 +2,8 @@
 //!
 //! The unitigs are in the canonical form and order of [`thresh_rules`], and the id of a unitig is its position in that
 //! order. Each node holds a contiguous range of ids, divided into buckets, which are the tasks of its threads. The
-//! order comes from a hash, so the nodes hold equal shares, and neighbouring unitigs are usually on different nodes.
+//! order comes from a hash, so each node holds the share that the team has given it, and neighbouring unitigs are
+//! usually on different nodes.
 //!
 //! Two ends are linked if they overlap by k-1 bases, so the links follow from the sequences. Finding them takes two
 //! exchanges that most graphs never need, so they are found on request, by [`UnitigGraph::links`].

@@ -1,4 +1,4 @@
-//! Builds the unitig graph from the fragments of every shard.
+//! Joins the fragments of all shards into maximal unitigs.
 
 use thresh_exchange::{Result, Team};
 

@@ -1,5 +1,5 @@
-//! Joins the unitigs of the distributed graph into contigs by the read pairs. [`thresh_rules::pairs`] has the rules, and
-//! explains the words *anchor*, *extension*, *path* and *connection*. This crate moves the data, and
+//! Joins the unitigs of the distributed graph into contigs and scaffolds by the read pairs. [`thresh_rules::pairs`] has
+//! the rules, and explains the words *anchor*, *extension*, *path* and *connection*. This crate moves the data, and
 //! [`contigs`] lists the steps.
 //!
 //! | Stage | Step | Who does the work | What travels |
@@ -16,10 +16,10 @@
 //!
 //! Each stage imports only from those before it, and counts what goes in and what comes out: see [`Joined::totals`].
 //!
-//! Every function that takes a [`Team`] is collective: all nodes must call it, in the same order.
-//! No node holds more than its share of anything, and all that grows with the input is kept in the node's memory pool, one
-//! bucket at a time. Repeats cost no more than other sequence: a batch asks for a frequent k-mer only once, short
-//! repeats are not anchors, and a deep anchor is sent only a sample of its reads.
+//! Every function that takes a [`Team`] is collective: all nodes must call it, in the same order. No node holds more
+//! than its share of anything, and all that grows with the input is kept in the node's memory pool, one bucket at a
+//! time. Repeats cost no more than other sequence: a task seldom asks twice about a frequent k-mer, short repeats are
+//! not anchors, and a deep anchor is sent only a sample of its reads.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -41,7 +41,7 @@
 //!
 //! # A round
 //!
-//! With [`Options::unitigs`], steps 4 to 6 are left out.
+//! With [`Options::unitigs`], steps 4 to 6 of a round are left out.
 //!
 //! 1. **Count** the k-mers of the reads. The round's other [`Rules`] follow from their spectrum.
 //! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.

@@ -24,7 +24,7 @@
 //! | Receive them at the owner | `bins`, with their `merge_policy` |
 //! | Count | `count` merges equal records, and `kmer_counter` counts their k-mers, long ones in `kmer_runs`. `tally` adds up the spectrum, and `quota` limits the memory. |
 //! | Look up | `shard`, through its `seed_index` |
-//! | Used by all of these | `hash_table`, `instructions` and `prefetch` |
+//! | Used by all of these | `hash_table` |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

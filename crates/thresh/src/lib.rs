@@ -7,7 +7,7 @@
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
-//! | `machine`, `allocation`, `memory`, `input_size` | The resources of this machine, and the size of the input |
+//! | `machine`, `allocation`, `memory`, `input_size`, `demand` | The resources of this machine, and the size and needs of the input |
 //! | `log`, `exit` | Messages on standard error, and exit codes |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]

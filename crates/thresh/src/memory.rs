@@ -4,8 +4,9 @@
 //! That is fast, but can double the resident memory. A node that is short of memory therefore turns huge pages off and
 //! returns freed memory within milliseconds.
 //!
-//! A node with ample memory does the opposite, because fresh pages are dear in a virtual machine. It keeps what it frees,
-//! so that the graph and the pairs use the table's pages again. It also [touches the table's pages](Reserve) ahead of time.
+//! A node with ample memory does the opposite, because fresh pages are costly in a virtual machine. It keeps what it
+//! frees, so that the graph and the pairs use the table's pages again. It also [touches the table's pages](Reserve)
+//! ahead of time.
 
 use std::sync::{Arc, mpsc};
 
@@ -22,7 +23,7 @@ const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
 /// The super-k-mers of a batch take about this many times its bytes.
 const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
-/// A node whose table takes more of its memory than one byte in so many has no ample room.
+/// At most one byte in this many of a node's memory is touched ahead of time.
 const MEMORY_PER_RESERVED_BYTE: u64 = 8;
 /// A node with less than this many times its least possible memory counts as short from the start. Memory that the
 /// allocator has taken while the input was read is not returned if it is tuned only afterwards, and only a node with

@@ -1,6 +1,7 @@
 //! `thresh plan`: estimates the nodes, memory, disk and network traffic that a job will need.
 //!
-//! It samples the start of each file, and applies the same model of memory that the nodes use.
+//! It samples the start of each file, profiles the genome if it can, and applies the same model of memory that the
+//! nodes use.
 
 use std::io::{Write, stdout};
 

@@ -8,22 +8,23 @@
 //!
 //! **Placing mates.** The consensus begins as the last [`CONTEXT`] bases of the anchor. A mate's *seeds* are its words
 //! of [`SEED`] bases at multiples of that length, except those that are [periodic](is_periodic). Whenever the last
-//! [`SEED`] bases of the consensus so far, or any such word within the context, equal a seed of a mate that has not been
-//! placed, the mate is placed there for good, provided that the insert is within the library's range and that
+//! [`SEED`] bases of the consensus so far, or any such word within the context, equal a seed of a mate that has not
+//! been placed, the mate is placed there for good, provided that the insert is within the library's range and that
 //! [`may_place`] allows its mismatches against the whole consensus so far. Words are tried from first to last, and so
-//! are a mate's seeds. Only the first occurrence of a word is tried. A mate that matches a later turn of a tandem repeat
-//! could as well belong to any other turn, and would make the repeat as short as the range of the inserts allows.
+//! are a mate's seeds. Only the first occurrence of a word is tried. A mate that matches a later unit of a tandem
+//! repeat could as well belong to any other unit, and would make the repeat as short as the range of the inserts
+//! allows.
 //!
 //! **Voting.** Each read that covers the next position votes for its base, and [`Caller::call`] decides. A read that
 //! votes against the base that is taken has one more mismatch, and at [`MOST_MISMATCHES`] it stops voting: it comes from
 //! another copy, or has an indel.
 //!
-//! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it is
-//! called despite several votes for another. The first extension of an end takes no other base. A later one, which only
-//! open ends get, may cross a *dip*: up to [`LONGEST_DIP`] unconfirmed bases in a row. Where no read is left to vote, it also
-//! places one mate that overlaps the consensus by less than a seed: see [`Caller::short_overlaps`]. It is afterwards cut
-//! back to its last confirmed base. So a join always rests on two pairs, and no chimeric fragment can make one by itself.
-//! [`Reach`] cuts it further, so that few of the bases in a contig rest on one read.
+//! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it
+//! is called despite several votes for another. The first extension of an end takes no other base. A later one, which
+//! only open ends get, may cross a *dip*: up to [`LONGEST_DIP`] unconfirmed bases in a row. Where no read is left to
+//! vote, it also places one mate that overlaps the consensus by less than a seed: see [`Caller::short_overlaps`]. The
+//! extension is afterwards cut back to its last confirmed base. So a join always rests on two pairs, and no chimeric
+//! fragment can make one by itself. [`Reach`] cuts it further, so that few of the bases in a contig rest on one read.
 
 use serde::{Deserialize, Serialize};
 

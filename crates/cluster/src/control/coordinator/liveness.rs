@@ -1,10 +1,10 @@
 //! Decides when a node whose heartbeats have stopped is given up for dead.
 //!
-//! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be alive,
-//! so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against anyone.
-//! And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get longer.
-//! So does a node that nobody is waiting for, since its silence costs nothing yet. One that the team is waiting for
-//! gets less.
+//! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be
+//! alive, so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against
+//! anyone. And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get
+//! longer. So does a node that nobody is waiting for, since its silence costs nothing yet. A node that the team is
+//! waiting for is given up sooner.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
