@@ -103,6 +103,8 @@ that own their state need more words to pass it around.
 
 - A hot owner whose connections are each limited by their window can look like a slow host. That probably explains one
   seed of the simulator, in which a sound host with two of the five nodes was left out.
+- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out. In one of
+  5,000 fresh seeds (813061 at `7594b97`: three hosts, two hops), that was the sound end.
 - A program that spins for ever counts as computing, so it is neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node that was out of touch for 2 s, and then finds most voters gone for 10 s, gives up even if they had only crashed.

@@ -242,6 +242,8 @@ impl World {
             self.done.insert(port);
             return is_node;
         };
+        // A node that has given up has to be left out, though the fault was elsewhere.
+        self.struck.extend(self.judge.workload.hosts.get(port));
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
