@@ -9,6 +9,7 @@
 //! 3. The unitigs are glued at those junctions and nowhere else. Where a likely error has been left out, it may have
 //!    been a true variant, so its neighbours must still stop at the branch.
 
+use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::{Bubble, PairRules};
@@ -31,21 +32,26 @@ pub struct Merged {
 }
 
 /// Describes a fork to one of its arms. The coverages are corrected.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Fork {
     end: UnitigEnd,
     other_arm: (UnitigEnd, Coverage),
     flank: (UnitigEnd, Coverage),
 }
 
+/// A fork is all small numbers, so it is written with as few bytes as each needs. That is usually three words.
 impl Record<'_> for Fork {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.end, self.other_arm, self.flank).write(out);
+        // Seven numbers of at most ten bytes.
+        let mut words = [Word::default(); 9];
+        let bytes = postcard::to_slice(self, words.as_flattened_mut()).expect("any fork fits").len();
+        out.extend_from_slice(&words[..bytes.div_ceil(size_of::<Word>())]);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (end, other_arm, flank) = Record::take(words);
-        Self { end, other_arm, flank }
+        let (fork, rest) = postcard::take_from_bytes(words.as_flattened()).expect("another node encoded it");
+        *words = &words[words.len() - rest.len() / size_of::<Word>()..];
+        fork
     }
 }
 

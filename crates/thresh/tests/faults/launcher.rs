@@ -19,7 +19,7 @@ struct Workplace(TempDir);
 impl Workplace {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        SAMPLE.write_into(folder.path());
+        SAMPLE.write_into(folder.path(), Assembly::default());
         Self(folder)
     }
 

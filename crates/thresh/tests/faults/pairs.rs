@@ -1,5 +1,7 @@
 //! Promise 4 when a fault strikes while the pairs are joining the unitigs.
 
+use std::fs;
+
 use thresh_cluster::Phase;
 use thresh_report::Run;
 
@@ -85,4 +87,45 @@ fn no_reads_are_recruited_again_once_the_last_pass_is_saved() {
         assert_pairs_were_used(&job.succeeds());
         assert!(!job.events().iter().any(|(_, event)| matches!(event, Event::Held(at) if recruiting.covers(at))));
     }
+}
+
+fn start_heterozygous() -> Job {
+    Setup { assembly: Assembly::HeterozygousPairs, threads: 2, ..Setup::nodes(4) }.without_stream().start()
+}
+
+#[track_caller]
+fn assert_alleles_were_merged(run: &Run) {
+    assert!(run.pairing.as_ref().is_some_and(|pairing| pairing.merged_bubbles > 0), "no alleles were merged");
+}
+
+#[test]
+fn a_node_is_lost_before_or_after_the_alleles_are_merged() {
+    for spot in [Spot { steps: 0, ..Spot::PLACE }, Spot::PLACE, Spot::THREAD, Spot::PUBLISH] {
+        let mut job = start_heterozygous();
+        job.run_until([3], spot);
+        job.destroy(3);
+        assert_alleles_were_merged(&job.survives_losing(&[3]));
+    }
+}
+
+/// The name of a checkpoint's file has its key, which is odd for a supplement, and then its version, which is zero for a summary.
+#[test]
+fn the_merged_graph_is_taken_up_without_the_graph_before_it() {
+    let mut job = start_heterozygous();
+    job.run_until([3], Spot::RECRUIT);
+    job.kill(job.all());
+    let files = job.all().flat_map(|node| fs::read_dir(job.path(&format!("state/node-{node}"))).unwrap());
+    let is_graph = |file: &fs::DirEntry| {
+        let (name, number) = (file.file_name().into_string().unwrap(), |text| u64::from_str_radix(text, 16).unwrap());
+        let fields: Vec<_> = name.split('-').collect();
+        matches!(fields[..], ["checkpoint", key, version, _] if number(key) % 2 == 0 && number(version) != 0)
+    };
+    let graphs: Vec<_> = files.map(Result::unwrap).filter(is_graph).collect();
+    assert_eq!(graphs.len(), 4);
+    graphs.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
+    job.release_all();
+    (0..3).for_each(|node| job.start_node(node));
+    let run = job.succeeds();
+    assert_alleles_were_merged(&run);
+    assert!(run.phases.iter().all(|phase| phase.phase != "count"));
 }

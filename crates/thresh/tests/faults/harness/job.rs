@@ -122,7 +122,7 @@ impl Drop for Job {
 impl Job {
     fn new(setup: Setup) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        SAMPLE.write_into(folder.path());
+        SAMPLE.write_into(folder.path(), setup.assembly);
         let (subnet, _claim) = claim_subnet();
         let address = |(node, host): (usize, &usize)| format!("{subnet}.{}:{}", host + 1, FIRST_PORT + node);
         Self {

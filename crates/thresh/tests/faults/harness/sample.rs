@@ -29,13 +29,15 @@ pub enum Assembly {
     Unitigs,
     /// The default assembly, with [`FILE`] and [`STREAM`] as the two files of one lane of pairs.
     Pairs,
+    /// The same with the reads of a heterozygous genome in those files, so that alleles are merged.
+    HeterozygousPairs,
 }
 
 impl Assembly {
     pub fn args(self) -> &'static [&'static str] {
         match self {
             Self::Contigs => &["--gfa", "--single"],
-            Self::Pairs => &["--gfa"],
+            Self::Pairs | Self::HeterozygousPairs => &["--gfa"],
             Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
         }
@@ -44,6 +46,7 @@ impl Assembly {
 
 pub struct Sample {
     texts: BTreeMap<&'static str, Vec<u8>>,
+    heterozygous_texts: BTreeMap<&'static str, Vec<u8>>,
     answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
     /// The batches into which a client packs [`STREAM`].
     pub batches: Vec<Batch>,
@@ -55,20 +58,24 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let run = |command, args: &[&str]| {
         Process::start(thresh(command).args(args).current_dir(&folder), &at("log")).succeeds();
     };
-    run("simulate", &["-o", ".", "--genome-size", "30k", "--seed", "3"]);
     let mut answers = BTreeMap::new();
-    for assembly in [Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs] {
-        run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
-        answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
-    }
+    let mut simulate = |profile, assemblies: &[Assembly]| {
+        run("simulate", &["-o", ".", "--profile", profile, "--genome-size", "30k", "--seed", "3"]);
+        for &assembly in assemblies {
+            run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
+            answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
+        }
+        BTreeMap::from([FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())))
+    };
+    let heterozygous_texts = simulate("diploid", &[Assembly::HeterozygousPairs]);
+    let texts = simulate("wheat", &[Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs]);
     let batches = Mutex::new(BTreeMap::new());
     let keep = |ordinal, batch| {
         batches.lock().insert(ordinal, batch);
         Ok::<_, InputError>(())
     };
     thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
-    let texts = [FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())).into();
-    Sample { texts, answers, batches: batches.into_inner().into_values().collect() }
+    Sample { texts, heterozygous_texts, answers, batches: batches.into_inner().into_values().collect() }
 });
 
 impl Sample {
@@ -80,8 +87,9 @@ impl Sample {
         &self.answers[&(assembly, name)]
     }
 
-    pub fn write_into(&self, folder: &Path) {
-        self.texts.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
+    pub fn write_into(&self, folder: &Path, assembly: Assembly) {
+        let texts = if assembly == Assembly::HeterozygousPairs { &self.heterozygous_texts } else { &self.texts };
+        texts.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
     }
 
     /// The letters of every read.
