@@ -1,6 +1,5 @@
 //! The graph that one stage passes to the next, and how it is saved in a checkpoint.
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
@@ -63,32 +62,20 @@ pub struct Statistics {
 
 /// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
-    save_with(&assembly, &(), slot).map(|()| assembly)
-}
-
-/// Like [`save`], with a small value beside it that is the same on every node.
-pub(crate) fn save_with(assembly: &Assembly, value: &impl Serialize, slot: Slot) -> Result<()> {
-    let (summary, chunks) = ((assembly.rules, assembly.kmers, &assembly.statistics, value), assembly.graph.chunks());
-    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].read()?.to_bytes())).map(drop)
+    let (summary, chunks) = ((assembly.rules, assembly.kmers, &assembly.statistics), assembly.graph.chunks());
+    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].read()?.to_bytes()))?;
+    Ok(assembly)
 }
 
 /// Reads back what [`save`] saved, and spreads the graph over the present team. Gives `None` unless it then has the
 /// k-mers that were saved. The whole team must call this.
 pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Option<Assembly>> {
-    Ok(load_with(context, checkpoint)?.map(|(assembly, ())| assembly))
-}
-
-/// Like [`load`], for what [`save_with`] saved.
-pub(crate) fn load_with<T: DeserializeOwned>(
-    context: &Context,
-    checkpoint: Checkpoint,
-) -> Result<Option<(Assembly, T)>> {
-    let (rules, kmers, statistics, value): (Rules, _, _, _) = checkpoint.summary();
+    let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
     let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
     let graph = UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?;
     let found = context.team.all_reduce(graph.kmer_checksum(context.team)?, |a, b| a + b)?;
     if found != kmers && context.team.rank() == 0 {
         tracing::warn!("the restored graph fails its checksum, so it is built again; this is a bug or faulty memory");
     }
-    Ok((found == kmers).then_some((Assembly { graph, rules, kmers, statistics }, value)))
+    Ok((found == kmers).then_some(Assembly { graph, rules, kmers, statistics }))
 }

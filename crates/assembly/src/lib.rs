@@ -26,7 +26,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod alleles;
 mod carry;
 mod checkpoint;
 mod context;
@@ -72,11 +71,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     if let Some(rounds) = &series.with_pairs {
         context.progress.set_course(course(context, rounds, true));
         // Short unitigs can be joined, so the filter on length waits for the contigs.
-        let graph = build_graph(context, tables, rounds, 0)
-            .then("alleles", context.options.haplotypes, |graph| alleles::run(context, graph))
-            .supplement(alleles::save, alleles::load)
-            // A node that was away when the graph was saved still has its table.
-            .then("free the table", (), |graph| tables.free().map(|()| graph));
+        let graph = build_graph(context, tables, rounds, 0);
         let join = |graph, key| pairs::run(context, memo, graph, key);
         match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
             Ok(mut finished) => {

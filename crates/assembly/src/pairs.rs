@@ -13,14 +13,15 @@ use thresh_report::Pairing;
 use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
 
-use crate::alleles::Surveyed;
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished};
 use crate::progress::Phase;
 use crate::stage::digest;
 
-/// Reads are sent to the ends that they reach over.
+/// Reads are looked up in the unitigs.
+const ANCHOR: Phase = Phase::named("anchor");
+/// They are sent to the ends that they reach over.
 const RECRUIT: Phase = Phase::named("recruit");
 /// The ends of unitigs are extended and joined.
 const EXTEND: Phase = Phase::named("extend");
@@ -88,11 +89,17 @@ pub(crate) fn options(options: &Options) -> impl Serialize {
 pub(crate) fn run(
     context: &Context,
     memo: &PairsMemo,
-    (mut assembly, surveyed): (Assembly, Surveyed),
+    mut assembly: Assembly,
     key: u64,
 ) -> Result<Result<Finished, Unusable>> {
-    let Surveyed { rules, substitutions: [half_depth_substitutions, full_depth_substitutions], merged_bubbles } =
-        surveyed;
+    let (k, summary) = (assembly.graph.k(), context.reads.summary);
+    context.enter(k, ANCHOR);
+    let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
+    let mut merged_bubbles = 0;
+    if rules.collapses {
+        (assembly, merged_bubbles) = merge_alleles(context, assembly, &rules)?;
+    }
     let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);
     // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
@@ -106,6 +113,7 @@ pub(crate) fn run(
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
 
+    let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions(rules.copy_tenths);
     let pairing = Pairing {
         shortest_insert: library.shortest as u64,
         median_insert: library.median as u64,
@@ -126,6 +134,16 @@ pub(crate) fn run(
     let names: Vec<_> = lanes_without_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
     assembly.statistics.warnings.extend(warning_of_lanes(&names));
     assembly.finish(context, sequences).map(Ok)
+}
+
+/// Merges the alleles of the graph's simple bubbles, and checks that every other k-mer is still there. Also gives their number.
+fn merge_alleles(context: &Context, assembly: Assembly, rules: &PairRules) -> Result<(Assembly, u64)> {
+    let team = context.team;
+    let (graph, merged) = with_width!(rules.k, W => thresh_graph::merge_alleles::<W>(team, assembly.graph, rules))?;
+    let own = (graph.kmer_checksum(team)?, merged.kmers, merged.arms);
+    let (kmers, left_out, arms) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
+    context.verify("the k-mers in the graph, with those of the merged alleles,", kmers + left_out, assembly.kmers)?;
+    Ok((Assembly { graph, kmers, ..assembly }, arms))
 }
 
 fn join(

@@ -64,26 +64,8 @@ impl<'a, T: 'a> Stage<'a, T> {
         save: impl FnOnce(T, Slot) -> Result<U> + 'a,
         load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
     ) -> Stage<'a, U> {
-        self.saved_as(Role::Replacement, save, load)
-    }
-
-    /// Like [`Self::checkpoint`], but the checkpoint before it is kept, for a job with other options.
-    pub fn supplement<U>(
-        self,
-        save: impl FnOnce(T, Slot) -> Result<U> + 'a,
-        load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
-    ) -> Stage<'a, U> {
-        self.saved_as(Role::Supplement, save, load)
-    }
-
-    fn saved_as<U>(
-        self,
-        role: Role,
-        save: impl FnOnce(T, Slot) -> Result<U> + 'a,
-        load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
-    ) -> Stage<'a, U> {
         let (context, key, number) = (self.context, self.key, self.number);
-        let slot = Slot { context, key, role };
+        let slot = Slot { context, key, role: Role::Replacement };
         let compute = move || match slot.find()?.map_or(Ok(None), |found| load(context, found))? {
             Some(output) => Ok(output),
             None => save(self.run()?, slot),

@@ -1,7 +1,5 @@
 //! Promise 4 when a fault strikes while the pairs are joining the unitigs.
 
-use std::fs;
-
 use thresh_cluster::Phase;
 use thresh_report::Run;
 
@@ -106,26 +104,4 @@ fn a_node_is_lost_before_or_after_the_alleles_are_merged() {
         job.destroy(3);
         assert_alleles_were_merged(&job.survives_losing(&[3]));
     }
-}
-
-/// The name of a checkpoint's file has its key, which is odd for a supplement, and then its version, which is zero for a summary.
-#[test]
-fn the_merged_graph_is_taken_up_without_the_graph_before_it() {
-    let mut job = start_heterozygous();
-    job.run_until([3], Spot::RECRUIT);
-    job.kill(job.all());
-    let files = job.all().flat_map(|node| fs::read_dir(job.path(&format!("state/node-{node}"))).unwrap());
-    let is_graph = |file: &fs::DirEntry| {
-        let (name, number) = (file.file_name().into_string().unwrap(), |text| u64::from_str_radix(text, 16).unwrap());
-        let fields: Vec<_> = name.split('-').collect();
-        matches!(fields[..], ["checkpoint", key, version, _] if number(key) % 2 == 0 && number(version) != 0)
-    };
-    let graphs: Vec<_> = files.map(Result::unwrap).filter(is_graph).collect();
-    assert_eq!(graphs.len(), 4);
-    graphs.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
-    job.release_all();
-    (0..3).for_each(|node| job.start_node(node));
-    let run = job.succeeds();
-    assert_alleles_were_merged(&run);
-    assert!(run.phases.iter().all(|phase| phase.phase != "count"));
 }
