@@ -109,3 +109,10 @@ These are covered by the overhead and the slack, by measurement and not by const
 - Some lists with a few words for each unitig or anchor: the filter's flags, the labels of chains, and the sources of
   connections. They are a few percent of the graph, but do not spill.
 - A batch larger than the default, and the page cache.
+
+## Measured again with the smaller index
+
+`wheat` at 200 Mb on four nodes of four threads, on an idle machine, with the spill files kept out of the page cache. Without
+a limit it took 10.5, 10.9 and 11.1 s. In `--memory 1600M` it took 21.2, 22.0 and 22.3 s, which is 2.02 times as long, and
+spilled 10.4 GB. Of the 11 s more, anchoring has 3.1, extending 2.8, cleaning 1.8 and counting 1.2. A profile at 50 Mb
+found no single hot spot in spilling. It has not been measured again at 500 Mb.
