@@ -75,6 +75,8 @@ scenarios! {
     a_sick_host_stays_if_it_is_the_second_of_two: 3,
     a_job_on_two_hosts_finishes_over_a_bad_link: 8,
     hosts_that_are_all_slow_are_not_left_out: 6,
+    hosts_that_are_all_slow_under_load_are_not_left_out: 8,
+    a_sick_host_that_holds_up_a_client_stays_if_it_is_the_second_of_two: 3,
     a_group_is_founded_in_time: 12,
     a_group_of_a_thousand_nodes_is_founded_in_time: 1,
     a_killed_leader_is_succeeded_in_time: 6,
@@ -586,6 +588,36 @@ fn a_job_on_two_hosts_finishes_over_a_bad_link() -> Script {
     let mut job = Script::half_saved(&[0, 0, 0, 1]);
     job.trouble(vec![pick(&[Trouble::Lossy(vec![3], 20), Trouble::Thin(vec![3], 20_000_000 / 8)])]);
     job.wait(seconds(30));
+    job
+}
+
+/// No host is left out of an idle job, so only a job under load can show that these are not blamed.
+fn hosts_that_are_all_slow_under_load_are_not_left_out() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..6));
+    job.load();
+    match fastrand::u8(..4) {
+        0 => job.afflict(0..6, Some(Ailment::Slow(1000))),
+        1 => job.trouble(vec![Trouble::Slow((0..6).collect(), 200)]),
+        2 => job.trouble(vec![Trouble::Lossy((0..6).collect(), 5)]),
+        _ => (0..6).for_each(|node| job.afflict([node], Some(Ailment::Slow(pick(&[300, 400, 500]))))),
+    }
+    job.wait(seconds(60));
+    let status = job.status();
+    assert_eq!(status.epoch, 1, "{:?}", status.faults);
+    job.end_load();
+    job.afflict(0..6, None);
+    job.heal();
+    job
+}
+
+fn a_sick_host_that_holds_up_a_client_stays_if_it_is_the_second_of_two() -> Script {
+    let mut job = Script::half_saved(&[0, 0, 0, 1]);
+    job.load();
+    job.afflict([3], Some(Ailment::Slow(400)));
+    job.wait(seconds(30));
+    let status = job.status();
+    assert_eq!(status.epoch, 1, "{:?}", status.faults);
+    job.end_load();
     job
 }
 

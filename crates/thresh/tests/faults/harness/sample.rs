@@ -16,7 +16,9 @@ pub const FILE: &str = "L1_R1.fq";
 pub const STREAM: &str = "L1_R2.fq";
 pub const BATCH_BYTES: u64 = 16 << 10;
 
+/// Every kind of assembly has these, and none of them is empty.
 const RESULTS: [&str; 3] = ["contigs.fa", "graph.gfa", "spectrum.tsv"];
+const OTHER_RESULTS: [&str; 4] = ["alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"];
 
 /// The kind of assembly that a job is asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +66,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         for &assembly in assemblies {
             run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
             answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
+            answers.extend(OTHER_RESULTS.into_iter().filter_map(|it| Some(((assembly, it), fs::read(at(it)).ok()?))));
         }
         BTreeMap::from([FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())))
     };
@@ -100,9 +103,9 @@ impl Sample {
     /// Compares each result, as `read` gives it, with the reference's.
     #[track_caller]
     pub fn check(&self, assembly: Assembly, read: impl Fn(&str) -> Vec<u8>) {
-        for name in RESULTS {
-            let expected = self.answer(assembly, name);
-            assert!(!expected.is_empty() && read(name) == expected, "{name} differs from the reference's");
+        assert!(RESULTS.iter().all(|name| !self.answer(assembly, name).is_empty()));
+        for ((_, name), expected) in self.answers.iter().filter(|((kind, _), _)| *kind == assembly) {
+            assert!(read(name) == *expected, "{name} differs from the reference's");
         }
     }
 }

@@ -130,7 +130,8 @@ struct Record {
 #[derive(Args)]
 struct Check {
     history: PathBuf,
-    /// For each OUT on any host, the output of `cat contigs.fa spectrum.tsv | sha256sum | cut -c1-16`
+    /// For each OUT on any host, the output of `cat contigs.fa spectrum.tsv graph.gfa alternates.fa contigs.tsv
+    /// scaffolds.fa scaffolds.agp 2>/dev/null | sha256sum | cut -c1-16`
     #[arg(long)]
     digest: Vec<String>,
     /// Or a copy of a finished OUT, whose totals are then checked too

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use thresh_report::{Fault, Run};
 
+/// The files that must be the reference's too, though not every kind of assembly has them.
+const OTHER_RESULTS: [&str; 5] = ["graph.gfa", "alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"];
+
 /// The right answers, and the facts about the job that decide what it owes its clients.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Expected {
@@ -163,13 +166,13 @@ impl History {
 }
 
 /// The same as `cat contigs.fa spectrum.tsv | sha256sum | cut -c1-16`. A missing spectrum gives a wrong digest.
-/// If there is a `graph.gfa`, it follows those two.
+/// Those of the [`OTHER_RESULTS`] that exist follow these two, in that order.
 pub fn digest(out: &Path) -> Option<String> {
     let (contigs, spectrum) = (File::open(out.join("contigs.fa")), fs::read(out.join("spectrum.tsv")));
     let mut hash = Sha256::new();
     io::copy(&mut contigs.ok()?, &mut hash).unwrap();
     hash.update(spectrum.unwrap_or_default());
-    hash.update(fs::read(out.join("graph.gfa")).unwrap_or_default());
+    OTHER_RESULTS.iter().for_each(|name| hash.update(fs::read(out.join(name)).unwrap_or_default()));
     Some(format!("{:x}", hash.finalize())[..16].to_owned())
 }
 

@@ -3,7 +3,7 @@
 //! The [`random`](super::random) schedules count single, untrimmed reads. These read pairs of files in slices, trim them,
 //! join by pairs and write the graph, often with the least memory that is accepted. Each step waits for a phase, and injects
 //! one fault or two that overlap. Every schedule is survivable and all nodes share OUT, so every node that is not killed
-//! must succeed, and the contigs, the spectrum and the graph must be the reference's.
+//! must succeed, and every file of results must be the reference's.
 
 use std::process::Command;
 use std::time::Instant;
