@@ -54,6 +54,7 @@ scenarios! {
     a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,
     either_of_two_nodes_may_return_with_any_disk: 4,
     voters_are_spread_so_that_a_host_may_be_lost: 3,
+    the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died: 12,
     a_closing_is_not_acknowledged_until_full_disks_recover: 3,
     a_lone_node_answers_the_closing_before_it_exits: 40,
     slow_disks_cause_no_elections: 6,
@@ -290,6 +291,18 @@ fn voters_are_spread_so_that_a_host_may_be_lost() -> Script {
         assert!(job.await_status("there is a leader", |_| true) < FAILOVER);
         job.await_whole_team();
     }
+    job
+}
+
+/// Founding takes most of the last team, so all the dead must leave that team at once, and not only the former leader.
+fn the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died() -> Script {
+    let mut job = Script::half_saved(&[0, 0, 0, 1, 2]);
+    job.destroy(0..3);
+    job.await_status("another node leads", |status| status.leader > 2);
+    job.wait(seconds(1));
+    job.kill([3, 4]);
+    job.start([3, 4]);
+    job.await_whole_team();
     job
 }
 

@@ -213,16 +213,18 @@ impl Coordinator {
         self.effects.extend(self.unannounced.drain(..).map(Effect::Warn));
         self.links.begin_epoch();
         self.deadline.begin_epoch();
-        let is_resumed = before.manifest.job != self.roster.manifest().job && !self.roster.followers.is_empty();
+        let is_same_job = before.manifest.job == self.roster.manifest().job;
+        let is_resumed = !is_same_job && !self.roster.followers.is_empty();
         for node in self.roster.members.clone() {
             if self.roster.followers.contains_key(&node) {
                 self.check_membership(node);
             } else if is_resumed && self.roster.is_cold_start() {
                 self.roster.leave_out(node, "it has not been started again");
             } else {
-                // It has not found this leader yet, or it was lost while its view was being committed.
+                // It has not found this leader yet, or it was lost while its view was being committed. It may also
+                // have died with the former leader, and would then count against a founding until its time is up.
                 self.liveness.expect(node, now);
-                self.effects.extend(is_resumed.then_some(Effect::Probe(node)));
+                self.effects.extend((is_resumed || is_same_job).then_some(Effect::Probe(node)));
             }
         }
     }
