@@ -4,8 +4,11 @@
 //! ask the C library, whose functions a program may replace. Tokio also mixes in a global counter, which is one reason
 //! why each seed gets a process of its own.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 /// `fastrand`'s generator for this thread is the simulator's one source of chance.
 pub fn seed(seed: u64) {
@@ -48,7 +51,16 @@ unsafe extern "C" fn getrusage(_who: libc::c_int, usage: *mut libc::rusage) -> l
     0
 }
 
-/// Nodes tell each other when they modified their results, so the real clock would show in the trace.
+/// Numbers the files in the order in which they are first seen. The time of birth tells those apart that have had one inode.
+fn number_of(file: &libc::statx) -> u64 {
+    static NUMBERS: Mutex<BTreeMap<(u64, i64, u32), u64>> = Mutex::new(BTreeMap::new());
+    let mut numbers = NUMBERS.lock();
+    let next = numbers.len() as u64 + 1;
+    *numbers.entry((file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec)).or_insert(next)
+}
+
+/// Nodes tell each other the inodes of their results and when they modified them, so the real filesystem and the real
+/// clock would show in the trace.
 ///
 /// # Safety
 ///
@@ -66,6 +78,7 @@ unsafe extern "C" fn statx(
         let result = libc::syscall(libc::SYS_statx, folder, path, flags, mask, facts);
         if result == 0 {
             ((*facts).stx_mtime.tv_sec, (*facts).stx_mtime.tv_nsec) = (0, 0);
+            (*facts).stx_ino = number_of(&*facts);
         }
         result as i32
     }
