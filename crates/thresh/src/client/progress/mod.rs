@@ -65,8 +65,13 @@ struct Narrator {
 
 impl Narrator {
     /// Gives the line, and whether a log should get it.
-    fn tell(&mut self, status: Status, now: Duration) -> (String, bool) {
+    fn tell(&mut self, mut status: Status, now: Duration) -> (String, bool) {
         let (then, last) = self.last.take().unzip();
+        // The leader takes a member whose heartbeats are reconnecting to be at the start, but a team never goes back there.
+        if let Some(last) = last.as_ref().filter(|last| last.epoch == status.epoch && status.phase == Phase::START) {
+            let Status { phase, k, done, total, ref course, .. } = *last;
+            status = Status { phase, k, done, total, course: course.clone(), ..status };
+        }
         let is_new_step = last.as_ref().is_none_or(|last| step_of(last) != step_of(&status));
         if is_new_step {
             self.step_began = (now, status.done);
