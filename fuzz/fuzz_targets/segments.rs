@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use thresh_cluster::{Folder, Node, Platform};
+use thresh_cluster::{Node, Platform};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|records: Vec<Record>| {
         segment.extend([rubble, &header, &xxh3_64(&header).to_le_bytes(), &digest.to_le_bytes(), body].concat());
     }
     let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("batches-0-1"), segment).unwrap();
-    let platform = Platform::new(Arc::new(ENDPOINT.clone()), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
+    let files = thresh_fuzz::node_files(folder.path(), &[("batches-0000000000000000-1", &segment)]);
+    let platform = Platform::new(Arc::new(ENDPOINT.clone()), Arc::new(files), Arc::new(Threads));
     thresh_fuzz::hurried_runtime().block_on(Node::start(thresh_fuzz::configure(folder.path()), platform)).unwrap();
 });

@@ -1,14 +1,15 @@
 //! A real node of a one-node job, for targets to talk to as a holder of the secret would.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use thresh_cluster::{Client, Config, Declared, FileFacts, Folder, JobSpec, Network, Node, Platform, SourceKind};
+use thresh_cluster::{Client, Config, Declared, FileFacts, JobSpec, Network, Node, Platform, SourceKind};
 use thresh_dna::Kmer;
 use thresh_exchange::{Routing, Threads};
+use thresh_files::{Mark, MarkedFolder, NodeFiles};
 use thresh_rules::Options;
 use thresh_table::Remedies;
 use thresh_transport::{Stream, read_frame, write_frame};
@@ -45,7 +46,7 @@ struct Wire {
 impl Job {
     pub async fn start() -> Self {
         let (folder, wire) = (tempfile::tempdir().unwrap(), Arc::new(Wire::default()));
-        let platform = Platform::new(wire.clone(), Arc::new(Folder(folder.path().into())), Arc::new(Threads));
+        let platform = Platform::new(wire.clone(), Arc::new(node_files(folder.path(), &[])), Arc::new(Threads));
         let config = configure(folder.path());
         let client = Client::new(wire.clone(), &config.spec.peers, config.pause_limit);
         let node = Node::start(config, platform).await.unwrap();
@@ -101,6 +102,15 @@ impl Network for Wire {
     }
 }
 
+/// Makes a node's folder within `folder`, with files of these names and contents.
+pub fn node_files(folder: &Path, contents: &[(&str, &[u8])]) -> NodeFiles {
+    let marked = MarkedFolder::at(folder.join("node-0"));
+    marked.create(Mark { build: 1, job: 1 }).unwrap();
+    let files = marked.open().unwrap();
+    contents.iter().for_each(|(name, content)| files.open(name).unwrap().write_all(content).unwrap());
+    files
+}
+
 /// A job of one node that keeps everything in `folder`.
 pub fn configure(folder: &Path) -> Config {
     let (path, batch_size) = (folder.join("reads.fa"), 4096);
@@ -138,6 +148,7 @@ pub fn configure(folder: &Path) -> Config {
             batch_size,
             identities: Vec::new(),
         }],
+        input_warnings: Vec::new(),
         out: folder.into(),
         force: false,
         request: Default::default(),
