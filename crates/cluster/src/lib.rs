@@ -39,6 +39,6 @@ pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use rpc::VERSION;
-pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind};
+pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};

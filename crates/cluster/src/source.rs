@@ -125,6 +125,11 @@ pub struct FileFacts {
     pub(crate) likely_text_bytes: u64,
 }
 
+/// The size of a file's text as a node guesses it, without reading any.
+pub fn likely_text_bytes(input: &Input) -> u64 {
+    input.size() * if input.is_compressed() { TYPICAL_COMPRESSION } else { 1 }
+}
+
 impl FileFacts {
     /// Looks at both ends of each file, unless the size and time of modification are still those of `earlier`.
     pub fn of(files: &Lane<impl AsRef<Path>>, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
@@ -133,14 +138,13 @@ impl FileFacts {
             return Ok(earlier);
         }
         let inputs = files.as_ref().try_map(Input::open)?;
-        let text_bytes = |input: &Input| input.size() * if input.is_compressed() { TYPICAL_COMPRESSION } else { 1 };
         Ok(Self {
             size: inputs.files().map(Input::size).sum(),
             modified: seen.unwrap_or_default().1,
             fingerprint: hash_of(&inputs.files().map(Input::fingerprint).collect::<Vec<_>>()),
             batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
             is_compressed: inputs.files().any(Input::is_compressed),
-            likely_text_bytes: inputs.files().map(text_bytes).sum(),
+            likely_text_bytes: inputs.files().map(likely_text_bytes).sum(),
         })
     }
 

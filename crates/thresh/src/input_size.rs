@@ -13,6 +13,8 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 pub struct InputSize {
     sample: Batch,
     scale: f64,
+    /// What a node takes for the size of the text before it has read any.
+    pub likely_text_bytes: u64,
     /// Several nodes can share the reading of a file, unless it is compressed with zstd.
     pub is_divisible: bool,
 }
@@ -44,7 +46,8 @@ impl InputSize {
         let sample = first.into_inner().expect("every file has a batch");
         // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
         let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
-        Ok(Self { sample, scale: (text_bytes as f64 / sampled_bytes as f64).max(1.0), is_divisible })
+        let scale = (text_bytes as f64 / sampled_bytes as f64).max(1.0);
+        Ok(Self { sample, scale, likely_text_bytes: thresh_cluster::likely_text_bytes(&input), is_divisible })
     }
 
     /// Visits the batches of about this share of the file, from its start.

@@ -95,8 +95,12 @@ impl Plan {
             let workload = Workload { bases, peak_bytes_per_base, nodes, links, threads, send_budget: 0 };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
-        let fewest = |need: fn(&Workload) -> u64| (1..=MOST_NODES).find(|&nodes| need(&workload(nodes)) <= memory);
-        let fewest_nodes = fewest(Workload::minimum).with_context(|| {
+        // A node checks its memory before it has read anything, and takes half of the text to be bases.
+        let likely_bases = bases.max(sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / 2);
+        let least = |nodes| Workload { bases: likely_bases, ..workload(nodes) }.minimum();
+        let liked = |nodes| workload(nodes).liked().max(least(nodes));
+        let fewest = |need: &dyn Fn(usize) -> u64| (1..=MOST_NODES).find(|&nodes| need(nodes) <= memory);
+        let fewest_nodes = fewest(&least).with_context(|| {
             format!("no number of nodes can do with {} each; give more --memory, or fewer --threads", mebibytes(memory))
         })?;
         let nodes = match args.nodes.map(usize::from) {
@@ -104,9 +108,8 @@ impl Plan {
                 bail!("with {} each, the job needs at least {fewest_nodes} nodes", mebibytes(memory))
             }
             Some(nodes) => nodes,
-            None => fewest(Workload::liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
+            None => fewest(&liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
-        let (liked, least_memory_bytes) = (workload(nodes).liked(), workload(nodes).minimum());
         let disk_bytes = most_saved(sizes, nodes) + workload(nodes).spilled(memory);
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
         let copies = if nodes > 1 { sizes.iter().map(InputSize::packed_bytes).sum() } else { 0 };
@@ -116,8 +119,8 @@ impl Plan {
             sent_bytes: (to_owners as u64 + copies) / nodes as u64,
             nodes,
             threads,
-            memory_bytes: liked.min(memory),
-            least_memory_bytes,
+            memory_bytes: liked(nodes).min(memory),
+            least_memory_bytes: least(nodes),
             disk_bytes,
             fewest_nodes,
         })

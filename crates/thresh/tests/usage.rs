@@ -202,6 +202,17 @@ fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory()
 }
 
 #[test]
+fn the_least_memory_of_a_plan_is_accepted() {
+    let sandbox = Sandbox::new();
+    for compression in ["", "--gzip"] {
+        let reads = sandbox.simulate(&format!("--genome-size 100k {compression}")).join(" ");
+        sandbox.write("plan.json", sandbox.run(&format!("plan {OPTIONS} --json --nodes 1 {reads}")));
+        let least = &sandbox.json("plan.json")["least_memory_bytes"];
+        sandbox.run(&format!("assemble {OPTIONS} --nodes 1 --memory {least} --force -o out {reads}"));
+    }
+}
+
+#[test]
 fn a_plan_finds_the_coverage_and_foresees_the_bytes_that_are_sent() {
     let mut memory = Vec::new();
     for (simulation, coverage) in [("--profile plant --genome-size 2M", 40.0), ("--genome-size 1M --coverage 80", 80.0)]
