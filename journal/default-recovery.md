@@ -61,10 +61,11 @@ The memo spared the computing, but on separate hosts the time is in the bytes an
   three passes take 12.9, 1.5 and 1.0 MB, beside 16.1 MB for the graph. They are *supplements*: checkpoints that do not
   replace the one before. A job that is killed whole resumes from them too.
 - **A team that goes on recruits before each pass,** for the ends in a set that every node is sent, at one bit for each end.
-- **The memo stays for the first pass,** which is the dearest, and for the placements. That of the later passes is gone.
+- **The memo stays for the first pass,** which costs most, and for the placements. That of the later passes is gone.
 
-`plant` at 200 Mb, 16 nodes of two threads, on an idle machine. "After" still had a checkpoint of the merged graph. A node gets SIGKILL and loses its folder. Each figure is
-one of three runs, and all gave the same contigs. A ratio is of the medians. Bytes leave out those of the lost node.
+`plant` at 200 Mb, 16 nodes of two threads, on an idle machine. "After" still had a checkpoint of the merged graph. A
+node gets SIGKILL and loses its folder. Each case was run three times, and all gave the same contigs. A ratio is of the
+medians. Bytes leave out those of the lost node.
 
 | | Before: seconds | Bytes a base | After: seconds | Bytes a base |
 |---|---|---|---|---|
