@@ -26,8 +26,8 @@ A census of the reads showed what could be left out.
 - **Questions without addresses.** A question was a 64-bit fingerprint and a return address, and an answer a position and a number: 32 bytes.
   Now a task sends each node a run of 48-bit fingerprints, less the bits that chose the node. The reply is a bit for each, and the
   positions in the same order. That is 5 bytes for a miss and 12 or 13 for a hit.
-- **Questions go to a node, not to a bucket.** The node answers from all its tables at once, 64 lookups at a time so that their
-  cache misses overlap. No bucket is loaded whole, and the number of buckets no longer matters. If the tables do not fit in
+- **Questions go to a node, not to a bucket.** The node answers from all its tables at once, and prefetches the entries so that
+  their cache misses overlap. No bucket is loaded whole, and the number of buckets no longer matters. If the tables do not fit in
   memory, it answers in passes.
 - **The last k-mer of a read is asked about in a second round,** and only if the anchor of the first does not reach it.
 - **A mate in the same anchor is not recruited.** Its overhang is sent anyway. This and the second round changed no figure of four samples by more than 0.1%, but for one cut.
@@ -35,6 +35,10 @@ A census of the reads showed what could be left out.
 - **A third of the k-mers are indexed instead of half,** as the next section says.
 - **Hot questions.** A task remembers its last 8,192 questions instead of 1,024. A test gives a satellite a fifth of all questions,
   and no node of 1,000 gets twice its share.
+- **What repeats in a stream takes one bit:** an entry's anchor, and a mate's length.
+
+With [merged alleles](alleles.md), which leave fewer ends, anchoring, recruiting and extending now send 0.58 bytes a base on 32 nodes at 100 Mb,
+instead of 1.25. The merging itself and the checkpoints of the evidence are part of that.
 
 ## How many k-mers to index
 

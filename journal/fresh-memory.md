@@ -13,7 +13,7 @@ or the disk proves slow. On a slow disk the cache costs nothing that matters, an
 
 The first version asked the cache about each batch, and judged the disk after 0.2 s. Two hosts of eight fell back and
 stayed there. One noisy moment may have done it, or reading ahead, which after one ordinary read makes each next batch
-look cached. Now it asks once, at eight places, and judges after a second. Compressed files are read as before.
+look cached. Now it asks once, at eight places, and judges after a second. Compressed files [now go the same way](sixteen-gigabases.md#fresh-memory-again-and-ingest).
 
 ## Condensing the piles
 

@@ -44,7 +44,10 @@ build on the same reads gave the same checksum. A lossy host, or one with a slow
 | One host is stopped in counting, or cut off in anchoring | 54.2; given up after 4.6 s | 39.3; given up after 2.7 s | 78 |
 
 In the nine runs without a fault, no debt reached 1 s, where an epoch costs 5 s at least. The longest gap between heartbeats was 1.6 s.
-One run of 1,000 nodes on a machine with a load of 90 had no fault and no debt of 1 s. 240 hosts were not tried.
+One run of 1,000 nodes on a machine with a load of 90 had no fault and no debt of 1 s. [Two runs on 240 hosts](sixteen-gigabases.md) had no eviction.
+
+`973f59a` takes 39.3 s on another 64 hosts, which makes the bar 88.6. With the lossy host it took 77.8, and with the slow disk 77.5, of which 34 went
+by before that node had joined. Each was named in the log, and neither was left out (`sick-064-lossy-b`, `sick-064-disk-b`).
 
 ## Old against new, on 8 hosts
 

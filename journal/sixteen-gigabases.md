@@ -1,0 +1,78 @@
+# 16 Gb on 240 hosts, and where the time still goes
+
+**The problem.** At `8f81d83` the full job took 278 s, or 147 s without needless evictions, and sent about 4.5 bytes for each base. The
+aim was 75 s and 2 bytes. [The bytes before the pairs](bytes-before-pairs.md), [those of the pairs](bytes-of-the-pairs.md) and
+[the rule for leaving hosts out](leaving-hosts-out.md) say what was changed. This entry is the account of the whole.
+
+The hosts are virtual machines of 4 cores, whose network is tunnelled through those cores, and whose speeds differ up to twofold.
+Each held its share of `plant` as one pair of gzip files, with the page cache emptied, and the output was left in `--parts`.
+
+## The full job
+
+Two runs of `35069a3`, with one log line added for each collective step. The second had the kernel's socket buffers limited to
+256 KiB, as a trial. Both gave one checksum: 5,467,664 contigs of 15.88 Gb, with an N50 of 8,415. No host was left out, and the largest took
+3.1 GiB. **The contigs were not checked against the genome, and no host was lost at this size.**
+
+| Phase | Seconds | The median host is busy | Bytes a base | Those bytes at 250 MB/s | CPU time over 4 cores |
+|---|---|---|---|---|---|
+| Ingest | 14.2, 13.0 | 8.3 | 0.25 | 2.8 | 5.4 |
+| Trim and sample | 1.2, 1.4 | 0.5 | 0.00 | | 0.4 |
+| Scatter | 16.9, 17.2 | 13.7 | 0.60 | 6.7 | 5.3 |
+| Count | 8.9, 9.6 | 6.5 | 0 | | 6.0 |
+| Link, join and clean | 12.9, 12.4 | 4.0 | 0.18 | 2.0 | 3.4 |
+| Merge alleles and anchor | 8.9, 9.8 | 4.3 | 0.24 | 2.7 | 3.1 |
+| Recruit | 5.7, 6.2 | 4.2 | 0.20 | 2.2 | 2.5 |
+| Extend | 15.8, 15.5 | 6.3 | 0.17 | 1.9 | 5.1 |
+| Spell and scaffold | 6.1, 6.2 | 1.3 | 0.06 | 0.6 | 1.1 |
+| Publish | 4.6, 11.2 | 1.1 | 0.05 | 0.6 | 0.4 |
+| **All, from the last host's start** | **97.5, 104.5** | 50 | **1.75** | 19 | 33 |
+
+In the first run the hosts started up to 7 s apart, so it took 102 s from the start of the one that published. By the interfaces' counters
+it sent 1.80 bytes a base. **So the bytes are within their aim, and the time is not.** What is left is not bytes:
+
+1. **Waiting for the slowest host, at some 400 steps.** The median host is busy for half of the time. An exchange that carries nothing takes
+   about 50 ms, and some 25 small steps took 0.3 s because one host was late. Extending makes three layouts of about 4 s each, in which the
+   median host is busy for a third of the time. The third pass of extension gains `plant` 1.7% of auNG for 5% of the time. It stays, because the same
+   rule gains thin reads 8% and reads of 75 bases far more.
+2. **The scatter moves 107 MB a second,** against 160 on 64 hosts and 250 for a bare all-to-all on 64. A bare one was not tried on 240. Nearly all
+   retransmissions were needless ones, so packets are late and not lost, and two hosts that were looked at had 8 and 25 s of CPU time stolen
+   in one run. Small socket buffers did not change the time.
+3. **Ingest waits for the slowest host's two inflating threads,** since only that host has its files: 13 s against a median of 8.
+
+**A hazard that this showed.** In the first run, 24 hosts had no answer from the leader for 10 s of the scatter, presumably because their heartbeats
+queued behind the bulk. They carried on. With the small buffers none did. That is one run of each, so thresh does not limit its buffers yet.
+
+## Fresh memory again, and ingest
+
+A profile of a whole host, on 64 hosts, had 6 of 67 CPU seconds in page faults, half of them in the scatter, and the cores 40% idle in ingest.
+
+- **A node with four times the memory that it needs now keeps what it frees,** so the pairs use the table's pages again. Page faults on one
+  machine fell to a fifth, and the peak at 20 Mb rose by a quarter. On 64 hosts it rose by 4%.
+- **A thread of the lowest priority touches the table's pages during ingest,** and the reading threads find the tails that are to be trimmed.
+- **A compressed file is read ahead by a thread of its own,** with direct I/O. With the input in the page cache and the state in memory, ingest
+  was no faster than from a cold disk (5.2 s against 5.0), so the disks are not its limit.
+
+These were not timed apart from the other changes. On 64 hosts the scatter took 6.4 to 6.9 s before them and 4.9 to 6.0 after, and ingest
+4.4 to 5.6 before and 6.1 to 6.6 after. Those were two sets of hosts, so part of the gain may only have moved into ingest.
+
+## Old against new, on 64 hosts
+
+1.67 Gbases on each host, a fresh seed, in turn on the same hosts. Seconds are those of the command. The runs are `plant-064-*` in
+`bench/results/`, and all of one build gave one checksum.
+
+| | `8f81d83` | `973f59a` | Ratio | Aim |
+|---|---|---|---|---|
+| Undisturbed | 54.8, **53.2**, 70.8, with 2, 0 and 4 faults | 41.5, **39.3**, 38.9, and later 36.9 | 0.74, median against best | 0.65, missed |
+| Bytes a base, by the interfaces | 3.0, 2.7, 3.7 | 1.70 | | |
+| 8 hosts, four groups of them, once each | 36.6, 32.8, 35.4, 43.0 | 33.7, 27.2, 25.7, 29.6 | 64 hosts take 1.38 times as long | 1.25, missed |
+| One host frozen late in cleaning, one run | | 48.2 | 1.23 | 1.25 |
+| One file instead of `--parts`, with no shared filesystem | | 58.3 | 1.48 | |
+
+The run of 36.9 s was meant to have a host destroyed while it published, and finished first. So the loss that should cost most, at about
+1.3 times, has not been measured. Before [passes were saved](default-recovery.md), a loss late in extending cost 1.39 times.
+
+## What to try next
+
+- Make a layout from the one before, or skip the passes that join few ends, and fold the reductions of a threading round into its exchanges.
+- Let a host that inflates slowly hand the rest of its files, compressed, to hosts that have finished.
+- Let the first of two exchanges of the scatter be the second copy of the reads ([an estimate](bytes-before-pairs.md#why-the-scatter-stays-at-055)).
