@@ -7,7 +7,7 @@ Unitigs stop at every repeat longer than k, and k stops at 127. On `wheat` at 20
 trial had reached 10,168 after one round, by extending each unitig with the mates of its reads.
 
 Scores below are genome fraction / exact auNG / cuts per Mb, at 20 Mb and seed 1, one run each. The rules were chosen on
-that seed. The figures on fresh seeds are in [the benchmarks](../docs/benchmarks.md#contigs). The prototypes read the unitigs of `1e8ecc8`, and
+that seed. The figures on fresh seeds are in [the benchmarks](../docs/benchmarks.md#the-contigs-of-the-version-before). The prototypes read the unitigs of `1e8ecc8`, and
 reads that fastp had trimmed. They are in `bench/prototypes/` at commit `3a07c09`.
 
 ## How to decide a join
