@@ -94,3 +94,4 @@ were forgotten with its term. It passes at `87b7945`, but nothing was done about
 `tests/mutants/pairs/run` plants nine, and all were caught. Seven make a total differ, so that nothing is published: lost entries of the index, recruits or spanning pairs, and a
 lost batch of positions, connection, chain or scaffold. Lost notices were expected to pass unseen, but break an invariant, and the nodes panic.
 **A batch that the recruiter skips is counted by no total.** That job succeeds with other contigs, and only the comparison with the reference catches it.
+Those batches have been counted since this audit, and the job now fails.

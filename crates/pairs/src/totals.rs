@@ -34,6 +34,8 @@ pub(crate) struct Totals {
     pub indexed_kmers: Conserved,
     /// The pairs in the reads, and those whose positions are known.
     pub pairs: Conserved,
+    /// The batches that have been placed, and those that have been searched for recruits.
+    pub recruiting_batches: Conserved,
     /// The reads that are sent to an end, and those that the ends have been given.
     pub recruited_reads: Conserved,
     /// The bases of those reads.
@@ -67,6 +69,7 @@ impl Totals {
         let named = [
             ("the k-mers in the index of the anchors", &self.indexed_kmers),
             ("the pairs that were placed", &self.pairs),
+            ("the batches that were searched for recruits", &self.recruiting_batches),
             ("the reads that reached the ends of the anchors", &self.recruited_reads),
             ("the bases of the reads that reached those ends", &self.recruited_bases),
             ("the extensions that were restored", &self.restored_ends),

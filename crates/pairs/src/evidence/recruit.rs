@@ -72,12 +72,14 @@ impl Recruits {
         batches: &Batches,
         wanted: &WantedEnds,
     ) -> Result<Self> {
+        setting.totals.recruiting_batches.went_in(placed.batches.len());
         let send = |&(number, ref placed): &(usize, Arc<PlacedBatch>), streams: &mut Streams| {
             let mut sent = Sent::default();
             placed.for_each_pair(&(batches.get)(number)?, |[first, second]| {
                 send_recruits(setting, wanted, &first, &second, streams, &mut sent)?;
                 send_recruits(setting, wanted, &second, &first, streams, &mut sent)
             })?;
+            setting.totals.recruiting_batches.came_out(1);
             setting.totals.recruited_reads.went_in(sent.reads);
             setting.totals.recruited_bases.went_in(sent.bases);
             Ok(())
