@@ -99,7 +99,7 @@ These runs came before the last two changes below, which affect only large jobs 
 ## Tests
 
 The council had a test world of its own, with a toy ledger. Its scenarios are now scripts on whole nodes, in the
-simulator's `scenarios.rs` and `endurance.rs`.
+simulator's `scenarios`.
 
 | The council's test | Now |
 |---|---|

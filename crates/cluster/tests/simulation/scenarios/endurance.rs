@@ -1,5 +1,5 @@
 //! Scripts in which faults come much faster than a random schedule has them, or disks go back in time again and again.
-//! Whatever has happened, the nodes must then agree on one leader and one team. [`crate::scenarios`] lists them.
+//! Whatever has happened, the nodes must then agree on one leader and one team.
 
 use std::time::Duration;
 

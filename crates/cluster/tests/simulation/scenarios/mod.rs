@@ -1,0 +1,75 @@
+//! Scripted faults, each aimed at one rule of coordination. A script runs with several seeds, which vary the job and
+//! the timing, and the judge holds it to all promises as usual.
+//!
+//! The job has one stream, and waits for it while the script runs. Most scripts save half of it first, and their client
+//! never sends that half again.
+
+mod endurance;
+mod latency;
+mod leaders;
+mod partitions;
+mod restarts;
+mod sick_hosts;
+
+use crate::script::Script;
+
+/// A script's name, and the script.
+pub type Scenario = (&'static str, fn() -> Script);
+
+/// Makes a test of each script, which runs it with so many seeds.
+macro_rules! scenarios {
+    ($($module:ident::$name:ident: $seeds:expr,)*) => {
+        pub const ALL: &[Scenario] = &[$((stringify!($name), $module::$name)),*];
+        $(#[test] fn $name() { crate::campaign::run_scenario(stringify!($name), $seeds) })*
+    };
+}
+
+scenarios! {
+    endurance::an_old_disk_catches_up_before_it_votes: 18,
+    endurance::whatever_old_disks_undo_the_nodes_come_to_agree: 24,
+    endurance::bursts_of_faults_lose_nothing: 12,
+    latency::a_group_is_founded_in_time: 12,
+    latency::a_group_of_a_thousand_nodes_is_founded_in_time: 1,
+    latency::a_killed_leader_is_succeeded_in_time: 6,
+    latency::a_cut_off_leader_is_succeeded_in_time: 12,
+    latency::either_of_two_nodes_returns_in_time: 3,
+    leaders::a_job_starts_quickly_and_keeps_its_first_leader: 10,
+    leaders::nodes_that_start_early_are_in_the_first_team: 20,
+    leaders::founding_survives_a_node_that_dies_at_any_moment: 150,
+    leaders::a_seed_that_never_starts_is_replaced: 3,
+    leaders::killed_leaders_are_succeeded_and_replaced: 3,
+    leaders::broken_connections_depose_nobody: 3,
+    leaders::a_leader_that_is_cut_off_in_either_direction_gives_way: 12,
+    leaders::the_leader_may_die_while_the_voters_move_off_one_host: 100,
+    leaders::voters_are_spread_so_that_a_host_may_be_lost: 3,
+    leaders::a_lone_node_answers_the_closing_before_it_exits: 40,
+    leaders::slow_disks_cause_no_elections: 6,
+    leaders::slow_disks_of_all_followers_do_not_unseat_a_fast_leader: 6,
+    leaders::delays_longer_than_the_election_time_out_cause_no_storm: 3,
+    partitions::a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,
+    partitions::a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
+    partitions::only_one_side_of_a_partition_has_a_leader: 12,
+    partitions::a_minority_of_the_last_team_founds_no_second_group: 12,
+    partitions::two_groups_that_coexist_lose_no_batch_and_become_one: 12,
+    partitions::a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
+    partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,
+    partitions::no_node_is_blamed_for_its_partners_beyond_a_partition: 12,
+    partitions::a_node_that_misses_the_end_gives_up_soon: 6,
+    restarts::a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after: 100,
+    restarts::a_closing_outlives_a_voter_that_forgot_and_one_that_never_knew: 6,
+    restarts::empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them: 3,
+    restarts::a_disk_of_an_earlier_job_changes_nothing: 30,
+    restarts::either_of_two_nodes_may_return_with_any_disk: 4,
+    restarts::the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died: 12,
+    restarts::a_closing_is_not_acknowledged_until_full_disks_recover: 3,
+    restarts::the_first_of_two_hosts_may_come_back_empty: 20,
+    sick_hosts::a_sick_host_is_named_and_left_out_until_it_recovers: 18,
+    sick_hosts::a_sick_host_that_holds_nobody_up_stays: 6,
+    sick_hosts::a_host_that_falls_sick_during_the_assembly_is_left_out_once: 24,
+    sick_hosts::links_that_the_job_itself_fills_cost_no_host: 40,
+    sick_hosts::a_sick_host_stays_if_it_is_the_second_of_two: 3,
+    sick_hosts::a_job_on_two_hosts_finishes_over_a_bad_link: 8,
+    sick_hosts::hosts_that_are_all_slow_under_load_are_not_left_out: 8,
+    sick_hosts::a_sick_host_that_holds_up_a_client_stays_if_it_is_the_second_of_two: 3,
+    sick_hosts::hosts_that_are_all_slow_are_not_left_out: 6,
+}

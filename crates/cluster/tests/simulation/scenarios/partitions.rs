@@ -1,0 +1,164 @@
+//! Nodes that are cut off from each other.
+
+use std::time::Duration;
+
+use thresh_cluster::Role;
+
+use crate::entropy::{millis, one_in, pick};
+use crate::script::{Script, seconds};
+
+pub fn a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next() -> Script {
+    let (mut job, stray) = (Script::running(&[0, 1, 2]), fastrand::usize(..3));
+    let others = job.others(&[stray]);
+    let client = 3;
+    job.cut_links(&[stray], &[&others[..], &[client]].concat());
+    job.destroy(others.clone());
+    job.start(others);
+    job.await_status("the next job has a team", |status| status.leader != stray && status.epoch > 0);
+    job.save_half();
+    job.heal();
+    assert!(job.await_exit(stray).is_err_and(|reason| reason.contains("left over from an earlier job")));
+    job.start([stray]);
+    job.await_whole_team();
+    job
+}
+
+/// The poll that finds the other node has waited for seconds, which says nothing about the network from then on.
+pub fn a_group_that_is_founded_as_a_partition_heals_is_not_slow() -> Script {
+    let mut job = Script::new(&[0, 1]);
+    job.partition(&[0]);
+    job.start_all();
+    job.wait(Duration::from_millis(fastrand::u64(20_000..30_000)));
+    job.heal();
+    job.await_whole_team();
+    let follower = job.others(&[job.status().leader]);
+    job.kill(follower.clone());
+    job.start(follower);
+    assert!(job.await_whole_team() < seconds(5));
+    job
+}
+
+pub fn only_one_side_of_a_partition_has_a_leader() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..9));
+    // Most voters are on the smaller side. The larger one must not found a group, even if its nodes are restarted.
+    let (minority, restarts) = (job.status().voters[..3].to_vec(), one_in(2));
+    job.partition(&minority);
+    if restarts {
+        job.kill(job.others(&minority));
+        job.start_all();
+    }
+    job.wait(seconds(5));
+    for _ in 0..30 {
+        job.wait(seconds(1));
+        assert!(job.leaders().iter().all(|leader| minority.contains(leader)), "{:?} lead", job.leaders());
+    }
+    job.heal();
+    job
+}
+
+/// The restarted nodes have their own disks, or old ones. Whichever team those name, they are not most of it.
+pub fn a_minority_of_the_last_team_founds_no_second_group() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..pick(&[7, 8, 12, 40])));
+    let (three, is_together) = ([0, 1, 2], one_in(2));
+    let old = three.map(|node| job.copy_of_disk(node));
+    for node in three {
+        job.kill([node]);
+        if !is_together || node == 2 {
+            job.await_whole_team();
+        }
+    }
+    job.save_half();
+    job.partition(&three);
+    old.into_iter().enumerate().filter(|_| one_in(2)).for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start(three);
+    for _ in 0..30 {
+        job.wait(seconds(1));
+        assert!(matches!(job.leaders()[..], [leader] if leader > 2), "{:?} lead", job.leaders());
+    }
+    job.save_rest();
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+/// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
+pub fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..8));
+    job.wait(seconds(1));
+    let old = [0, 1, 2, 3, 4].map(|node| job.copy_of_disk(node));
+    for node in 0..5 {
+        job.kill([node]);
+        job.await_whole_team();
+    }
+    job.save_half();
+    job.partition(&[0, 1, 2, 3, 4]);
+    old.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start(0..5);
+    job.wait(seconds(10));
+    assert_eq!(job.leaders().len(), 2);
+    // The client reaches both sides.
+    job.save_rest();
+    job.heal();
+    job.await_whole_team();
+    assert_eq!(job.leaders().len(), 1);
+    job
+}
+
+pub fn a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..pick(&[4, 5, 8])));
+    let old = job.status().leader;
+    let mut others = job.others(&[old]);
+    fastrand::shuffle(&mut others);
+    job.cut_links(&[old], &others[..2]);
+    job.await_status("another leads", |status| status.leader != old && status.nodes[old].role == Role::Standby);
+    job.wait(seconds(30));
+    assert_eq!(job.members(), job.others(&[old]));
+    assert_eq!(job.status().epoch, 2);
+    job
+}
+
+pub fn a_broken_link_costs_one_of_its_ends_within_seconds() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    let mut followers = job.others(&[job.status().leader]);
+    fastrand::shuffle(&mut followers);
+    job.cut_links(&followers[..1], &followers[1..2]);
+    assert!(job.await_status("the team changes", |status| status.epoch > 1) < seconds(6));
+    job.wait(seconds(30));
+    assert_eq!((job.status().epoch, job.members().len()), (2, 7));
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+pub fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
+    let mut job = Script::large(8);
+    job.save_half();
+    job.load();
+    let (mut far, status) = (job.others(&[job.status().leader]), job.status());
+    fastrand::shuffle(&mut far);
+    far.sort_by_key(|node| status.voters.contains(node));
+    far.truncate(4);
+    job.partition(&far);
+    job.wait(seconds(12));
+    job.end_load();
+    job.wait(seconds(18));
+    let faults = job.status().faults;
+    assert!(faults.iter().all(|fault| fault.node.is_some_and(|node| far.contains(&node))), "{faults:?}");
+    assert_eq!(job.status().epoch, 2, "all four go at once");
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+pub fn a_node_that_misses_the_end_gives_up_soon() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    job.partition(&[7]);
+    job.assemble();
+    job.wait(millis(3000..=30_000));
+    job.heal();
+    let healed = job.judge().now();
+    let exit = job.await_exit(7);
+    assert!(exit.is_ok() || exit.is_err_and(|reason| reason.contains("If another host's log ends")));
+    assert!(job.judge().now() < healed + seconds(15), "it took {:?}", job.judge().now() - healed);
+    job
+}
