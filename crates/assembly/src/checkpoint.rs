@@ -10,8 +10,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
 
-use crate::context::Context;
-
 /// Whether a checkpoint replaces the earlier ones or adds to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -65,7 +63,7 @@ impl Checkpoint {
 /// The place in which a stage saves its output.
 #[derive(Clone, Copy)]
 pub(crate) struct Slot<'a> {
-    pub context: &'a Context<'a>,
+    pub checkpoints: &'a dyn Checkpoints,
     pub key: u64,
     pub role: Role,
 }
@@ -73,7 +71,7 @@ pub(crate) struct Slot<'a> {
 impl Slot<'_> {
     /// Gives what has been saved here, if the team holds all of it. The whole team must call this.
     pub fn find(self) -> Result<Option<Checkpoint>> {
-        self.context.checkpoints.find(self.key, self.role)
+        self.checkpoints.find(self.key, self.role)
     }
 
     /// Saves a summary, and this node's `parts` parts. The whole team must call this.
@@ -83,19 +81,14 @@ impl Slot<'_> {
         parts: usize,
         part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Checkpoint> {
-        self.context.checkpoints.save(self.key, self.role, encode(summary), parts, &part)
+        self.checkpoints.save(self.key, self.role, encode(summary), parts, &part)
     }
 }
 
 /// Saves an output that is small and the same on every node.
 pub(crate) fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
-    slot.context.checkpoints.save_summary(slot.key, encode(&value))?;
+    slot.checkpoints.save_summary(slot.key, encode(&value))?;
     Ok(value)
-}
-
-/// Reads back what [`save_value`] saved.
-pub(crate) fn load_value<T: DeserializeOwned>(_: &Context, checkpoint: Checkpoint) -> Result<Option<T>> {
-    Ok(Some(checkpoint.summary()))
 }
 
 fn encode(summary: &impl Serialize) -> Vec<u8> {

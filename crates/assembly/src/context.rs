@@ -2,7 +2,9 @@
 
 use std::fmt::Debug;
 
+use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result, Team};
+use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_table::Remedies;
 
@@ -81,5 +83,37 @@ impl Context<'_> {
         }
         let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
         Err(self.fail(format!("{complaint}; this is a bug or faulty memory: run again, and report it")))
+    }
+
+    /// Calls `visit` with each batch for which `is_wanted` holds, and with its number. The whole team must call this,
+    /// and each batch is visited exactly once, on one thread of one node.
+    ///
+    /// Each thread has a state of its own, which `new_state` makes. This gives the states of this node's threads.
+    pub fn scan_reads<S: Send>(
+        &self,
+        is_wanted: impl Fn(usize) -> bool,
+        new_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, usize, &Batch) -> Result<()> + Sync,
+    ) -> Result<Vec<S>> {
+        let visit = |state: &mut S, number| visit(state, number, &self.reads.store.get(number)?);
+        let own: Vec<usize> = self.reads.share.iter().copied().filter(|&number| is_wanted(number)).collect();
+        let mut stealing = self.reads.store.begin_scan(&is_wanted);
+        self.progress.expect(own.len());
+        let states = Mutex::new(self.team.for_each(own.len(), &new_state, |state, index| {
+            if stealing.claim(own[index]) {
+                visit(state, own[index])?;
+            }
+            self.progress.advance();
+            Ok(())
+        })?);
+        loop {
+            let stolen = stealing.steal()?;
+            if stolen.is_empty() {
+                return Ok(states.into_inner());
+            }
+            let reuse_state = || states.lock().pop().unwrap_or_else(&new_state);
+            let used = self.team.for_each(stolen.len(), reuse_state, |state, index| visit(state, stolen[index]))?;
+            states.lock().extend(used);
+        }
     }
 }

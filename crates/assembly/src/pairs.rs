@@ -56,7 +56,7 @@ struct PassCheckpoints<'a> {
 
 impl PassCheckpoints<'_> {
     fn slot(&self, pass: usize) -> Slot<'_> {
-        Slot { context: self.context, key: digest(&(self.key, pass)), role: Role::Supplement }
+        Slot { checkpoints: self.context.checkpoints, key: digest(&(self.key, pass)), role: Role::Supplement }
     }
 }
 

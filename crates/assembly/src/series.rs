@@ -17,7 +17,7 @@ use thresh_reads::{Batch, Summary};
 use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, Sampling, Series};
 use thresh_table::{Spectra, Window};
 
-use crate::checkpoint::{load_value, save_value};
+use crate::checkpoint::save_value;
 use crate::context::Context;
 use crate::progress::Phase;
 use crate::sketch::Sketch;
@@ -55,7 +55,7 @@ pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
         .then("choose the rounds", (&options.ks, options.min_count, options.genome_size), |()| {
             sample(context).map(choose)
         })
-        .checkpoint(save_value, load_value)
+        .checkpoint(save_value, |_, saved| Ok(Some(saved.summary())))
         .run()
 }
 

@@ -65,7 +65,7 @@ impl<'a, T: 'a> Stage<'a, T> {
         load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
     ) -> Stage<'a, U> {
         let (context, key, number) = (self.context, self.key, self.number);
-        let slot = Slot { context, key, role: Role::Replacement };
+        let slot = Slot { checkpoints: context.checkpoints, key, role: Role::Replacement };
         let compute = move || match slot.find()?.map_or(Ok(None), |found| load(context, found))? {
             Some(output) => Ok(output),
             None => save(self.run()?, slot),

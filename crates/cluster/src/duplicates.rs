@@ -8,38 +8,8 @@
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 
-use serde::{Deserialize, Serialize};
-use thresh_reads::Input;
-
-use crate::source::{Declared, hash_of};
-
-/// A file of at most this many bytes is taken to hold no reads. Even an empty gzip file has a header.
-const LARGEST_EMPTY_FILE: u64 = 64;
-
-/// What a file is, whatever its path, as seen by the node that named it first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileIdentity {
-    path: String,
-    /// A digest of its size and of both its ends.
-    content: u64,
-    /// A digest of the host's name.
-    host: u64,
-    device_and_inode: (u64, u64),
-}
-
-impl FileIdentity {
-    /// Leaves out files that are gone or empty, since counting those twice changes nothing.
-    pub fn of_all<'a>(paths: impl IntoIterator<Item = &'a str>, host: &str) -> Vec<Self> {
-        let identity = |path: &str| {
-            let metadata = std::fs::metadata(path).ok().filter(|it| it.len() > LARGEST_EMPTY_FILE)?;
-            let (content, device_and_inode) = (Input::open(path).ok()?.fingerprint(), (metadata.dev(), metadata.ino()));
-            Some(Self { path: path.to_owned(), content, host: hash_of(&host), device_and_inode })
-        };
-        paths.into_iter().filter_map(identity).collect()
-    }
-}
+use crate::source::{Declared, FileIdentity};
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {

@@ -33,12 +33,12 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, JobSpec, Location};
-pub use duplicates::FileIdentity;
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use rpc::VERSION;
+pub use source::FileIdentity;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};

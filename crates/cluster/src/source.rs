@@ -5,13 +5,12 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use thresh_reads::{Input, InputError, Lane};
-
-use crate::duplicates::FileIdentity;
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -196,6 +195,32 @@ pub enum SourceKind {
     AbsentFile,
     /// A client submits it, and closes it.
     Stream,
+}
+
+/// A file of at most this many bytes is taken to hold no reads. Even an empty gzip file has a header.
+const LARGEST_EMPTY_FILE: u64 = 64;
+
+/// What a file is, whatever its path, as seen by the node that named it first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileIdentity {
+    pub(crate) path: String,
+    /// A digest of its size and of both its ends.
+    pub(crate) content: u64,
+    /// A digest of the host's name.
+    pub(crate) host: u64,
+    pub(crate) device_and_inode: (u64, u64),
+}
+
+impl FileIdentity {
+    /// Leaves out files that are gone or empty, since counting those twice changes nothing.
+    pub fn of_all<'a>(paths: impl IntoIterator<Item = &'a str>, host: &str) -> Vec<Self> {
+        let identity = |path: &str| {
+            let metadata = std::fs::metadata(path).ok().filter(|it| it.len() > LARGEST_EMPTY_FILE)?;
+            let (content, device_and_inode) = (Input::open(path).ok()?.fingerprint(), (metadata.dev(), metadata.ino()));
+            Some(Self { path: path.to_owned(), content, host: hash_of(&host), device_and_inode })
+        };
+        paths.into_iter().filter_map(identity).collect()
+    }
 }
 
 /// An input as one node declares it to the job, from its command line.

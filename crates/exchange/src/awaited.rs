@@ -4,7 +4,7 @@
 //! that needs such a frame from it, and the latest for which one has come. A program also waits when frames that a
 //! peer is slow to take have used up the send budget.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::grid::Hop;
 use crate::switch::Port;
@@ -19,23 +19,6 @@ pub struct Awaited {
     pub is_behind: bool,
     /// The number of the step.
     pub step: u32,
-}
-
-/// For one link, the latest step that needs a last frame, and the latest step whose last frame has come.
-#[derive(Default)]
-pub(crate) struct LastFrame {
-    needed: AtomicU32,
-    arrived: AtomicU32,
-}
-
-impl LastFrame {
-    pub fn need(&self, step: u32) {
-        self.needed.store(step, Relaxed);
-    }
-
-    pub fn arrive(&self, step: u32) {
-        self.arrived.store(step, Relaxed);
-    }
 }
 
 /// Looks first for peers that do not take this node's frames, and then for those whose own frames are missing. Second

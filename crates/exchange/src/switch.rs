@@ -3,13 +3,15 @@
 //! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then queues
 //! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicU32, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::awaited::LastFrame;
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
 use crate::outgoing::{Credit, Outgoing};
@@ -21,6 +23,23 @@ use crate::{Gauges, Interrupted, Result, Setup, Sink};
 const LARGEST_FRAME: usize = 256 << 10;
 /// A frame that outgrows this is likely to be filled, so it is given its full size at once.
 const SMALL_FRAME: usize = 4 << 10;
+
+/// For one link, the latest step that needs a last frame, and the latest step whose last frame has come.
+#[derive(Default)]
+pub(crate) struct LastFrame {
+    pub needed: AtomicU32,
+    pub arrived: AtomicU32,
+}
+
+impl LastFrame {
+    pub fn need(&self, step: u32) {
+        self.needed.store(step, Relaxed);
+    }
+
+    pub fn arrive(&self, step: u32) {
+        self.arrived.store(step, Relaxed);
+    }
+}
 
 /// The sending side of the link to one peer.
 pub(crate) struct Port {

@@ -111,14 +111,6 @@ impl IdRanges {
         self.of_node(self.rank)
     }
 
-    /// The position of one of this node's ids among them. Panics if another node holds the id.
-    #[inline]
-    pub fn local_index(&self, id: u64) -> usize {
-        let local = self.local();
-        assert!(local.contains(&id), "id {id} is not on this node");
-        (id - local.start) as usize
-    }
-
     /// The number of buckets on this node.
     pub fn local_buckets(&self) -> usize {
         self.layout.buckets_per_node

@@ -119,13 +119,17 @@ fn copy_record(words: &[Word], address: &Address, out: &mut Vec<u8>) {
     }
 }
 
+/// The middle step of a counting sort: replaces the size of each group with the place where it starts, and gives their sum.
+#[inline]
+pub fn counts_to_starts(counts: &mut [usize]) -> usize {
+    counts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start))
+}
+
 /// Sorts addresses by a key that is less than `keys`. Those with equal keys keep their order.
 fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, key: impl Fn(&Address) -> u32) {
-    let (mut places, mut next) = (vec![0; keys], 0);
+    let mut places = vec![0; keys];
     unsorted.iter().for_each(|address| places[key(address) as usize] += 1);
-    for place in &mut places {
-        next += std::mem::replace(place, next);
-    }
+    counts_to_starts(&mut places);
     sorted.resize(unsorted.len(), Address::default());
     for address in unsorted {
         let place = &mut places[key(address) as usize];

@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use thresh_exchange::{Post, Result, Shares, Sink, Team};
 
 use crate::outbox::Sender;
-pub use crate::outbox::{BucketId, Outbox};
+pub use crate::outbox::{BucketId, Outbox, counts_to_starts};
 pub use crate::record::{Record, Word};
 use crate::storage::Source;
 pub use crate::storage::{Bucket, RecordBuckets, RecordList};

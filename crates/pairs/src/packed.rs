@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Post, Result, Sink, Team};
-use thresh_graph::shuffle::{RecordBuckets, Word};
+use thresh_graph::shuffle::{RecordBuckets, Word, counts_to_starts};
 
 use crate::bits::{BitReader, BitWriter};
 
@@ -90,9 +90,9 @@ impl<F: Fn(&mut BitReader, &mut Vec<Word>) -> usize + Send + Sync> Sink for Unpa
         assert_eq!(reader.position(), bits as usize, "a message holds whole records");
 
         // A counting sort lets each bucket be locked once. Each place first counts words, and then says where the next go.
-        let (mut places, mut next) = (vec![0; self.buckets.count()], 0);
+        let mut places = vec![0; self.buckets.count()];
         records.iter().for_each(|(bucket, record)| places[*bucket] += record.len());
-        places.iter_mut().for_each(|place| next += std::mem::replace(place, next));
+        counts_to_starts(&mut places);
         let mut sorted = vec![Word::default(); words.len()];
         for (bucket, record) in records {
             sorted[places[bucket]..][..record.len()].copy_from_slice(&words[record.clone()]);

@@ -6,8 +6,8 @@ use std::collections::{HashMap, HashSet};
 use rayon::prelude::*;
 use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
 use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
-use thresh_rules::alternates::{Location, Origin, Place};
-use thresh_rules::format::{Names, SequenceHeader, Visit};
+use thresh_rules::alternates::{Location, Origin};
+use thresh_rules::format::{Names, Place, SequenceHeader, Visit};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 use thresh_rules::{LEAST_HELD_KMERS, Options, sort_key};
 

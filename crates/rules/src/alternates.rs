@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::UnitigEnd;
-use crate::format::Visit;
+use crate::format::{Place, Visit};
 use crate::pairs::Connection;
 
 /// Says that one end of an alternate faces an end of a unitig.
@@ -35,19 +35,6 @@ pub struct Location {
     pub contig_len: usize,
     /// Its place in that contig.
     pub visit: Visit,
-}
-
-/// The stretch of a contig for which an alternate stands. Positions count from 1, and at least one of them is known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    /// The position of the contig among all.
-    pub contig: u64,
-    /// Whether it is the alternate's reverse complement that runs along the contig.
-    pub is_reversed: bool,
-    /// The first base of the stretch.
-    pub begin: Option<u64>,
-    /// Its last base.
-    pub end: Option<u64>,
 }
 
 impl Origin {

@@ -33,6 +33,13 @@ pub struct Coverage {
     pub total_count: u64,
 }
 
+impl Coverage {
+    /// The mean count of its k-mers, in tenths.
+    pub(crate) fn mean_tenths(self) -> u64 {
+        (10 * u128::from(self.total_count) / u128::from(self.kmers)) as u64
+    }
+}
+
 /// Gives the coverage of several unitigs together.
 impl AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {

@@ -14,7 +14,6 @@
 use thresh_dna::Spectrum;
 
 use crate::Options;
-use crate::alternates::Place;
 
 /// This leaves room for the rest of a name within the 50 characters that GenBank allows.
 const LONGEST_PREFIX: usize = 32;
@@ -211,6 +210,19 @@ fn write_link(out: &mut Vec<u8>, steps: [(Segment, bool); 2], k: usize) {
     }
     write_number(out, b"\t", k as u64 - 1);
     out.extend_from_slice(b"M\n");
+}
+
+/// The stretch of a contig for which an alternate stands. Positions count from 1, and at least one of them is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The position of the contig among all.
+    pub contig: u64,
+    /// Whether it is the alternate's reverse complement that runs along the contig.
+    pub is_reversed: bool,
+    /// The first base of the stretch.
+    pub begin: Option<u64>,
+    /// Its last base.
+    pub end: Option<u64>,
 }
 
 /// A place where a contig holds a whole unitig, letter for letter.

@@ -185,7 +185,7 @@ impl Simulation {
         letters.extend(ADAPTER.iter().take(len - letters.len()));
         letters.resize(len, b'G');
         read.miscalls.clear();
-        dephase(read, self.recipe.dephasing, rng);
+        read.dephased = dephase(&mut read.letters, &mut read.miscalls, self.recipe.dephasing, rng);
         if self.recipe.plant.is_some() {
             return miscall_by_quality(read, mate, self.recipe.error_rate, rng);
         }

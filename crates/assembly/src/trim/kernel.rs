@@ -10,6 +10,7 @@
 use std::array;
 use std::ops::Range;
 
+use thresh_dna::Instructions;
 use thresh_reads::{Batch, PackedRead};
 use thresh_report::Trimming;
 use thresh_rules::trim::{
@@ -38,16 +39,10 @@ pub(super) struct Tails {
 
 impl Tails {
     pub fn of(batch: &Batch) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("popcnt") {
-            #[target_feature(enable = "avx2,bmi2,popcnt")]
-            fn with_avx2(batch: &Batch) -> Tails {
-                Tails::find(batch)
-            }
-            // SAFETY: the processor has the features that the function is compiled for.
-            return unsafe { with_avx2(batch) };
-        }
-        Self::find(batch)
+        Instructions::best().run(
+            #[inline(always)]
+            || Self::find(batch),
+        )
     }
 
     #[inline(always)]

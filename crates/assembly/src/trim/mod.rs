@@ -89,7 +89,7 @@ impl<'a> TrimmedReads<'a> {
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
         let mut reads = Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None };
         if given.options.trim {
-            let slot = Slot { context: given, key: reads.digest, role: Role::Replacement };
+            let slot = Slot { checkpoints: given.checkpoints, key: reads.digest, role: Role::Replacement };
             reads.totals = Some(match slot.find()? {
                 Some(checkpoint) => checkpoint.summary(),
                 None => save_value(reads.add_up()?, slot)?,

@@ -21,8 +21,9 @@ use crate::open_calls::OpenCalls;
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{JobUpdate, LEAST_LINK_TIMEOUT};
+use crate::protocol::messages::JobUpdate;
 use crate::protocol::status::Status;
+use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::source::list_numbers;
 

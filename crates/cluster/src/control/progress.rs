@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use super::effort::{EffortMeter, Reading};
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Awaited, Phase, Report, State, epoch_counter};
+use crate::protocol::messages::{Awaited, Phase, Report, State};
+use crate::protocol::view::epoch_counter;
 use crate::store::replicator::Traffic;
 
 /// More than the phases of any stage.

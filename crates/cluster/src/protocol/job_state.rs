@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_report::Fault;
 
-use super::messages::View;
+use super::view::View;
 use crate::source::{Declared, Source, SourceChecksum, SourceId, hash_of};
 
 /// Older faults are forgotten, which bounds the manifest and the job updates.

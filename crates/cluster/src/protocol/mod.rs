@@ -7,6 +7,7 @@ pub mod job_state;
 pub mod messages;
 pub mod raft;
 pub mod status;
+pub mod view;
 
 use std::time::Duration;
 

@@ -11,7 +11,7 @@
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::{Result, Team};
 
-use super::rescue::{KmerTable, extended};
+use super::kmer_table::KmerTable;
 use crate::compact::Compactor;
 use crate::fragments::Fragments;
 use crate::piece::{self, Piece};
@@ -40,6 +40,11 @@ impl<'a, const W: usize> Record<'a> for Run<'a, W> {
         let steps = crate::record::take_words(words, small as usize >> 2);
         Self { partition, first, foreign: [small & 1 != 0, small & 2 != 0], steps }
     }
+}
+
+/// The k-mer that consists of a junction and one more base.
+pub(super) fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
+    junction.predecessor(0, k).successor(base, k)
 }
 
 /// Sends the runs of the bridge that takes these steps from a dead end.

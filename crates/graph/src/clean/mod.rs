@@ -13,6 +13,7 @@
 
 mod bridges;
 mod junction_table;
+mod kmer_table;
 mod rescue;
 mod unitig_store;
 
@@ -24,7 +25,7 @@ use thresh_pool::SpillCell;
 use thresh_rules::{CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
-pub use self::rescue::KmerTable;
+pub use self::kmer_table::KmerTable;
 use self::unitig_store::{StoreCell, UnitigStore};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;

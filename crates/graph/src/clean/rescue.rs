@@ -9,33 +9,16 @@
 //! Walks only read the table, so they cannot conflict. Several may find the same k-mer, of which
 //! [`bridges`](super::bridges) keeps one copy.
 
-use std::io;
-
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
 use thresh_rules::{JunctionCounts, RescueStep, Rules};
 
-use super::bridges;
+use super::bridges::{self, extended};
+use super::kmer_table::KmerTable;
 use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// How many partitions ahead of the walks the table is asked to prefetch.
 const PREFETCHED_PARTITIONS: usize = 4;
-
-/// What the search for bridges needs from the distributed k-mer table of a round.
-pub trait KmerTable<const W: usize>: Sync {
-    /// The number of the partition that owns a junction, which may be given on either strand. All nodes must agree.
-    fn partition_of(&self, junction: Kmer<W>) -> u64;
-
-    /// The rank of the node that holds a partition.
-    fn holder_of(&self, partition: u64) -> usize;
-
-    /// Opens one of this node's partitions, and calls `visit` with a function that returns the counts of the k-mers at
-    /// any junction of that partition.
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
-
-    /// Says that one of this node's partitions is about to be opened, so that it can be fetched from disk meanwhile.
-    fn prefetch(&self, _partition: u64) {}
-}
 
 /// The dead ends that one node holds.
 pub(super) struct Starts<F> {
@@ -162,9 +145,4 @@ impl<T: KmerTable<W>, const W: usize> Walker<'_, T, W> {
         }
         Walk { steps, ..walk }.write(&mut output.onward);
     }
-}
-
-/// The k-mer that consists of a junction and one more base.
-pub(super) fn extended<const W: usize>(junction: Kmer<W>, base: u8, k: usize) -> Kmer<W> {
-    junction.predecessor(0, k).successor(base, k)
 }

@@ -7,7 +7,8 @@ use std::collections::HashMap;
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_rules::alternates::{Location, Origin, Place};
+use thresh_rules::alternates::{Location, Origin};
+use thresh_rules::format::Place;
 
 use super::sorted::Contigs;
 use crate::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all, total};

@@ -73,7 +73,7 @@ fn assert_same_unitigs(team: &Team, graph: &UnitigGraph, expected: &thresh_refer
     for (index, id) in graph.ids().local().enumerate() {
         let (unitig, wanted) = (buckets[local_bucket(graph, id)].get(id), &expected.unitigs[id as usize]);
         assert_eq!((&unitig.sequence.bases().collect(), unitig.total_count), (&wanted.bases, wanted.total_count));
-        assert_eq!((graph.ids().locate(id), graph.ids().local_index(id)), ((team.rank(), index), index));
+        assert_eq!(graph.ids().locate(id), (team.rank(), index));
     }
 }
 

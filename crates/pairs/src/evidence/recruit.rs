@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordBuckets, Word};
+use thresh_graph::shuffle::{Record, RecordBuckets, Word, counts_to_starts};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::Priority;
 use thresh_rules::pairs::{Recruit, Signature};
@@ -111,9 +111,9 @@ impl Recruits {
         mut visit: impl FnMut(UnitigEnd, &[Word]),
     ) -> Result<()> {
         // This is a counting sort. Each place first counts the words of an end, and then says where its next read goes.
-        let (mut places, mut words) = (vec![0; anchors.ends()], 0);
+        let mut places = vec![0; anchors.ends()];
         self.for_each(bucket, |read| places[anchors.place_of(read.header)] += 1 + read.words.len())?;
-        places.iter_mut().for_each(|place| words += std::mem::replace(place, words));
+        let words = counts_to_starts(&mut places);
         let reservation = team.pool().try_reserve(words * size_of::<Word>(), Priority::Working);
         let part_words = if reservation.is_some() { words } else { UNRESERVED_BYTES / size_of::<Word>() };
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Shares};
-use thresh_graph::shuffle::{BucketId, Record, Word};
+use thresh_graph::shuffle::{BucketId, Record, Word, counts_to_starts};
 use thresh_pool::{Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position, fingerprint};
 
@@ -92,8 +92,7 @@ impl Questions {
             (*slot, places[rank]) = (place as u32, places[rank] + 1);
             ranks.push((rank as u32, place as u32));
         }
-        let mut next = 0;
-        places.iter_mut().for_each(|place| next += std::mem::replace(place, next));
+        counts_to_starts(&mut places);
         let (mut sent, mut keys) = (vec![0; ranks.len()], vec![0; ranks.len()]);
         for (rank, place) in ranks {
             let (at, question) = (&mut places[rank as usize], all[place as usize]);

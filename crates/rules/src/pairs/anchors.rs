@@ -36,7 +36,7 @@ impl DepthSurvey {
     /// Adds a unitig of a graph of k-mers of length `k`. So many of its bases are G or C.
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
         self.by_gc.add(unitig, gc_bases, k);
-        let tenths = mean_tenths(unitig);
+        let tenths = unitig.mean_tenths();
         self.all.add(tenths, unitig.kmers);
         self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
         self.substitutions.add(tenths, u64::from(unitig.kmers == k as u64));
@@ -111,10 +111,6 @@ fn median(histogram: &Spectrum) -> Option<u64> {
 /// The total of a histogram between two percentages of a depth.
 fn within(histogram: &Spectrum, tenths: u64, (least, most): (u64, u64)) -> u64 {
     histogram.at_least(tenths * least / 100 + 1) - histogram.at_least(tenths * most / 100 + 1)
-}
-
-pub(super) fn mean_tenths(unitig: Coverage) -> u64 {
-    (10 * u128::from(unitig.total_count) / u128::from(unitig.kmers)) as u64
 }
 
 /// The depth of a unitig relative to that of one copy, in a byte. Below 128 it counts 32nds of a copy. From four

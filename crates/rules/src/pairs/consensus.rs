@@ -29,7 +29,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::PairRules;
-use super::anchors::mean_tenths;
 use crate::Coverage;
 
 /// The most reads that one end is extended with. Signatures are hashes, so these are a random sample.
@@ -111,7 +110,7 @@ impl PairRules {
     pub fn caller(&self, anchors: Coverage) -> Caller {
         // This is Myers' A-statistic: the reads that one copy is expected to have, less ln 2 times those that it has.
         let read_starts = i128::from(anchors.kmers + self.kmers_per_read - 1);
-        let excess = 1000 * i128::from(self.copy_tenths) - 693 * i128::from(mean_tenths(anchors));
+        let excess = 1000 * i128::from(self.copy_tenths) - 693 * i128::from(anchors.mean_tenths());
         let is_one_copy = read_starts * excess >= LEAST_A_STATISTIC * 10_000 * i128::from(self.kmers_per_read);
         Caller {
             is_deep: self.depth(anchors).is_deep(),

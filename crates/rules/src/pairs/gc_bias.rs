@@ -10,7 +10,6 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use super::anchors::mean_tenths;
 use crate::Coverage;
 
 /// Each bin is 2% of GC wide. The first ends at 19%, and the last begins at 79%.
@@ -38,7 +37,7 @@ impl GcSurvey {
     /// Adds a unitig, unless it is so short that a single SNP or error could have made it.
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
         if unitig.kmers > k as u64 {
-            self.0[bin(unitig, gc_bases, k)].add(mean_tenths(unitig), unitig.kmers.min(MOST_WEIGHT));
+            self.0[bin(unitig, gc_bases, k)].add(unitig.mean_tenths(), unitig.kmers.min(MOST_WEIGHT));
         }
     }
 

@@ -17,7 +17,8 @@ use super::liveness::Liveness;
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::Link;
-use crate::protocol::messages::{Report, State, least_link_timeout};
+use crate::protocol::messages::{Report, State};
+use crate::protocol::view::least_link_timeout;
 use crate::source::list_numbers;
 
 /// Complaints about one fault come from many nodes, within about this time of each other.

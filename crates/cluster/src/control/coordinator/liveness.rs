@@ -9,7 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::protocol::messages::{heartbeat_interval, least_link_timeout};
+use crate::protocol::messages::heartbeat_interval;
+use crate::protocol::view::least_link_timeout;
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
 const MOST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,9 +7,10 @@ use super::Coordinator;
 use super::admission::refusal;
 use crate::control::raft::voters;
 use crate::protocol::job_state::{JobState, Outcome};
-use crate::protocol::messages::{JobUpdate, Phase, epoch_counter};
+use crate::protocol::messages::{JobUpdate, Phase};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Pause, Role, Status};
+use crate::protocol::view::epoch_counter;
 use crate::source::hash_of;
 
 impl Coordinator {

@@ -6,7 +6,8 @@ use thresh_rules::Options;
 use super::*;
 use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::JobManifest;
-use crate::protocol::messages::{Awaited, Effort, GATHERING, Hello, Phase, Report, View, epoch_counter, next_epoch};
+use crate::protocol::messages::{Awaited, Effort, GATHERING, Hello, Phase, Report};
+use crate::protocol::view::{View, epoch_counter, next_epoch};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);

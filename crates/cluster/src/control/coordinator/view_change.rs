@@ -14,7 +14,8 @@ use super::Coordinator;
 use super::admission::refusal;
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
-use crate::protocol::messages::{State, View, next_epoch};
+use crate::protocol::messages::State;
+use crate::protocol::view::{View, next_epoch};
 
 impl Coordinator {
     /// Whether a node on standby may join a team that has these members so far.

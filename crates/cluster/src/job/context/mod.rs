@@ -1,6 +1,7 @@
 //! What the job's program works with: its node's [`NodeContext`], and the [`EpochContext`] of one epoch.
 
 mod backlog;
+mod publication;
 mod query_index;
 mod run_stats;
 
@@ -14,14 +15,15 @@ use thresh_pool::Pool;
 use tokio::sync::watch;
 
 pub(crate) use self::backlog::Backlog;
+pub(crate) use self::publication::{FileVersion, Publication};
 pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::{RunStats, Usage, resources_used};
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
-use crate::job::publish::Publication;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{JobUpdate, Phase, State, View, epoch_counter};
+use crate::protocol::messages::{JobUpdate, Phase, State};
+use crate::protocol::view::{View, epoch_counter};
 use crate::rpc::RpcClient;
 use crate::source::Source;
 use crate::store::Store;

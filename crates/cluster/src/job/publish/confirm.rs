@@ -5,40 +5,13 @@
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again.
 
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
-
 use fixedbitset::FixedBitSet;
 use thresh_exchange::Result;
 use thresh_files::out::{CONTIGS, MANIFEST};
 
 use super::manifest::Manifest;
-use crate::job::context::EpochContext;
+use crate::job::context::{EpochContext, FileVersion, Publication};
 use crate::out;
-
-/// What one member remembers of the last time that its team published.
-#[derive(Clone)]
-pub(crate) struct Publication {
-    epoch: u64,
-    /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
-    file_count: usize,
-    /// The files that this member may be able to see, each with its number.
-    files: Vec<(usize, PathBuf, FileVersion)>,
-}
-
-/// Tells a published file from one that has been changed or replaced since.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct FileVersion {
-    bytes: u64,
-    modified: SystemTime,
-}
-
-impl FileVersion {
-    fn of(path: &Path) -> Option<Self> {
-        let metadata = thresh_files::out::own_file(path)?;
-        Some(Self { bytes: metadata.len(), modified: metadata.modified().ok()? })
-    }
-}
 
 /// The team has just found the whole result.
 pub(in crate::job) struct Confirmed {

@@ -21,7 +21,6 @@ use thresh_graph::{Sequences, Text};
 use thresh_report::{Round, Run};
 use thresh_rules::NoContigs;
 
-pub(crate) use self::confirm::Publication;
 pub(super) use self::confirm::{Confirmed, confirm};
 use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;

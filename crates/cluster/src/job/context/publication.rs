@@ -1,0 +1,28 @@
+//! The result files that a node has helped to publish, which later teams look at again.
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+/// What one member remembers of the last time that its team published.
+#[derive(Clone)]
+pub(crate) struct Publication {
+    pub epoch: u64,
+    /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
+    pub file_count: usize,
+    /// The files that this member may be able to see, each with its number.
+    pub files: Vec<(usize, PathBuf, FileVersion)>,
+}
+
+/// Tells a published file from one that has been changed or replaced since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileVersion {
+    bytes: u64,
+    modified: SystemTime,
+}
+
+impl FileVersion {
+    pub fn of(path: &Path) -> Option<Self> {
+        let metadata = thresh_files::out::own_file(path)?;
+        Some(Self { bytes: metadata.len(), modified: metadata.modified().ok()? })
+    }
+}

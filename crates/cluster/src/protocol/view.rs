@@ -1,0 +1,60 @@
+//! The team of an epoch, and how epochs are numbered.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// No link is given up after a shorter silence.
+pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// An epoch's number is its counter times this, plus a number that stands for the leader that started it.
+const EPOCH_RADIX: u64 = 1_000_000;
+
+/// The number of the epoch that the leader with this incarnation starts after `latest`.
+///
+/// Epochs are ordered by their counters, and then by their founders. So two leaders that do not know of each other
+/// still start different epochs, and whatever is fenced by an epoch knows which of the two is later.
+pub(crate) fn next_epoch(latest: u64, incarnation: u64) -> u64 {
+    (epoch_counter(latest) + 1) * EPOCH_RADIX + incarnation % EPOCH_RADIX
+}
+
+/// What users are shown of an epoch's number: 1 for the job's first team, 2 for the next, and so on.
+pub(crate) fn epoch_counter(epoch: u64) -> u64 {
+    epoch / EPOCH_RADIX
+}
+
+/// The shortest time for which the links of a team of this size may be silent.
+pub(crate) fn least_link_timeout(members: usize) -> Duration {
+    LEAST_LINK_TIMEOUT + LEAST_LINK_TIMEOUT * members as u32 / 200
+}
+
+/// The team of one epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct View {
+    /// It is 0 before the first team. See [`next_epoch`].
+    pub epoch: u64,
+    /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
+    pub absent: Vec<usize>,
+    /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
+    pub suppliers: Vec<usize>,
+    /// How long a link between members may be silent.
+    pub link_timeout: Duration,
+    /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
+    pub spans_hosts: bool,
+}
+
+impl View {
+    /// How long saving a batch may take. A busy disk is slower than any link.
+    pub fn disk_timeout(&self) -> Duration {
+        6 * self.link_timeout.max(LEAST_LINK_TIMEOUT)
+    }
+
+    /// Whether a node is a supplier, in a team of so many `members` that the others can keep two copies without it.
+    pub fn only_supplies(&self, node: usize, members: usize) -> bool {
+        self.suppliers.contains(&node) && members >= self.suppliers.len() + 2
+    }
+
+    /// The node number of each rank of the team.
+    pub fn members(&self, nodes: usize) -> Vec<usize> {
+        (0..nodes).filter(|node| self.absent.binary_search(node).is_err()).collect()
+    }
+}
