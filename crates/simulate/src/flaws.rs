@@ -12,6 +12,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::random::Rng;
+use crate::read::Read;
 
 /// The number of bases, up to the end of a GGC, that decide whether reads lose their phase there.
 const MOTIF_BASES: usize = 8;
@@ -24,21 +25,21 @@ const DROPOUT_BASES: u64 = 40;
 pub const MOST_DRAWS: usize = 100;
 
 /// Lets a perfect read lose its phase, if it holds one of the motifs. `share` of those that end in GGC have that effect.
-/// Notes the positions that it changes in `miscalls`, and gives the number of letters after the motif.
-pub fn dephase(letters: &mut [u8], miscalls: &mut Vec<usize>, share: f64, rng: &mut Rng) -> usize {
+pub fn dephase(read: &mut Read, share: f64, rng: &mut Rng) {
+    read.dephased = 0;
     if share == 0.0 {
-        return 0;
+        return;
     }
     let is_motif = |bases: &[u8]| bases.ends_with(b"GGC") && (xxh3_64(bases) as f64) < share * u64::MAX as f64;
-    let found = letters.windows(MOTIF_BASES).position(|bases| is_motif(bases) && rng.bernoulli(DEPHASED_READS));
-    let tail = found.map_or(0..0, |at| at + MOTIF_BASES..letters.len());
-    for at in tail.clone().rev() {
-        if letters[at] != letters[at - 1] && rng.bernoulli(LAGGING_CALLS) {
-            letters[at] = letters[at - 1];
-            miscalls.push(at);
+    let found = read.letters.windows(MOTIF_BASES).position(|bases| is_motif(bases) && rng.bernoulli(DEPHASED_READS));
+    let tail = found.map_or(0..0, |at| at + MOTIF_BASES..read.letters.len());
+    read.dephased = tail.len();
+    for at in tail.rev() {
+        if read.letters[at] != read.letters[at - 1] && rng.bernoulli(LAGGING_CALLS) {
+            read.letters[at] = read.letters[at - 1];
+            read.miscalls.push(at);
         }
     }
-    tail.len()
 }
 
 /// Whether a fragment holds all of a dropout. They are evenly spaced along each chromosome.

@@ -27,10 +27,9 @@ use crate::plant::organelles::{self, Organelles};
 use crate::plant::variants::{Alleles, Variants};
 use crate::random::{Binomial, Rng};
 use crate::score::INDELS_TAG;
+use crate::words::{SATELLITE_AGE, WORD_BASES, substitute};
 
-pub const WORD_BASES: u64 = 32;
 const GROUP_BASES: u64 = 100_000_000;
-pub const SATELLITE_AGE: f64 = 0.003;
 
 /// A set of chromosomes of equal length, and perhaps organelles, any part of which can be read at the same cost.
 pub struct Genome {
@@ -267,14 +266,6 @@ impl Genome {
         let word = substitute(word, &repeat.substitutions, &mut repeat.rng.child(at));
         if repeat.reversed { reverse_complement_word(word) } else { word }
     }
-}
-
-#[inline]
-pub fn substitute(word: u64, substitutions: &Binomial, rng: &mut Rng) -> u64 {
-    (0..substitutions.draw(rng)).fold(word, |word, _| {
-        let choice = rng.below(3 * WORD_BASES);
-        word ^ (1 + choice / WORD_BASES) << (choice % WORD_BASES * 2)
-    })
 }
 
 /// Packs 32 copies of a monomer, since that many always fill whole words. The first satellite is wheat's GAA repeat,

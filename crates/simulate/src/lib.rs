@@ -28,6 +28,7 @@ mod pattern_set;
 mod plant;
 mod probes;
 mod random;
+mod read;
 mod recipe;
 mod score;
 mod sequencer;
@@ -35,6 +36,7 @@ mod shard;
 mod strand;
 mod truth;
 mod verify;
+mod words;
 
 pub use command::{Args, parse_bases, run};
 pub use genome::Genome;

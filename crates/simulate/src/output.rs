@@ -14,7 +14,7 @@ use thresh_files::SimulatedFiles;
 
 use crate::ordered::map_in_order;
 use crate::random::Rng;
-use crate::sequencer::Read;
+use crate::read::Read;
 use crate::shard::pieces;
 use crate::truth::TruthCounter;
 use crate::{Genome, Shard, Simulation, Truth};

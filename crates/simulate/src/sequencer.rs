@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use thresh_dna::LETTERS;
 
 use crate::flaws::{MOST_DRAWS, dephase, spans_dropout};
 use crate::plant::gc_efficiency;
 use crate::plant::qualities::miscall_by_quality;
 use crate::random::{Binomial, Rng};
+use crate::read::Read;
 use crate::strand::reverse_complement;
 use crate::{Alleles, Genome, PlantRecipe, Recipe, Shard};
 
@@ -26,28 +26,6 @@ pub struct Simulation {
     miscalls: Binomial,
     fragments: Rng,
     slopes: Rng,
-}
-
-/// One read of a pair.
-#[derive(Default)]
-pub struct Read {
-    /// The bases as the sequencer called them.
-    pub letters: Vec<u8>,
-    /// The positions at which the call was wrong.
-    pub miscalls: Vec<usize>,
-    /// The quality scores. They are empty unless the errors were drawn from them.
-    pub qualities: Vec<u8>,
-    /// The number of bases at its end that were read out of phase. They have quality 2, whatever `qualities` says.
-    pub dephased: usize,
-}
-
-impl Read {
-    /// Replaces a letter by a wrong one, which is an N one time in a hundred.
-    pub fn miscall(&mut self, at: usize, rng: &mut Rng) {
-        let mut others = LETTERS.into_iter().filter(|&other| other != self.letters[at]);
-        self.letters[at] = if rng.bernoulli(0.01) { b'N' } else { others.nth(rng.index(3)).expect("three are left") };
-        self.miscalls.push(at);
-    }
 }
 
 impl Simulation {
@@ -185,7 +163,7 @@ impl Simulation {
         letters.extend(ADAPTER.iter().take(len - letters.len()));
         letters.resize(len, b'G');
         read.miscalls.clear();
-        read.dephased = dephase(&mut read.letters, &mut read.miscalls, self.recipe.dephasing, rng);
+        dephase(read, self.recipe.dephasing, rng);
         if self.recipe.plant.is_some() {
             return miscall_by_quality(read, mate, self.recipe.error_rate, rng);
         }

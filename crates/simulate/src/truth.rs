@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::pattern_set::PatternSet;
-use crate::sequencer::Read;
+use crate::read::Read;
 use crate::{Probe, Recipe, Shard, Simulation, probes};
 
 /// Exact totals for one shard. Those of all shards add up to the totals of the whole.

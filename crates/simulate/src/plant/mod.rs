@@ -13,8 +13,8 @@ use std::ops::Range;
 
 use thresh_dna::spell_word;
 
-use crate::genome::WORD_BASES;
 use crate::random::Rng;
+use crate::words::WORD_BASES;
 
 /// The share of G and C is constant over this many words of random sequence.
 const GC_WINDOW_WORDS: u64 = 32;

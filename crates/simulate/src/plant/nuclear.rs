@@ -18,9 +18,9 @@ use std::ops::Range;
 
 use super::{append_words, random_word};
 use crate::Recipe;
-use crate::genome::{SATELLITE_AGE, WORD_BASES, substitute};
 use crate::random::{Binomial, Rng};
 use crate::strand::reverse_complement_in_place;
+use crate::words::{SATELLITE_AGE, WORD_BASES, substitute};
 
 const TILE_BASES: u64 = 1 << 16;
 const ARRAY_BASES: u64 = 8192;

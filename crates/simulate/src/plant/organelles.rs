@@ -9,8 +9,8 @@ use thresh_dna::reverse_complement_word;
 
 use super::{append_words, random_word};
 use crate::Recipe;
-use crate::genome::WORD_BASES;
 use crate::random::Rng;
+use crate::words::WORD_BASES;
 
 /// The organelles' names in `genome.fa`.
 pub const NAMES: [&str; 2] = ["plastid", "mitochondrion"];

@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use crate::random::Rng;
-use crate::sequencer::Read;
+use crate::read::Read;
 
 /// Each score as a letter of FASTQ, with its probability of error. They are Q11, Q25 and Q37.
 const LOW: (u8, f64) = (b',', 0.079_43);
