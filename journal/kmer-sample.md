@@ -37,3 +37,11 @@ the contigs were the same bytes. The nodes' peaks added up to 1,064 MiB, against
 valley of a deep spectrum the sample has only a few k-mers for each count, so it may well be off by one, and each miss
 would cost a second count. Where it is off, there are for the same reason hardly any k-mers to gain or lose. `--unitigs`
 promises the bytes of earlier versions, so it still takes its threshold from the whole spectrum.
+
+## A satellite in the sample
+
+Counting the bytes that each node receives in every exchange, on 96 nodes, showed one that was far out of balance. The busiest
+owner of this sample got 11 times the mean on `plant` at 40 Mb, and 5.8 times on `skew`. Each thread stopped sending a centre
+only once it had seen 16,384 of it by itself, so one sampled centre of a satellite could bring its owner 0.6 GB from the 960
+threads of 240 hosts. Nodes now first add up the counts of their most frequent centres, which takes one reduction, and send
+none that is plainly over the limit. The sample is the same.

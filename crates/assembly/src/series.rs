@@ -2,16 +2,16 @@
 //! the k-mers gives.
 //!
 //! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One pass over the reads finds the
-//! occurrences of the sampled centres, and sends each to the node that owns its centre. Each node counts what it has
-//! received, and the team adds up the spectra.
+//! occurrences of the sampled centres. Each is sent to the node that owns its centre, unless the centre is plainly too
+//! frequent to be sampled. Each node counts what it has received, and the team adds up the spectra.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_pool::Buckets;
 use thresh_reads::{Batch, Summary};
 use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, Sampling, Series};
@@ -77,25 +77,23 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
     let expected_windows = occurrences / u64::from(u32::MAX / sampling.greatest_hash);
     let buckets_per_node = 1 + expected_windows / nodes / WINDOWS_PER_BUCKET;
 
-    let buckets = Arc::new(Buckets::new(buckets_per_node as usize, team.pool()));
-    team.exchange_into(buckets.clone(), |post| {
-        context.scan_reads(
-            |_| true,
-            || (Vec::new(), CentreCounts::default()),
-            |(spans, sent), _, batch| {
-                Window::find_all(batch.stretches(spans), sampling, |window| {
-                    let place = thresh_dna::mix(window.centre().into()) % (nodes * buckets_per_node);
-                    let send = || post.send((place % nodes) as usize, place / nodes, &window.to_bytes());
-                    if sent.is_needed(&window) { send() } else { Ok(()) }
-                })
-            },
-        )
-    })?;
+    let found = Buckets::new(1, team.pool());
+    let counts = context.scan_reads(
+        |_| true,
+        || (Vec::new(), CentreCounts::default()),
+        |(spans, kept), _, batch| {
+            Ok(Window::find_all(batch.stretches(spans), sampling, |window| {
+                if kept.is_needed(&window) { found.append(0, &window.to_bytes()) } else { Ok(()) }
+            })?)
+        },
+    )?;
+    let counts = counts.into_iter().map(|(_, counts)| counts).fold(CentreCounts::default(), CentreCounts::merge);
+    let buckets = send_to_owners(team, &found, counts, buckets_per_node)?;
 
     let count = |bucket| {
-        let (mut windows, mut kept) = (Vec::new(), CentreCounts::default());
+        let mut windows = Vec::new();
         buckets.drain(bucket, |bytes| {
-            windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes).filter(|window| kept.is_needed(window)));
+            windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes));
             Result::<()>::Ok(())
         })?;
         Ok((Spectra::of(&mut windows), Sketch::of(&windows)))
@@ -103,6 +101,34 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
     let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
     let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);
     team.all_reduce(own, merge)
+}
+
+/// Sends the windows in `found`, whose centres have these `counts`, to the buckets of their owners.
+///
+/// Each node first names the centres of which it has more than its share of the limit. Those whose named windows pass
+/// the limit are not sent at all. So no owner gets more than twice the limit for one centre, however many nodes there are.
+fn send_to_owners(
+    team: &Team,
+    found: &Buckets,
+    mut counts: CentreCounts,
+    buckets_per_node: u64,
+) -> Result<Arc<Buckets>> {
+    counts.0.retain(|_, count| *count > MOST_CENTRE_OCCURRENCES / team.size());
+    let named = team.all_reduce(counts, CentreCounts::merge)?;
+    let (buckets, nodes) = (Arc::new(Buckets::new(buckets_per_node as usize, team.pool())), team.size() as u64);
+    team.exchange_into(buckets.clone(), |post| {
+        found.drain(0, |bytes| {
+            bytes.as_chunks().0.iter().try_for_each(|encoded| {
+                let centre = Window::from_bytes(encoded).centre();
+                let place = thresh_dna::mix(centre.into()) % (nodes * buckets_per_node);
+                if named.is_too_frequent(centre) {
+                    return Ok(());
+                }
+                post.send((place % nodes) as usize, place / nodes, encoded)
+            })
+        })
+    })?;
+    Ok(buckets)
 }
 
 /// The same sample as one process takes it by itself, to foresee what a job will need.
@@ -137,16 +163,51 @@ impl LocalSample {
     }
 }
 
-/// Bounds the traffic and the memory that a very frequent centre takes.
-#[derive(Default)]
-struct CentreCounts(HashMap<u32, u32>);
+/// Counts the windows of each centre, to bound the traffic and the memory that a very frequent one takes.
+#[derive(Default, Serialize, Deserialize)]
+struct CentreCounts(BTreeMap<u32, usize>);
 
 impl CentreCounts {
     /// Counts a window. It is not needed if those before it already show that its centre is too frequent to be sampled.
     fn is_needed(&mut self, window: &Window) -> bool {
         let count = self.0.entry(window.centre()).or_default();
-        let is_needed = *count as usize <= MOST_CENTRE_OCCURRENCES;
-        *count += u32::from(is_needed);
+        let is_needed = *count <= MOST_CENTRE_OCCURRENCES;
+        *count += usize::from(is_needed);
         is_needed
+    }
+
+    fn is_too_frequent(&self, centre: u32) -> bool {
+        self.0.get(&centre).is_some_and(|&count| count > MOST_CENTRE_OCCURRENCES)
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        other.0.into_iter().for_each(|(centre, count)| *self.0.entry(centre).or_default() += count);
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_satellite_is_sent_to_no_owner_and_a_centre_at_the_limit_is_sent_whole() {
+        const NODES: usize = 8;
+        let (satellite, at_the_limit) = (1, 2);
+        let received = Team::run_in_memory(NODES, 1, |team| {
+            let (found, mut counts) = (Buckets::new(1, team.pool()), CentreCounts::default());
+            // No node has enough of the satellite to know that it is one, and the first has all of the other centre.
+            let others = if team.rank() == 0 { MOST_CENTRE_OCCURRENCES } else { 0 };
+            for (centre, copies) in [(satellite, MOST_CENTRE_OCCURRENCES / 2), (at_the_limit, others)] {
+                let mut encoded = [0; Window::BYTES];
+                encoded[32] = centre;
+                for _ in 0..copies {
+                    assert!(counts.is_needed(&Window::from_bytes(&encoded)));
+                    found.append(0, &encoded).unwrap();
+                }
+            }
+            send_to_owners(team, &found, counts, 1).unwrap().bytes(0) / Window::BYTES
+        });
+        assert_eq!(received.iter().sum::<usize>(), MOST_CENTRE_OCCURRENCES);
     }
 }
