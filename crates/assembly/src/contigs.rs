@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
-use thresh_report::{Pairing, Round};
+use thresh_report::{MatePairs, Pairing, Round};
 use thresh_rules::Rules;
 use thresh_rules::table::DepthScale;
 use thresh_table::Tally;
@@ -54,6 +54,8 @@ pub struct Statistics {
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
+    /// The libraries of mate pairs that were used.
+    pub mate_pairs: Vec<MatePairs>,
     /// What the user should know about the input.
     pub warnings: Vec<String>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.

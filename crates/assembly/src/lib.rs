@@ -56,7 +56,7 @@ pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Room, Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
-pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
+pub use crate::reads::{BatchStore, Lane, MateLibrary, Reads, WorkStealing};
 pub use crate::series::LocalSample;
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
@@ -65,7 +65,7 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// must call this.
 ///
 /// Pairs join the unitigs of the graph into contigs, and order those into scaffolds. Without pairs, or if they turn out
-/// not to be of a short-insert library, the unitigs themselves are the contigs.
+/// not to be of a short-insert library, the unitigs themselves are the contigs. Mate pairs order the contigs in either case.
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
@@ -87,7 +87,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     assembly.statistics.sample = sample;
     let sequences = match context.options.unitigs {
         true => Sequences::plain_unitigs(&assembly.graph),
-        false => Sequences::of_unitigs(context.team, &assembly.graph)?,
+        false => pairs::scaffold_unitigs(context, &mut assembly)?,
     };
     assembly.finish(context, sequences)
 }

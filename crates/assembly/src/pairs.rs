@@ -7,15 +7,15 @@ use std::cell::{RefCell, RefMut};
 use serde::Serialize;
 use thresh_dna::with_width;
 use thresh_exchange::{Interrupted, Result};
-use thresh_graph::UnitigGraph;
-use thresh_pairs::{Batches, Figures, Joined, Memo, PassStore, SavedPass, Step};
-use thresh_report::Pairing;
+use thresh_graph::{Sequences, UnitigGraph};
+use thresh_pairs::{Batches, Figures, Joined, MateLibraries, Memo, PassStore, SavedPass, Step};
+use thresh_report::{MatePairs, Pairing};
 use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
 
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
-use crate::contigs::{Assembly, Finished};
+use crate::contigs::{Assembly, Finished, Statistics};
 use crate::progress::Phase;
 use crate::stage::digest;
 
@@ -105,7 +105,7 @@ pub(crate) fn run(
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
     }
-    let Joined { sequences, library, lanes_without_pairs, figures, totals } = match joined? {
+    let Joined { sequences, library, mate_libraries, lanes_without_pairs, figures, totals } = match joined? {
         Ok(joined) => joined,
         Err(unusable) => return Ok(Err(unusable)),
     };
@@ -133,7 +133,34 @@ pub(crate) fn run(
     assembly.statistics.pairing = Some(pairing);
     let names: Vec<_> = lanes_without_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
     assembly.statistics.warnings.extend(warning_of_lanes(&names));
+    record_mate_pairs(context, mate_libraries, &mut assembly.statistics);
     assembly.finish(context, sequences).map(Ok)
+}
+
+/// Takes the unitigs as the contigs, and orders them into scaffolds if there are mate pairs. The whole team must call this.
+pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Result<Sequences> {
+    let (team, k, summary) = (context.team, assembly.graph.k(), context.reads.summary);
+    let mut sequences = Sequences::of_unitigs(team, &assembly.graph)?;
+    if context.reads.mate_libraries.is_empty() {
+        return Ok(sequences);
+    }
+    context.enter(k, SPELL);
+    let survey = thresh_pairs::survey(team, &assembly.graph)?;
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
+    let scaffold = |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut sequences);
+    let (libraries, totals) = with_batches(context, scaffold)?;
+    totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
+    record_mate_pairs(context, libraries, &mut assembly.statistics);
+    Ok(sequences)
+}
+
+fn record_mate_pairs(context: &Context, measured: MateLibraries, statistics: &mut Statistics) {
+    for (given, measured) in context.reads.mate_libraries.iter().zip(measured) {
+        match measured {
+            Ok(library) => statistics.mate_pairs.push(MatePairs::of(&given.name, &library)),
+            Err(reason) => statistics.warnings.push(reason.warning(&given.name)),
+        }
+    }
 }
 
 /// Merges the alleles of the graph's simple bubbles, and checks that every other k-mer is still there. Also gives their number.
@@ -153,25 +180,36 @@ fn join(
     memo: &Memo,
     key: u64,
 ) -> Result<Result<Joined, Unusable>> {
-    let reads = &context.reads;
-    let get = |number| reads.store.get(number).inspect(|_| context.progress.advance());
-    let lane_starts = &reads.lanes.iter().map(|lane| lane.first_batch).collect::<Vec<_>>();
-    let batches = Batches {
-        numbers: &reads.share,
-        all_batches: reads.batches,
-        all_pairs: reads.summary.pairs,
-        lane_starts,
-        get: &get,
-    };
-    context.progress.expect(reads.share.len());
+    let ordinary_batches = context.reads.share.iter().filter(|&&it| !context.reads.has_mate_pairs(it)).count();
+    context.progress.expect(ordinary_batches);
     let store = PassCheckpoints { context, key };
     let enter = |step| match step {
         Step::Recruit => {
             context.enter(rules.k, RECRUIT);
-            context.progress.expect(reads.share.len());
+            context.progress.expect(ordinary_batches);
         }
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };
-    with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, &batches, memo, &store, enter))
+    with_batches(
+        context,
+        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, &store, enter)),
+    )
+}
+
+/// Gives `work` this node's batches, divided into the ordinary ones and those of each library of mate pairs.
+fn with_batches<T>(context: &Context, work: impl FnOnce(&Batches) -> T) -> T {
+    let reads = &context.reads;
+    let share =
+        |is_wanted: &dyn Fn(usize) -> bool| Vec::from_iter(reads.share.iter().copied().filter(|&it| is_wanted(it)));
+    let mate_libraries = reads.mate_libraries.iter().map(|library| share(&|number| library.batches.contains(&number)));
+    work(&Batches {
+        numbers: &share(&|number| !reads.has_mate_pairs(number)),
+        all_batches: reads.batches - reads.mate_libraries.iter().map(|library| library.batches.len()).sum::<usize>(),
+        all_pairs: reads.ordinary_pairs(),
+        mate_libraries: &mate_libraries.collect::<Vec<_>>(),
+        all_mate_pairs: reads.mate_pairs,
+        lane_starts: &reads.lanes.iter().map(|lane| lane.first_batch).collect::<Vec<_>>(),
+        get: &|number| reads.store.get(number).inspect(|_| context.progress.advance()),
+    })
 }

@@ -40,7 +40,7 @@ pub(crate) struct Sample {
 pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
     let (options, summary) = (context.options, context.reads.summary);
     let choose = |(spectra, sketch): (Spectra, Sketch)| {
-        let series = choose_from(options, summary, &spectra, &sketch);
+        let series = choose_from(options, summary, context.reads.ordinary_pairs(), &spectra, &sketch);
         let sample = options.needs_sample().then(|| Sample {
             centre_occurrences: summary.kmers(CENTRE_LENGTH),
             profile: series.profile,
@@ -59,10 +59,10 @@ pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
         .run()
 }
 
-fn choose_from(options: &Options, summary: &Summary, spectra: &Spectra, sketch: &Sketch) -> Series {
+fn choose_from(options: &Options, summary: &Summary, pairs: u64, spectra: &Spectra, sketch: &Sketch) -> Series {
     let facts = ReadFacts {
         reads: summary.reads,
-        pairs: summary.pairs,
+        pairs,
         occurrences: &|k| summary.kmers(k),
         sampled_spectrum: &|k| spectra.at(k).clone(),
         variant_pairs: Some(&sketch.variant_pairs),
@@ -159,7 +159,7 @@ impl LocalSample {
     pub fn profile(self) -> Option<GenomeProfile> {
         let (summary, mut windows, _) = self.taken.into_inner();
         let spectra = Spectra::of(&mut windows);
-        choose_from(&Options::DEFAULT, &summary, &spectra, &Sketch::of(&windows)).profile
+        choose_from(&Options::DEFAULT, &summary, summary.pairs, &spectra, &Sketch::of(&windows)).profile
     }
 }
 

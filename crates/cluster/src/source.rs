@@ -172,6 +172,8 @@ pub enum Pairing {
     Interleaved,
     /// The second mates are in the file with this absolute path.
     WithFile(String),
+    /// Likewise, and the two files are one library of mate pairs.
+    MatePairs(String),
 }
 
 impl Pairing {
@@ -182,6 +184,11 @@ impl Pairing {
             Lane::Interleaved(_) => Self::Interleaved,
             Lane::Paired(_, second) => Self::WithFile(second.clone()),
         }
+    }
+
+    /// Whether the source is a library of mate pairs.
+    pub fn has_mate_pairs(&self) -> bool {
+        matches!(self, Self::MatePairs(_))
     }
 }
 
@@ -244,7 +251,7 @@ impl Declared {
         match &self.pairing {
             Pairing::Single => Lane::Single(&self.name),
             Pairing::Interleaved => Lane::Interleaved(&self.name),
-            Pairing::WithFile(second) => Lane::Paired(&self.name, second),
+            Pairing::WithFile(second) | Pairing::MatePairs(second) => Lane::Paired(&self.name, second),
         }
     }
 

@@ -12,7 +12,8 @@
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
 //! | | `Layout::spell` | The owner of each chain | Each anchor once |
-//! | `scaffolds` | `scaffolds::of` | The owner of each anchor, and then of each contig | The pairs that lie in two anchors, without their bases; then each contig |
+//! | `scaffolds` | `PlacedMatePairs::place` | The owner of each seed's fingerprint | Only if there are mate pairs: every third seed of the contigs, and two seeds of each read |
+//! | | `scaffolds::add` | The owner of each anchor, and then of each contig | The pairs that lie in two anchors, without their bases; then each contig |
 //!
 //! Each stage imports only from those before it, and counts what goes in and what comes out: see [`Joined::totals`].
 //!
@@ -42,7 +43,7 @@ pub use crate::evidence::{PassStore, SavedPass};
 pub use crate::layout::Figures;
 use crate::layout::Layout;
 use crate::placing::{AnchorIndex, PlacedReads, PlacementMemo};
-pub use crate::placing::{Batches, survey};
+pub use crate::placing::{Batches, MateLibraries, survey};
 use crate::setting::Setting;
 pub use crate::totals::Total;
 use crate::totals::Totals;
@@ -68,6 +69,8 @@ pub struct Joined {
     pub sequences: Sequences,
     /// The inserts, as measured in the graph.
     pub library: Library,
+    /// The libraries of mate pairs, as measured in the contigs.
+    pub mate_libraries: MateLibraries,
     /// The lanes that are not paired-end, and whose pairs were not used.
     pub lanes_without_pairs: Vec<usize>,
     /// The figures of all nodes together.
@@ -140,7 +143,17 @@ pub fn contigs<const W: usize>(
     let (contigs, figures) = layout.spell(team)?;
     drop(evidence);
     let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
-    let scaffolds = scaffolds::of(team, setting, &placed, batches, &sequences.contigs)?;
-    sequences.add_scaffolds(team, scaffolds)?;
-    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, lanes_without_pairs }))
+    let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
+    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, mate_libraries, lanes_without_pairs }))
+}
+
+/// Adds scaffolds to contigs that were made without pairs. Also gives what must have been conserved.
+pub fn scaffold_by_mate_pairs(
+    team: &Team,
+    rules: &PairRules,
+    batches: &Batches,
+    sequences: &mut Sequences,
+) -> Result<(MateLibraries, Vec<Total>)> {
+    let totals = Totals::default();
+    Ok((scaffolds::add(team, rules, None, batches, sequences, &totals)?, totals.of_team(team)?))
 }

@@ -34,6 +34,8 @@ pub(crate) struct Totals {
     pub indexed_kmers: Conserved,
     /// The pairs in the reads, and those whose positions are known.
     pub pairs: Conserved,
+    /// The same for the mate pairs.
+    pub mate_pairs: Conserved,
     /// The batches that have been placed, and those that have been searched for recruits.
     pub recruiting_batches: Conserved,
     /// The reads that are sent to an end, and those that the ends have been given.
@@ -69,6 +71,7 @@ impl Totals {
         let named = [
             ("the k-mers in the index of the anchors", &self.indexed_kmers),
             ("the pairs that were placed", &self.pairs),
+            ("the mate pairs that were placed", &self.mate_pairs),
             ("the batches that were searched for recruits", &self.recruiting_batches),
             ("the reads that reached the ends of the anchors", &self.recruited_reads),
             ("the bases of the reads that reached those ends", &self.recruited_bases),

@@ -38,7 +38,7 @@ pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
 pub use crate::reads::Reads;
 use crate::round::Outcome;
-pub use crate::trim::trim;
+pub use crate::trim::{trim, trim_mate_pairs};
 pub use crate::unitig::Unitig;
 
 /// Chooses the rounds for reads that need no more trimming.
@@ -47,7 +47,7 @@ pub fn series(reads: &Reads, options: &Options) -> Series {
     let spectra = RefCell::new(HashMap::new());
     let facts = ReadFacts {
         reads: reads.summary.reads,
-        pairs: reads.summary.pairs,
+        pairs: reads.ordinary().iter().map(|batch| batch.summary().pairs).sum(),
         occurrences: &|k| reads.summary.kmers(k),
         sampled_spectrum: &|k| spectra.borrow_mut().entry(k).or_insert_with(|| sample::spectrum(reads, k)).clone(),
         variant_pairs: variant_pairs.as_ref(),
@@ -70,12 +70,13 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         lanes_without_pairs = lanes;
         Some((contigs, built))
     });
-    let (sequences, Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
+    let ((sequences, mate_libraries), Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = build_graph(reads, options, &series.without_pairs);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
         let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
         let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
-        (if options.unitigs { sequences } else { sequences.sorted() }, built)
+        let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, built.rules.copy_tenths);
+        (if options.unitigs { (sequences, Vec::new()) } else { scaffold(sequences.sorted()) }, built)
     });
     let scale = rules.depth_scale(reads.summary.bases);
     Assembly {
@@ -89,6 +90,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         bases: given.bases,
         rounds,
         unusable_pairs,
+        mate_libraries,
         lanes_without_pairs,
     }
 }
@@ -121,7 +123,7 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
 /// Joins the unitigs of a graph by the pairs among the reads. Gives the sorted sequences, or the reason why the pairs
 /// cannot be used. The graph is left with its alleles merged.
 pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) -> Result<Sequences, Unusable> {
-    Ok(pairs::contigs(graph, reads, options, None)?.0)
+    Ok(pairs::contigs(graph, reads, options, None)?.0.0)
 }
 
 /// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.

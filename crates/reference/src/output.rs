@@ -7,6 +7,7 @@ use thresh_dna::Spectrum;
 use thresh_files::{Drafts, out};
 use thresh_rules::format::spectrum_tsv;
 use thresh_rules::pairs::Unusable;
+use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
 use thresh_rules::{NoContigs, Options};
 
 /// What every correct run on the same reads and options produces.
@@ -32,6 +33,8 @@ pub struct Assembly {
     pub rounds: Vec<Round>,
     /// Why the pairs were assembled as single reads, if they were.
     pub unusable_pairs: Option<Unusable>,
+    /// What was measured of each library of mate pairs, or why it makes no join.
+    pub mate_libraries: Vec<Result<MateLibrary, NoMatePairs>>,
     /// The numbers of the lanes that are not paired-end while others are, and whose pairs were not used.
     pub lanes_without_pairs: Vec<usize>,
 }

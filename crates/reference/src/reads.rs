@@ -1,5 +1,7 @@
 //! All the reads of a job, packed in memory.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary};
@@ -12,6 +14,8 @@ pub struct Reads {
     pub(crate) batches: Vec<Batch>,
     /// The number of the lane that each batch is from.
     pub(crate) lanes: Vec<usize>,
+    /// Which of the batches belong to each library of mate pairs. They come after all others.
+    mate_libraries: Vec<Range<usize>>,
     pub(crate) summary: Summary,
 }
 
@@ -64,11 +68,35 @@ impl Reads {
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { lanes: vec![0; batches.len()], batches, summary }
+        Self { lanes: vec![0; batches.len()], batches, mate_libraries: Vec::new(), summary }
+    }
+
+    /// Adds some pairs as one library of mate pairs.
+    pub fn add_mate_pairs(&mut self, library: Self) {
+        self.mate_libraries.push(self.batches.len()..self.batches.len() + library.batches.len());
+        self.summary.merge(&library.summary);
+        self.batches.extend(library.batches);
+    }
+
+    /// The batches that are not of mate pairs.
+    pub(crate) fn ordinary(&self) -> &[Batch] {
+        &self.batches[..self.mate_libraries.first().map_or(self.batches.len(), |first| first.start)]
+    }
+
+    /// The batches of each library of mate pairs.
+    pub(crate) fn mate_libraries(&self) -> impl Iterator<Item = &[Batch]> {
+        self.mate_libraries.iter().map(|range| &self.batches[range.clone()])
     }
 
     pub(crate) fn trimmed(&self) -> Self {
-        Self { lanes: self.lanes.clone(), ..Self::from_batches(self.batches.par_iter().map(crate::trim).collect()) }
+        let mut reads = Self {
+            lanes: self.lanes.clone(),
+            ..Self::from_batches(self.ordinary().par_iter().map(crate::trim).collect())
+        };
+        for library in self.mate_libraries() {
+            reads.add_mate_pairs(Self::from_batches(library.par_iter().map(crate::trim_mate_pairs).collect()));
+        }
+        reads
     }
 
     /// The batches of the lanes whose numbers pass a test.

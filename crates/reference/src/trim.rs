@@ -2,19 +2,29 @@
 
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::trim::{
-    ADAPTERS, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH, is_adapter, is_overlap, is_same_stem,
-    may_end_in_poly_g, poly_g_score,
+    ADAPTERS, JUNCTION_HALVES, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH, is_adapter, is_overlap,
+    is_same_stem, may_end_in_poly_g, poly_g_score,
 };
 
 /// Returns a new batch with the same reads or pairs, trimmed.
 pub fn trim(batch: &Batch) -> Batch {
+    trim_batch(batch, false)
+}
+
+/// Does the same for a batch of mate pairs.
+pub fn trim_mate_pairs(batch: &Batch) -> Batch {
+    trim_batch(batch, true)
+}
+
+fn trim_batch(batch: &Batch, has_mate_pairs: bool) -> Batch {
     let (reads, mut builder) = (Vec::from_iter(batch.reads()), BatchBuilder::default());
     let mut good_lengths = batch.packed_reads().map(|read| read.len() - read.low_quality_tail());
-    for fragment in reads.chunks(if batch.is_paired() { 2 } else { 1 }) {
+    for fragment in reads.chunks(if batch.is_paired() && !has_mate_pairs { 2 } else { 1 }) {
         let as_compared = |read: &Vec<u8>| read.iter().map(|&it| if it == b'N' { b'A' } else { it }).collect();
         let mates: Vec<Vec<u8>> = fragment.iter().map(as_compared).collect();
         let by_overlap = || if let [first, second] = &mates[..] { overlap(first, second) } else { None };
         let insert = mates.iter().filter_map(|mate| known_adapter(mate)).min().or_else(by_overlap);
+        let insert = insert.into_iter().chain(has_mate_pairs.then(|| junction(&mates[0])).flatten()).min();
         for (read, mate) in fragment.iter().zip(&mates) {
             let good = good_lengths.next().expect("there is one for each read");
             let length = match insert {
@@ -27,11 +37,16 @@ pub fn trim(batch: &Batch) -> Batch {
     if batch.is_paired() { builder.finish_pairs(batch.is_last()) } else { builder.finish(batch.is_last()) }
 }
 
+fn begins_with(rest: &[u8], adapter: &[u8]) -> bool {
+    let stem_mismatches = mismatches(rest, &adapter[..STEM_LENGTH]);
+    is_adapter(rest.len().min(adapter.len()), mismatches(rest, adapter), stem_mismatches)
+}
+
+fn junction(read: &[u8]) -> Option<usize> {
+    (0..read.len()).find(|&at| JUNCTION_HALVES.iter().any(|&half| begins_with(&read[at..], half)))
+}
+
 fn known_adapter(read: &[u8]) -> Option<usize> {
-    let begins_with = |rest: &[u8], adapter: &[u8]| {
-        let stem_mismatches = mismatches(rest, &adapter[..STEM_LENGTH]);
-        is_adapter(rest.len().min(adapter.len()), mismatches(rest, adapter), stem_mismatches)
-    };
     (0..read.len()).find(|&at| {
         let mut adapters = ADAPTERS.iter().flatten();
         adapters.any(|&adapter| begins_with(&read[at..], adapter) || at == 0 && begins_with(read, &adapter[1..]))

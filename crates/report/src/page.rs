@@ -68,7 +68,11 @@ fn key_figures(run: &Run) -> String {
 /// The warnings or their absence, and what was done with alleles.
 fn verdict(run: &Run) -> String {
     let haplotypes = run.pairing.as_ref().map(|pairing| pairing.describe_haplotypes(run.options.haplotypes));
-    let lines = haplotypes.into_iter().chain(run.describe_alternates()).chain(run.describe_scaffolds());
+    let lines = haplotypes
+        .into_iter()
+        .chain(run.describe_alternates())
+        .chain(run.describe_mate_pairs())
+        .chain(run.describe_scaffolds());
     let haplotypes: String = lines.map(|line| element("p", &text::sentence(&line))).collect();
     if run.warnings.is_empty() {
         let size = run

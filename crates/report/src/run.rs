@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
+use thresh_rules::pairs::mate_pairs::MateLibrary;
 
 use crate::{Estimate, Trimming};
 
@@ -40,6 +41,8 @@ pub struct Run {
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
+    /// The libraries of mate pairs that were used.
+    pub mate_pairs: Vec<MatePairs>,
     /// What the user should know about the input or the result. A healthy run has none.
     pub warnings: Vec<String>,
     /// Contigs written.
@@ -145,6 +148,30 @@ pub struct Pairing {
     pub alleles: u64,
     /// Joins between anchors.
     pub joins: u64,
+}
+
+/// A library of mate pairs, as it was measured in the contigs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MatePairs {
+    /// Its two files.
+    pub files: String,
+    /// Whether the mates of its long inserts face `outward` or `inward`.
+    pub orientation: String,
+    /// The median of the long inserts, between the outer ends of the trimmed reads.
+    pub median_insert: u64,
+    /// Their lower and upper quartile.
+    pub quartiles: [u64; 2],
+    /// The share of the measured pairs that are long, in percent. Most others are short and face the other way.
+    pub long_percent: u64,
+}
+
+impl MatePairs {
+    /// Takes the figures of the library in these files.
+    pub fn of(files: &str, library: &MateLibrary) -> Self {
+        let MateLibrary { quartiles: [lower, median_insert, upper], faces_outwards, long_percent, .. } = *library;
+        let orientation = if faces_outwards { "outward" } else { "inward" }.to_owned();
+        Self { files: files.to_owned(), orientation, median_insert, quartiles: [lower, upper], long_percent }
+    }
 }
 
 /// One uninterrupted run of a phase.

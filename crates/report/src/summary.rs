@@ -3,7 +3,7 @@
 use thresh_rules::Haplotypes;
 
 use crate::text::{self, exact, plural, rounded};
-use crate::{Pairing, Run};
+use crate::{MatePairs, Pairing, Run};
 
 impl Run {
     /// The closing lines of the log. The warnings are not among them.
@@ -15,6 +15,7 @@ impl Run {
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             Some(self.describe_genome()),
             Some(self.describe_contigs()),
+            self.describe_mate_pairs(),
             self.describe_scaffolds(),
             self.describe_alternates(),
             Some(self.describe_resources()),
@@ -58,6 +59,15 @@ impl Run {
             exact(self.longest_contig),
             self.kmer_completeness.map(completeness).unwrap_or_default(),
         )
+    }
+
+    /// Says what was measured of each library of mate pairs, if there are any.
+    pub(crate) fn describe_mate_pairs(&self) -> Option<String> {
+        let describe = |MatePairs { orientation, median_insert, long_percent, .. }: &MatePairs| {
+            format!("{long_percent}% face {orientation}s, with a median insert of {} bp", exact(*median_insert))
+        };
+        let libraries: Vec<_> = self.mate_pairs.iter().map(describe).collect();
+        (!libraries.is_empty()).then(|| format!("mate pairs: {}", libraries.join("; in the next library, ")))
     }
 
     /// Says what ordering the contigs has gained, if pairs were used.

@@ -35,6 +35,7 @@ fn estimate(spectrum: Spectrum) -> Option<Estimate> {
 fn empty_run() -> Run {
     Run {
         pairing: None,
+        mate_pairs: Vec::new(),
         warnings: Vec::new(),
         version: "1.2.3".into(),
         options: options(),

@@ -20,6 +20,9 @@
 //!    tail is the shortest suffix with the greatest score, where each base scores [`poly_g_score`]. It is trimmed only if
 //!    that score is at least [`LEAST_POLY_G_SCORE`].
 //!
+//! In a library of mate pairs, each read is trimmed as a single read. It is also cut at the first position at which it goes
+//! on with one of the [`JUNCTION_HALVES`], by [`is_adapter`]. What follows there is from the other end of the fragment.
+//!
 //! # What is not trimmed
 //!
 //! Mates from a long insert in a tandem repeat can overlap just as those from a short insert do. But they continue with
@@ -39,6 +42,10 @@ pub const ADAPTERS: [[&[u8; ADAPTER_LENGTH]; 2]; 3] = [
     [b"CTGTCTCTTATACACATCTCCGAGCCCACGAG", b"CTGTCTCTTATACACATCTGACGCTGCCGACG"],
     [b"AAGTCGGAGGCCAAGCGGTCTTAGGAAGACAA", b"AAGTCGGATCGTAGCCATGTCGTTCTGTGAGC"],
 ];
+
+/// The adapter at the junction of a Nextera mate pair, where the two ends of its fragment meet. It reads the same on both
+/// strands, and either half may be missing.
+pub const JUNCTION_HALVES: [&[u8; 19]; 2] = [b"CTGTCTCTTATACACATCT", b"AGATGTGTATAAGAGACAG"];
 
 /// The two adapters of every kit begin with at least this many bases in common. They are called the stem.
 pub const STEM_LENGTH: usize = 8;

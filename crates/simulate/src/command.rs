@@ -96,6 +96,9 @@ struct Overrides {
     /// The mean length of a fragment [default: 400]
     #[arg(long, value_name = "BASES", help_heading = "Reads")]
     insert_size: Option<u64>,
+    /// Make Nextera mate pairs of the same genome instead, from fragments of this mean length, as in 3k
+    #[arg(long, value_name = "BASES", value_parser = parse_bases, help_heading = "Reads")]
+    mate_pairs: Option<u64>,
     /// Miscalls per base
     #[arg(long, value_name = "RATE", help_heading = "Reads")]
     error_rate: Option<f64>,
@@ -271,6 +274,7 @@ impl Overrides {
             adapter_dimers: self.adapter_dimers.unwrap_or(recipe.adapter_dimers),
             dephasing: self.dephasing.unwrap_or(recipe.dephasing),
             dropouts_per_mb: self.dropouts_per_mb.unwrap_or(recipe.dropouts_per_mb),
+            mate_pairs: self.mate_pairs,
             sorted: self.sorted || recipe.sorted,
             ..recipe
         }

@@ -85,6 +85,9 @@ pub struct Recipe {
     /// Places in each megabase that no fragment spans, as at hairpins that PCR cannot copy.
     #[serde(default)]
     pub dropouts_per_mb: f64,
+    /// If present, the reads are Nextera mate pairs of fragments of about this length.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mate_pairs: Option<u64>,
     /// Whether fragments come in order of position. A shard then covers only a slice of the genome.
     pub sorted: bool,
     /// If present, transposons nest, errors follow the quality scores, and these further parameters apply.
@@ -161,6 +164,7 @@ impl Recipe {
             adapter_dimers: 0.005,
             dephasing: 0.0,
             dropouts_per_mb: 0.0,
+            mate_pairs: None,
             sorted: false,
             plant: None,
         }
@@ -189,6 +193,9 @@ impl Recipe {
             ("--dephasing", self.dephasing, 0.0..=1.0),
             ("--dropouts-per-mb", self.dropouts_per_mb, 0.0..=1000.0),
         ];
+        ranges.extend(
+            self.mate_pairs.map(|size| ("--mate-pairs", size as f64, 4.0 * self.insert_size as f64..=20_000.0)),
+        );
         if let Some(plant) = self.plant {
             ensure!(!self.sorted && self.motif_rate == 0.0, "the profile plant has no --sorted and no --motif-rate");
             ranges.extend([
@@ -203,7 +210,7 @@ impl Recipe {
         for (option, value, range) in ranges {
             ensure!(range.contains(&value), "{option} is {value}: give {} to {}", range.start(), range.end());
         }
-        let least = 2 * self.insert_size * self.ploidy;
+        let least = 2 * self.insert_size.max(self.mate_pairs.unwrap_or(0)) * self.ploidy;
         ensure!(self.genome_size >= least, "--genome-size must be at least {least}: two inserts for each chromosome");
         let is_dna = self.motif.bytes().all(|letter| b"ACGT".contains(&letter));
         ensure!(is_dna && (1..=32).contains(&self.motif.len()), "--motif must be 1 to 32 letters of ACGT");

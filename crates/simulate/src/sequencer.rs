@@ -16,6 +16,9 @@ use crate::{Alleles, Genome, PlantRecipe, Recipe, Shard};
 /// signal, which two-colour sequencers call as G.
 pub const ADAPTER: &[u8] = b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCACCGATGTATCTCGTATGCCGTCTTCTGCTTG";
 
+/// The adapter that Nextera leaves where the two ends of a long fragment are joined.
+const JUNCTION: &[u8] = b"CTGTCTCTTATACACATCTAGATGTGTATAAGAGACAG";
+
 /// Coverage rises or falls across windows of this many bases.
 const COVERAGE_WINDOW: u64 = 4096;
 
@@ -37,7 +40,7 @@ impl Simulation {
             recipe: recipe.clone(),
             genome: Genome::new(recipe),
             miscalls: Binomial::new(recipe.read_length, recipe.error_rate),
-            fragments: Rng::new(recipe.seed, "fragments"),
+            fragments: Rng::new(recipe.seed, if recipe.mate_pairs.is_some() { "mate pairs" } else { "fragments" }),
             slopes: Rng::new(recipe.seed, "coverage"),
         })
     }
@@ -83,6 +86,8 @@ impl Simulation {
                     (self.genome.alleles_into(chromosome, start..start + len, Alleles::Both, &mut buffer), rng.index(2))
                 }
             };
+            let piece = self.piece_with_junction(insert, &mut rng);
+            let insert = piece.as_deref().unwrap_or(insert);
             self.call_bases(insert.iter().copied(), forward, &mut mates[forward], &mut rng);
             self.call_bases(reverse_complement(insert), 1 - forward, &mut mates[1 - forward], &mut rng);
             visit(pair, &mates);
@@ -112,7 +117,20 @@ impl Simulation {
         }
     }
 
+    /// The long fragment of a mate pair is closed into a circle and sheared. This gives the piece that holds the junction.
+    fn piece_with_junction(&self, fragment: &[u8], rng: &mut Rng) -> Option<Vec<u8>> {
+        let size = self.recipe.insert_size as usize;
+        self.recipe.mate_pairs.filter(|_| fragment.len() > 2 * size)?;
+        let len = size + rng.index(size);
+        let before = rng.index(len + 1);
+        Some([&fragment[fragment.len() - before..], JUNCTION, &fragment[..len - before]].concat())
+    }
+
     fn insert_len(&self, rng: &mut Rng) -> u64 {
+        // A quarter of the pieces of a mate-pair library hold no junction, and are like any other insert.
+        if let Some(size) = self.recipe.mate_pairs.filter(|_| rng.bernoulli(0.75)) {
+            return size - size / 4 + rng.below(size / 4 + 1) + rng.below(size / 4 + 1);
+        }
         let Recipe { adapter_dimers, short_inserts, insert_size, .. } = self.recipe;
         let (kind, read_length) = (rng.unit(), self.recipe.read_length as u64);
         if kind < adapter_dimers {

@@ -39,6 +39,10 @@ pub struct Assembly {
     #[arg(long, value_name = "FILES", value_delimiter = ',')]
     interleaved: Vec<PathBuf>,
 
+    /// The two files of one library of mate pairs, with inserts of 2 to 20 kb, for the scaffolds. Give it once for each library
+    #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
+    mate_pairs: Vec<[PathBuf; 2]>,
+
     /// Pair nothing: take all reads as single reads, and do not check their names
     #[arg(long)]
     single: bool,
@@ -248,7 +252,10 @@ impl Assembly {
     pub fn describe_reads(&self) -> Result<serde_json::Value> {
         let paths: Vec<_> = self.paths()?.iter().map(|path| path.display().to_string()).collect();
         let (mates, interleaved) = (self.first_mates.len(), self.interleaved.len());
-        Ok(serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "single": self.single }))
+        let (mate_pairs, single) = (self.mate_pairs.len(), self.single);
+        Ok(
+            serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "mate_pairs": mate_pairs, "single": single }),
+        )
     }
 
     /// Whether the user wants all reads to be taken as single reads.
@@ -256,18 +263,25 @@ impl Assembly {
         self.single || self.unitigs
     }
 
-    /// The number of lanes that are given with -1 and -2.
-    pub fn given_mates(&self) -> usize {
-        self.first_mates.len()
+    /// The number of libraries of mate pairs.
+    pub fn mate_libraries(&self) -> usize {
+        if self.pairs_nothing() { 0 } else { self.mate_pairs.len() }
     }
 
-    /// Groups [`Self::paths`] into lanes of pairs and of single reads. Those given with -1 and -2 come first.
+    /// The number of lanes that are given with --mate-pairs, or with -1 and -2.
+    pub fn given_mates(&self) -> usize {
+        self.mate_pairs.len() + self.first_mates.len()
+    }
+
+    /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs come first, and
+    /// then those given with -1 and -2.
     pub fn lanes(&self) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
         if self.pairs_nothing() {
             return Ok(paths.into_iter().map(Lane::Single).collect());
         }
-        let (firsts, rest) = paths.split_at(self.first_mates.len());
+        let (libraries, rest) = paths.split_at(2 * self.mate_pairs.len());
+        let (firsts, rest) = rest.split_at(self.first_mates.len());
         let (seconds, rest) = rest.split_at(self.second_mates.len());
         let (interleaved, others) = rest.split_at(self.interleaved.len());
         let by_name = lanes::pair_by_name(others);
@@ -276,20 +290,21 @@ impl Assembly {
                 "{first} and {second} are named like mates, but their read names differ; taking them as single reads"
             );
         }
-        let paired = firsts.iter().zip(seconds).map(|(first, second)| Lane::Paired(first.clone(), second.clone()));
+        let paired =
+            libraries.as_chunks().0.iter().map(|[first, second]| (first, second)).chain(firsts.iter().zip(seconds));
+        let paired = paired.map(|(first, second)| Lane::Paired(first.clone(), second.clone()));
         Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(by_name.lanes).collect())
     }
 
-    /// Returns every input: those of -1, those of -2, those of --interleaved, and then the rest. The paths are
+    /// Returns every input: those of --mate-pairs, of -1, of -2, of --interleaved, and then the rest. The paths are
     /// absolute, so that they mean the same to every node.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.first_mates.len(), self.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
         let listed = self.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
         let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-        for given in
-            [&self.first_mates, &self.second_mates, &self.interleaved, &self.reads, &listed].into_iter().flatten()
-        {
+        let others = [&self.first_mates, &self.second_mates, &self.interleaved, &self.reads, &listed];
+        for given in self.mate_pairs.iter().flatten().chain(others.into_iter().flatten()) {
             let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
             // Links and mounts can give one file many paths. A file that is gone is known only by its path.
             let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
@@ -335,6 +350,11 @@ fn parse_k(text: &str) -> Result<usize, String> {
         }
         _ => Err("k must be an odd number from 15 to 127".to_owned()),
     }
+}
+
+fn parse_two_files(text: &str) -> Result<[PathBuf; 2], &'static str> {
+    let files: Vec<_> = text.split(',').filter(|file| !file.is_empty()).map(PathBuf::from).collect();
+    files.try_into().map_err(|_| "give the two files of one library, as in mates_R1.fq,mates_R2.fq")
 }
 
 fn parse_prefix(text: &str) -> Result<String, &'static str> {

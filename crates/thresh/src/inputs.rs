@@ -24,7 +24,7 @@ pub struct Pipe {
 pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
     let lanes = lanes_of(job, earlier)?;
-    crate::lanes::log(&lanes);
+    crate::lanes::log(&lanes, job.assembly.mate_libraries());
     declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some())
 }
 
@@ -75,13 +75,18 @@ fn declare_all(
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
     let mut pipes = Vec::new();
-    for files in lanes {
+    for (index, files) in lanes.into_iter().enumerate() {
         let names = files.as_ref().try_map(|path| {
             path.to_str()
                 .map(str::to_owned)
                 .with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
         })?;
-        let (name, pairing) = (names.first().clone(), Pairing::of(&names));
+        let (name, pairing) = match &names {
+            Lane::Paired(first, second) if index < job.assembly.mate_libraries() => {
+                (first.clone(), Pairing::MatePairs(second.clone()))
+            }
+            _ => (names.first().clone(), Pairing::of(&names)),
+        };
         let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size };
         let (mut has_pipe, mut has_absent) = (false, false);
         for path in pipe.files.files() {
@@ -151,5 +156,6 @@ pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_times: bool) 
 
 /// Whether both name the same files and streams and pair them alike, whatever those hold.
 pub fn have_same_names(earlier: &[Declared], inputs: &[Declared]) -> bool {
-    earlier.len() == inputs.len() && inputs.iter().all(|new| earlier.iter().any(|old| old.files() == new.files()))
+    earlier.len() == inputs.len()
+        && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && old.pairing == new.pairing))
 }

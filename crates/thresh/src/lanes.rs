@@ -75,9 +75,11 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
     of_couples.into_iter().chain(of_interleaved).collect()
 }
 
-/// Tells the user what was paired.
-pub fn log(lanes: &[ReadFiles]) {
+/// Tells the user what was paired. The first so many lanes are libraries of mate pairs.
+pub fn log(lanes: &[ReadFiles], mate_libraries: usize) {
     const MOST_NAMED: usize = 8;
+    let (libraries, lanes) = lanes.split_at(mate_libraries);
+    libraries.iter().for_each(|library| tracing::info!("mate pairs in {library}"));
     let (paired, single): (Vec<_>, Vec<_>) = lanes.iter().partition(|lane| lane.has_pairs());
     for lane in paired.iter().take(MOST_NAMED) {
         tracing::info!("{} {lane}", if lane.second().is_some() { "paired" } else { "interleaved pairs in" });

@@ -160,16 +160,23 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
 fn reference(args: &args::Reference) -> Result<()> {
     let (options, lanes) = (args.assembly.options()?, args.assembly.lanes()?);
     inputs::ensure_any(&lanes)?;
-    lanes::log(&lanes);
+    lanes::log(&lanes, args.assembly.mate_libraries());
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
-    let reads = thresh_reference::Reads::from_files(&lanes)?;
+    let (libraries, lanes) = lanes.split_at(args.assembly.mate_libraries());
+    let mut reads = thresh_reference::Reads::from_files(lanes)?;
+    for library in libraries {
+        reads.add_mate_pairs(thresh_reference::Reads::from_files(std::slice::from_ref(library))?);
+    }
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
     let names: Vec<_> = assembly.lanes_without_pairs.iter().map(|&lane| lanes[lane].to_string()).collect();
     thresh_rules::pairs::warning_of_lanes(&names).inspect(|warning| tracing::warn!("{warning}"));
+    for (library, measured) in libraries.iter().zip(&assembly.mate_libraries) {
+        measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
+    }
     assembly.ensure_contigs(&options)?;
     assembly.write(&args.assembly.out, args.assembly.force)
 }

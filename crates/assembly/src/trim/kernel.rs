@@ -14,8 +14,8 @@ use thresh_dna::Instructions;
 use thresh_reads::{Batch, PackedRead};
 use thresh_report::Trimming;
 use thresh_rules::trim::{
-    ADAPTER_LENGTH, ADAPTERS, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH, is_adapter, is_overlap,
-    is_same_stem, may_end_in_poly_g, poly_g_score,
+    ADAPTER_LENGTH, ADAPTERS, JUNCTION_HALVES, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH,
+    is_adapter, is_overlap, is_same_stem, may_end_in_poly_g, poly_g_score,
 };
 
 const EVERY_BASE: u64 = 0x5555_5555_5555_5555;
@@ -43,6 +43,13 @@ impl Tails {
             #[inline(always)]
             || Self::find(batch),
         )
+    }
+
+    /// Does the same for a batch of mate pairs.
+    pub fn of_mate_pairs(batch: &Batch) -> Self {
+        let mut tails = Self::default();
+        batch.packed_reads().for_each(|read| tails.add(&read, insert_length([&read]).min(junction(&read))));
+        tails
     }
 
     #[inline(always)]
@@ -121,6 +128,17 @@ fn insert_length<const MATES: usize>(mates: [&PackedRead; MATES]) -> usize {
         }
     }
     if by_adapter == usize::MAX { by_overlap } else { by_adapter }
+}
+
+/// Where the adapter of a mate pair's junction begins in a read, or `usize::MAX`.
+fn junction(read: &PackedRead) -> usize {
+    const HALVES: [u64; 2] = [pack(JUNCTION_HALVES[0]), pack(JUNCTION_HALVES[1])];
+    let begins_here = |&at: &usize| {
+        let (word, compared) = (read.word(at), (read.len() - at).min(JUNCTION_HALVES[0].len()));
+        let mut mismatches = HALVES.into_iter().map(|half| differences(word, half));
+        mismatches.any(|marked| is_adapter(compared, count(marked, compared), count(marked, STEM_LENGTH)))
+    };
+    (0..read.len()).find(begins_here).unwrap_or(usize::MAX)
 }
 
 /// The words at `start` and at each [`STRIDE`] after it. What they hold beyond the read's end is undefined.

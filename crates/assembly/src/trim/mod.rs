@@ -39,8 +39,8 @@ pub struct TailCache(Mutex<Remembered>);
 
 #[derive(Default)]
 struct Remembered {
-    /// The key is the digest of the batch.
-    tails: HashMap<u64, FoundTails>,
+    /// The key is the digest of the batch, and whether it holds mate pairs.
+    tails: HashMap<(u64, bool), FoundTails>,
     bytes: u64,
 }
 
@@ -49,19 +49,20 @@ type FoundTails = (Arc<[Range<u32>]>, Trimming);
 
 impl TailCache {
     /// Finds the tails of a batch ahead of time, if a node with this much memory has room to remember them.
-    pub fn prepare(&self, batch: &Batch, memory: u64) {
+    pub fn prepare(&self, batch: &Batch, has_mate_pairs: bool, memory: u64) {
         if self.0.lock().bytes < memory / MEMORY_DIVISOR {
-            self.trim(batch, memory);
+            self.trim(batch, has_mate_pairs, memory);
         }
     }
 
     /// Gives the batch without its tails, and their totals. It finds and remembers the tails unless they are known.
-    fn trim(&self, batch: &Batch, memory: u64) -> (Batch, Trimming) {
-        let known = self.0.lock().tails.get(&batch.digest()).cloned();
+    fn trim(&self, batch: &Batch, has_mate_pairs: bool, memory: u64) -> (Batch, Trimming) {
+        let key = (batch.digest(), has_mate_pairs);
+        let known = self.0.lock().tails.get(&key).cloned();
         let (spans, totals) = known.unwrap_or_else(|| {
-            let Tails { spans, totals } = Tails::of(batch);
+            let Tails { spans, totals } = if has_mate_pairs { Tails::of_mate_pairs(batch) } else { Tails::of(batch) };
             let (found, mut cache) = ((Arc::<[_]>::from(spans), totals), self.0.lock());
-            if cache.bytes < memory / MEMORY_DIVISOR && cache.tails.insert(batch.digest(), found.clone()).is_none() {
+            if cache.bytes < memory / MEMORY_DIVISOR && cache.tails.insert(key, found.clone()).is_none() {
                 cache.bytes += size_of_val(&*found.0) as u64;
             }
             found
@@ -112,11 +113,15 @@ impl<'a> TrimmedReads<'a> {
         self.totals.as_ref().map(|totals| totals.trimmed)
     }
 
+    fn trim(&self, number: usize, batch: &Batch) -> (Batch, Trimming) {
+        self.cache.trim(batch, self.given.reads.has_mate_pairs(number), self.given.node.memory)
+    }
+
     fn add_up(&self) -> Result<Totals> {
         let context = self.given;
         context.enter(0, TRIM);
-        let visit = |totals: &mut Totals, _, batch: &Batch| {
-            let (batch, trimmed) = self.cache.trim(batch, context.node.memory);
+        let visit = |totals: &mut Totals, number, batch: &Batch| {
+            let (batch, trimmed) = self.trim(number, batch);
             totals.remaining.merge(&batch.summary());
             totals.trimmed += trimmed;
             Ok(())
@@ -134,7 +139,7 @@ impl<'a> TrimmedReads<'a> {
 
 impl BatchStore for TrimmedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        Ok(self.cache.trim(&self.given.reads.store.get(number)?, self.given.node.memory).0)
+        Ok(self.trim(number, &self.given.reads.store.get(number)?).0)
     }
 
     fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {

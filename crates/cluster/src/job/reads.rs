@@ -37,9 +37,19 @@ impl<'a> SavedReads<'a> {
 
     /// The reads as the stages see them.
     pub fn for_stages(&self) -> thresh_assembly::Reads<'_> {
-        let Reads { manifest, ref summary, batches, ref lanes, ref to_scan, .. } = *self.reads;
+        let Reads { manifest, ref summary, batches, ref lanes, ref mate_libraries, mate_pairs, ref to_scan, .. } =
+            *self.reads;
         let share = to_scan.iter().map(|&(number, _)| number).collect();
-        thresh_assembly::Reads { digest: manifest, summary, batches, lanes, share, store: self }
+        thresh_assembly::Reads {
+            digest: manifest,
+            summary,
+            batches,
+            lanes,
+            mate_libraries,
+            mate_pairs,
+            share,
+            store: self,
+        }
     }
 }
 

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Shares, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, total};
-use thresh_graph::{Unitig, UnitigEnd, UnitigGraph};
+use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total};
+use thresh_graph::{Contigs, IdRanges, Sequence, Unitig, UnitigEnd, UnitigGraph};
 use thresh_pool::SpillCell;
+use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{Depth, FINGERPRINT_BITS, PairRules, Position, fingerprint};
 
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
@@ -39,48 +40,80 @@ pub(crate) struct AnchorIndex {
 impl AnchorIndex {
     /// Indexes the k-mers of the anchors on all nodes.
     pub fn build<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
-        assert!(graph.ids().total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        let (k, shares, position_bits) = (rules.k, team.shares(), Position::bits(graph.ids().total()));
         let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.corrected(rules));
         let entries = team.map(graph.buckets(), |bucket| {
-            let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(k).kmers) as usize;
+            let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(rules.k).kmers) as usize;
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
         })?;
-        let bytes = Table::ENTRY_BYTES * total(team, entries.iter().sum())? / team.size() as u64;
+        Self::of_entries(team, graph.ids(), entries.iter().sum(), Table::of, totals, |bucket, entries| {
+            graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
+                let coverage = anchor.corrected(rules);
+                let depth = rules.depth(coverage);
+                entries
+                    .add::<W>(anchor.sequence, rules.k, |at| Position::new(anchor.id, depth, at as u64, coverage.kmers))
+            })
+        })
+    }
+
+    /// Indexes the seeds that occur once in the contigs of all nodes.
+    pub fn of_contigs<const W: usize>(
+        team: &Team,
+        contigs: &Contigs,
+        seeds: &SeedRules,
+        totals: &Totals,
+    ) -> Result<Self> {
+        let bases = team.map((0..contigs.chunks()).collect(), |chunk| {
+            let mut bases = 0;
+            contigs.for_each(chunk, |_, contig| bases += contig.sequence.len()).map(|()| bases)
+        })?;
+        Self::of_entries(
+            team,
+            contigs.names(),
+            bases.iter().sum::<usize>() / 3,
+            Table::of_unique,
+            totals,
+            |chunk, entries| {
+                contigs.try_for_each(chunk, |name, contig| {
+                    let position = seeds.positions(name, contig.sequence.len(), contig.total_count);
+                    entries.add::<W>(contig.sequence, seeds.len, |at| Some(position(at)))
+                })
+            },
+        )
+    }
+
+    /// Indexes sequences that have these `ids`. `add` adds those of one bucket, and this node has about `own_entries` in all.
+    fn of_entries(
+        team: &Team,
+        ids: &IdRanges,
+        own_entries: usize,
+        make_table: fn(&RecordBuckets, usize) -> Result<Table>,
+        totals: &Totals,
+        add: impl Fn(usize, &mut Entries) -> Result<()> + Sync,
+    ) -> Result<Self> {
+        assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
+        let (shares, position_bits, id_bits) = (team.shares(), Position::bits(ids.total()), width_of(ids.total()));
+        let bytes = Table::ENTRY_BYTES * total(team, own_entries)? / team.size() as u64;
         let pass_bytes = (team.pool().limit() / 3).max(LEAST_PASS_BYTES);
         let table_bytes = Table::USUAL_BYTES.min(pass_bytes / 4);
         let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
-        let id_bits = width_of(graph.ids().total());
         let send_entries = |bucket, streams: &mut Streams| {
-            let (mut starts, mut sent) = (Vec::new(), 0);
-            for anchor in graph.bucket(bucket)?.iter().filter(is_anchor) {
-                let coverage = anchor.corrected(rules);
-                let depth = rules.depth(coverage);
-                Syncmers::get().find(anchor.sequence, k, &mut starts);
-                for at in starts.drain(..) {
-                    let Some(position) = Position::new(anchor.id, depth, at as u64, coverage.kmers) else { continue };
-                    let kmer = anchor.sequence.kmer::<W>(at, k);
-                    let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
-                    streams.send(shares.rank_of(key), |bits| pack_entry(key, is_lesser, position, id_bits, bits))?;
-                    sent += 1;
-                }
-            }
-            totals.indexed_kmers.went_in(sent);
-            Ok(())
+            let mut entries = Entries { streams, shares: &shares, id_bits, starts: Vec::new(), sent: 0 };
+            add(bucket, &mut entries).map(|()| totals.indexed_kmers.went_in(entries.sent))
         };
         let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
             let entry = unpack_entry(id_bits, bits);
             entry.write(out);
             owners.locate(entry.key, tables).1 as usize
         };
-        let entries = all_to_all_packed(team, graph.buckets(), send_entries, tables as usize, unpack)?;
+        let entries =
+            all_to_all_packed(team, (0..ids.local_buckets()).collect(), send_entries, tables as usize, unpack)?;
 
         let own_entries = entries.words() / 2;
         totals.indexed_kmers.came_out(own_entries);
         let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(pass_bytes);
         let passes = team.all_reduce(passes.clamp(1, tables.into()) as usize, usize::max)?;
-        let table = |table| Ok(SpillCell::new(Table::of(&entries, table)?, team.pool())?);
+        let table = |table| Ok(SpillCell::new(make_table(&entries, table)?, team.pool())?);
         Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
     }
 
@@ -149,6 +182,38 @@ impl AnchorIndex {
             }
             outbox.send(run.reply_to, &run.reply(reply.words()))?;
             reply.clear();
+        }
+        Ok(())
+    }
+}
+
+/// Sends the entries of one task to their owners.
+struct Entries<'a, 'b> {
+    streams: &'a mut Streams<'b>,
+    shares: &'a Shares,
+    id_bits: u32,
+    /// Room for the starts of one sequence's k-mers.
+    starts: Vec<usize>,
+    sent: usize,
+}
+
+impl Entries<'_, '_> {
+    /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
+    #[inline]
+    fn add<const W: usize>(
+        &mut self,
+        sequence: Sequence,
+        k: usize,
+        position: impl Fn(usize) -> Option<Position>,
+    ) -> Result<()> {
+        Syncmers::get().find(sequence, k, &mut self.starts);
+        for at in self.starts.drain(..) {
+            let Some(position) = position(at) else { continue };
+            let kmer = sequence.kmer::<W>(at, k);
+            let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+            self.streams
+                .send(self.shares.rank_of(key), |bits| pack_entry(key, is_lesser, position, self.id_bits, bits))?;
+            self.sent += 1;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! that lie within one anchor give the sizes of the inserts.
 
 mod index;
+mod mate_pairs;
 mod questions;
 mod reads;
 mod syncmers;
@@ -16,6 +17,8 @@ use thresh_graph::UnitigGraph;
 use thresh_rules::pairs::DepthSurvey;
 
 pub(crate) use self::index::AnchorIndex;
+pub use self::mate_pairs::MateLibraries;
+pub(crate) use self::mate_pairs::PlacedMatePairs;
 pub(crate) use self::questions::Question;
 pub use self::reads::Batches;
 pub(crate) use self::reads::{PlacedBatch, PlacedRead, PlacedReads, PlacementMemo};

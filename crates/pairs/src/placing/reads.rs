@@ -34,6 +34,10 @@ pub struct Batches<'a> {
     pub all_batches: usize,
     /// The number of pairs in those.
     pub all_pairs: u64,
+    /// For each library of mate pairs, the numbers of its batches in the share. The fields above leave those out.
+    pub mate_libraries: &'a [Vec<usize>],
+    /// The number of mate pairs in the shares of all nodes.
+    pub all_mate_pairs: u64,
     /// The number of the first batch of each lane, ascending.
     pub lane_starts: &'a [usize],
     /// Reads a batch of the share, given its number.

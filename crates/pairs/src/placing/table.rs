@@ -58,7 +58,19 @@ impl Table {
     /// Empties a bucket of [`Entry`] records into a table.
     pub fn of(entries: &RecordBuckets, bucket: usize) -> Result<Self> {
         let bucket = entries.take(bucket)?;
-        let (count, bins) = (bucket.words() / 2, bins_for(bucket.words() / 2));
+        Ok(Self::of_entries(bucket.words() / 2, || bucket.records()))
+    }
+
+    /// Does the same, but leaves out every key that comes more than once.
+    pub fn of_unique(entries: &RecordBuckets, bucket: usize) -> Result<Self> {
+        let mut entries = Vec::<Entry>::from_iter(entries.take(bucket)?.records());
+        entries.sort_unstable_by_key(|entry| entry.key);
+        let unique = || entries.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1).map(|same| same[0]);
+        Ok(Self::of_entries(unique().count(), unique))
+    }
+
+    fn of_entries<I: Iterator<Item = Entry>>(count: usize, all: impl Fn() -> I) -> Self {
+        let bins = bins_for(count);
         assert!(count < u32::MAX as usize, "a table of the index has too many entries");
         let mut memory = Self::allocate(1 + 2 * (count + COMPARED) + bins / 2 + 1);
         memory[0] = count as u64;
@@ -67,15 +79,15 @@ impl Table {
             (bytemuck::cast_slice_mut(entries), &mut bytemuck::cast_slice_mut(starts)[..=bins]);
 
         // This is a counting sort, which fills each bin from its end.
-        bucket.records().for_each(|entry: Entry| starts[bin_of(entry.key, bins)] += 1);
+        all().for_each(|entry| starts[bin_of(entry.key, bins)] += 1);
         (1..=bins).for_each(|bin| starts[bin] += starts[bin - 1]);
-        bucket.records().for_each(|entry: Entry| {
+        all().for_each(|entry| {
             let start = &mut starts[bin_of(entry.key, bins)];
             *start -= 1;
             entries[*start as usize] = entry;
         });
         entries[count..].fill(Entry { key: 0, position: ABSENT });
-        Ok(Self(memory))
+        Self(memory)
     }
 
     /// Lookups go all over the tables, so huge pages spare them most TLB misses.

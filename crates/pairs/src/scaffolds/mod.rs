@@ -1,29 +1,40 @@
 //! The last stage: orders the sorted contigs into scaffolds, by the rules of [`thresh_rules::pairs::scaffolds`].
 //!
-//! It needs no index and no reads, but only the positions that placing has found.
+//! Of the ordinary pairs, it needs only the positions that placing has found. Mate pairs are placed now, in the contigs.
 
 mod gaps;
 mod spans;
 mod spell;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contigs, StoredContigs};
+use thresh_graph::Sequences;
+use thresh_rules::pairs::PairRules;
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
 
 use self::gaps::Gaps;
-use crate::placing::{Batches, PlacedReads};
+use self::spans::{Ordinary, Spans};
+use crate::placing::{Batches, MateLibraries, PlacedMatePairs, PlacedReads};
 use crate::setting::Setting;
+use crate::totals::Totals;
 
-/// Spells the scaffolds. Each contig is in exactly one of those that all nodes give.
-pub(crate) fn of(
+/// Adds the scaffolds to the sequences. Each contig is in exactly one of those that all nodes then have. `ordinary` is
+/// given if the contigs were joined by pairs.
+pub(crate) fn add(
     team: &Team,
-    setting: Setting,
-    placed: &PlacedReads,
+    rules: &PairRules,
+    ordinary: Option<(Setting, &PlacedReads)>,
     batches: &Batches,
-    contigs: &Contigs,
-) -> Result<Vec<StoredContigs>> {
-    let rules = ScaffoldRules::new(setting.rules, setting.library);
-    let spans = spans::gather(team, setting, &rules, (placed, batches.all_pairs), contigs)?;
+    sequences: &mut Sequences,
+    totals: &Totals,
+) -> Result<MateLibraries> {
+    let contigs = &sequences.contigs;
+    let mate_pairs = PlacedMatePairs::place(team, rules, batches, contigs, totals)?;
+    let usable = mate_pairs.libraries.iter().map(|library| library.as_ref().ok());
+    let rules = ScaffoldRules::new(rules, ordinary.map(|(setting, _)| setting.library), usable);
+    let ordinary = ordinary.map(|(setting, placed)| Ordinary { setting, placed, all_pairs: batches.all_pairs });
+    let spans = Spans::gather(team, &rules, ordinary, &mate_pairs, contigs)?;
     let gaps = Gaps::choose(team, &rules, contigs.names(), spans)?;
-    spell::scaffolds(team, setting, contigs, &gaps)
+    let scaffolds = spell::scaffolds(team, contigs, &gaps, &totals.scaffolded_contigs)?;
+    sequences.add_scaffolds(team, scaffolds)?;
+    Ok(mate_pairs.libraries)
 }

@@ -1,78 +1,120 @@
 //! Brings each end of a contig the pairs that span a gap beyond it.
 //!
 //! The owner of each anchor near the end of a contig is told where it lies. A pair whose mates are in two anchors visits
-//! the owner of one and then that of the other. Most pairs lie well within a contig, and stop at the first.
+//! the owner of one and then that of the other. Most pairs lie well within a contig, and stop at the first. A mate pair
+//! goes straight to its contigs.
 
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Record, RecordBuckets, RecordList, Word, all_to_all};
-use thresh_graph::{Contigs, UnitigEnd, UnitigId};
+use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, total};
+use thresh_graph::{Contigs, IdRanges, UnitigEnd, UnitigId};
 use thresh_rules::alternates::Location;
-use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span};
+use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span, span_key};
 
 use crate::bits::{BitReader, width_of};
 use crate::packed::{Streams, all_to_all_packed};
-use crate::placing::{PlacedBatch, PlacedReads};
+use crate::placing::{PlacedBatch, PlacedMatePairs, PlacedReads};
 use crate::setting::Setting;
 
-/// A distance or a flank has at most this many bits, since it is shorter than the longest insert and k together.
+/// A distance in an anchor has at most this many bits, since it is shorter than the longest insert and k together.
 const DISTANCE_BITS: u32 = 12;
 
-/// The reach of one mate in its anchor or in its contig.
 #[derive(Clone, Copy)]
-struct Mate(ContigReach);
+struct InAnchor(Reach);
 
-impl Mate {
-    fn in_anchor(Reach { end, distance }: Reach) -> Self {
-        Self(ContigReach { end, distance, flank: 0 })
-    }
-
-    fn in_contig(self, rules: &ScaffoldRules, locations: &HashMap<UnitigId, Location>) -> Option<Self> {
-        let ContigReach { end, distance, .. } = self.0;
-        rules.in_contig(Reach { end, distance }, *locations.get(&end.unitig())?).map(Self)
+impl InAnchor {
+    fn in_contig(self, rules: &ScaffoldRules, locations: &HashMap<UnitigId, Location>) -> Option<ContigReach> {
+        rules.in_contig(self.0, *locations.get(&self.0.end.unitig())?)
     }
 }
 
-impl Record<'_> for Mate {
+impl Record<'_> for InAnchor {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let ContigReach { end, distance, flank } = self.0;
-        assert!(distance.max(flank) >> DISTANCE_BITS == 0, "no insert is so long");
-        ((end.number() << DISTANCE_BITS | u64::from(distance)) << DISTANCE_BITS | u64::from(flank)).write(out);
+        (self.0.end.number() << u16::BITS | u64::from(self.0.distance)).write(out);
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
         let word = u64::take(words);
-        let [flank, distance] = [0, DISTANCE_BITS].map(|shift| (word >> shift) as u16 % (1 << DISTANCE_BITS));
-        Self(ContigReach { end: UnitigEnd::from_number(word >> (2 * DISTANCE_BITS)), distance, flank })
+        Self(Reach { end: UnitigEnd::from_number(word >> u16::BITS), distance: word as u16 })
     }
 }
 
-/// The spans of the contigs in each bucket, in no particular order.
-pub(super) struct Spans(Inbox);
+struct InContig(ContigReach);
+
+impl Record<'_> for InContig {
+    fn write(&self, out: &mut Vec<Word>) {
+        let ContigReach { end, library, distance, nearest, contig_len } = self.0;
+        (end, [library, distance, nearest, contig_len].iter().rfold(0, |word, &it| word << 16 | u64::from(it)))
+            .write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (end, rest): (_, u64) = Record::take(words);
+        let [library, distance, nearest, contig_len] = [0, 16, 32, 48].map(|shift| (rest >> shift) as u16);
+        Self(ContigReach { end, library, distance, nearest, contig_len })
+    }
+}
+
+/// The ordinary pairs.
+pub(super) struct Ordinary<'a> {
+    pub setting: Setting<'a>,
+    pub placed: &'a PlacedReads,
+    /// Their number on all nodes.
+    pub all_pairs: u64,
+}
+
+/// The spans of the contigs in each bucket, in no particular order. There is an inbox for each kind of pair.
+pub(super) struct Spans(Vec<Inbox>);
 
 impl Spans {
+    pub fn gather(
+        team: &Team,
+        rules: &ScaffoldRules,
+        ordinary: Option<Ordinary>,
+        mate_pairs: &PlacedMatePairs,
+        contigs: &Contigs,
+    ) -> Result<Self> {
+        let mut inboxes = Vec::from_iter(ordinary.map(|it| of_ordinary_pairs(team, rules, it, contigs)).transpose()?);
+        if !mate_pairs.libraries.is_empty() {
+            inboxes.push(of_mate_pairs(team, mate_pairs, contigs.names())?);
+        }
+        Ok(Self(inboxes))
+    }
+
     /// Empties one bucket, and gives its spans in order.
     pub fn take(&self, bucket: usize) -> Result<Vec<Span>> {
-        let own = |(Mate(one), Mate(other))| Span::both(one, other).next();
-        let mut spans: Vec<_> = self.0.take(bucket)?.records().filter_map(own).collect();
-        spans.sort_unstable();
+        let mut spans = Vec::new();
+        for inbox in &self.0 {
+            spans.extend(inbox.take(bucket)?.records().map(|(InContig(own), InContig(other))| [own, other]));
+        }
+        spans.sort_unstable_by_key(span_key);
         Ok(spans)
     }
 }
 
-/// `placed` comes with the number of pairs on all nodes.
-pub(super) fn gather(
-    team: &Team,
-    setting: Setting,
-    rules: &ScaffoldRules,
-    (placed, all_pairs): (&PlacedReads, u64),
-    contigs: &Contigs,
-) -> Result<Spans> {
+fn send_to_both_ends(outbox: &mut Outbox, names: &IdRanges, [one, other]: Span) -> Result<()> {
+    outbox.send(names.bucket_of(one.end.unitig()), &(InContig(one), InContig(other)))?;
+    outbox.send(names.bucket_of(other.end.unitig()), &(InContig(other), InContig(one)))
+}
+
+fn of_mate_pairs(team: &Team, placed: &PlacedMatePairs, names: &IdRanges) -> Result<Inbox> {
+    let layout = names.layout(team, 8 * total(team, placed.pairs())?);
+    let (_, spans) = all_to_all(team, layout, (0..placed.batches()).collect(), |batch, outbox| {
+        placed.for_each(batch, |number, mates| {
+            let span = placed.libraries[number].as_ref().ok().and_then(|library| library.span(number, mates));
+            span.map_or(Ok(()), |span| send_to_both_ends(outbox, names, span))
+        })
+    })?;
+    Ok(spans)
+}
+
+fn of_ordinary_pairs(team: &Team, rules: &ScaffoldRules, ordinary: Ordinary, contigs: &Contigs) -> Result<Inbox> {
+    let Ordinary { setting, placed, all_pairs } = ordinary;
     let (ids, names) = (setting.graph.ids(), contigs.names());
     let locations = locate_anchors(team, setting, rules, contigs)?;
     let locations_in = |bucket: usize| -> Result<HashMap<_, _>> {
@@ -85,9 +127,9 @@ pub(super) fn gather(
         let locations = locations_in(bucket)?;
         setting.totals.spanning_pairs.came_out(pairs.words_in(bucket) / 2);
         pairs.drain(bucket, |records| {
-            for (own, other) in <(Mate, Mate)>::read_all(records) {
+            for (own, other) in <(InAnchor, InAnchor)>::read_all(records) {
                 if let Some(own) = own.in_contig(rules, &locations) {
-                    outbox.send(ids.bucket_of(other.0.end.unitig()), &(other, own))?;
+                    outbox.send(ids.bucket_of(other.0.end.unitig()), &(other, InContig(own)))?;
                 }
             }
             Ok(())
@@ -95,15 +137,14 @@ pub(super) fn gather(
     })?;
     let (_, spans) = all_to_all(team, names.layout(team, words), halfway.non_empty(), |bucket, outbox| {
         let locations = locations_in(bucket)?;
-        for (own, other) in halfway.take(bucket)?.records::<(Mate, Mate)>() {
-            if let Some(own) = own.in_contig(rules, &locations).filter(|it| it.0.end.unitig() != other.0.end.unitig()) {
-                outbox.send(names.bucket_of(own.0.end.unitig()), &(own, other))?;
-                outbox.send(names.bucket_of(other.0.end.unitig()), &(other, own))?;
+        for (own, InContig(other)) in halfway.take(bucket)?.records::<(InAnchor, _)>() {
+            if let Some(own) = own.in_contig(rules, &locations).filter(|it| it.end.unitig() != other.end.unitig()) {
+                send_to_both_ends(outbox, names, [own, other])?;
             }
         }
         Ok(())
     })?;
-    Ok(Spans(spans))
+    Ok(spans)
 }
 
 /// Gives, for each bucket of the graph, the locations of its anchors that lie near an end of a contig that may be joined.
@@ -122,7 +163,7 @@ fn locate_anchors(team: &Team, setting: Setting, rules: &ScaffoldRules, contigs:
     inbox.into_lists(team)
 }
 
-/// Sends each pair that may span a gap to the bucket of its first mate's anchor, as two [`Mate`]s.
+/// Sends each pair that may span a gap to the bucket of its first mate's anchor, as two [`InAnchor`] records.
 fn send_pairs(
     team: &Team,
     setting: Setting,
@@ -151,7 +192,7 @@ fn send_pairs(
     let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
         let [own, other] = ranges.each_ref().map(|among| {
             let end = UnitigEnd::from_number(2 * among.start + bits.take(end_bits(among)));
-            Mate::in_anchor(Reach { end, distance: bits.take(DISTANCE_BITS) as u16 })
+            InAnchor(Reach { end, distance: bits.take(DISTANCE_BITS) as u16 })
         });
         (own, other).write(out);
         own_ids.local_bucket_of(own.0.end.unitig())

@@ -10,7 +10,6 @@ use thresh_rules::pairs::scaffolds::Gap;
 
 use super::gaps::Gaps;
 use crate::chains::{self, Labelled};
-use crate::setting::Setting;
 use crate::totals::Conserved;
 
 /// A contig on its way to the node that spells its scaffold.
@@ -37,12 +36,17 @@ impl<'a> Record<'a> for Member<'a> {
     }
 }
 
-pub(super) fn scaffolds(team: &Team, setting: Setting, contigs: &Contigs, gaps: &Gaps) -> Result<Vec<StoredContigs>> {
+pub(super) fn scaffolds(
+    team: &Team,
+    contigs: &Contigs,
+    gaps: &Gaps,
+    checksums: &Conserved,
+) -> Result<Vec<StoredContigs>> {
     let labels = chains::label(team, contigs.names(), |bucket| {
         let neighbours = |(name, gaps): (u64, [Option<Gap>; 2])| (name, gaps.map(|gap| gap.map(|it| it.neighbour)));
         Ok(gaps.of_bucket(bucket)?.into_iter().map(neighbours).collect())
     })?;
-    let (k, checksums) = (contigs.k(), &setting.totals.scaffolded_contigs);
+    let k = contigs.k();
     let (layout, tasks) =
         (BucketLayout::for_words(team, total(team, contigs.words())?), labels.into_iter().enumerate());
     let (mut lists, inbox) = all_to_all(team, layout, tasks.collect(), |(bucket, labels), outbox| {

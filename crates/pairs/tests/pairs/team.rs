@@ -61,6 +61,8 @@ pub fn join_with_memos(
             numbers: &share,
             all_batches: batches.len(),
             all_pairs: summary.pairs,
+            mate_libraries: &[],
+            all_mate_pairs: 0,
             lane_starts: &[0],
             get: &get,
         };

@@ -3,6 +3,7 @@
 mod bubbles;
 mod consensus;
 mod joins;
+mod mate_pairs;
 mod recruit;
 mod scaffolds;
 
@@ -21,6 +22,7 @@ use thresh_rules::{Coverage, Options};
 use self::consensus::Extension;
 use self::joins::Layout;
 use self::recruit::{AnchorIndex, Recruited, has_indexed_kmer};
+use self::scaffolds::Scaffolded;
 use crate::contigs::Sequences;
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
@@ -33,11 +35,8 @@ pub fn contigs(
     reads: &Reads,
     options: &Options,
     copy_tenths: Option<u64>,
-) -> Result<(Sequences, Vec<usize>), Unusable> {
-    let k = graph.k;
-    let mut survey = DepthSurvey::default();
-    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
-    let rules = survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths);
+) -> Result<(Scaffolded, Vec<usize>), Unusable> {
+    let (k, rules) = (graph.k, rules(graph, reads, options, copy_tenths));
     if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
     }
@@ -47,7 +46,27 @@ pub fn contigs(
     with_width!(k, W => join::<W>(&anchors, reads))
 }
 
-fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Sequences, Vec<usize>), Unusable> {
+/// Orders contigs that are the unitigs of a graph into scaffolds, if there are mate pairs.
+pub fn scaffold_unitigs(
+    graph: &UnitigGraph,
+    sequences: Sequences,
+    reads: &Reads,
+    options: &Options,
+    copy_tenths: Option<u64>,
+) -> Scaffolded {
+    match reads.mate_libraries().next() {
+        Some(_) => scaffolds::add(sequences, &rules(graph, reads, options, copy_tenths), None, |_| Vec::new(), reads),
+        None => (sequences, Vec::new()),
+    }
+}
+
+fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
+    let (k, mut survey) = (graph.k, DepthSurvey::default());
+    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
+    survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths)
+}
+
+fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Scaffolded, Vec<usize>), Unusable> {
     let index = AnchorIndex::<W>::new(anchors);
     let orientation = |lane| (lane, index.sample_inserts(&reads.of_lanes(|it| it == lane)).orientation());
     let lanes = BTreeSet::from_iter(reads.lanes.iter().copied());
@@ -69,9 +88,8 @@ fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Sequences, 
     let (k, contigs, alternates) = (anchors.rules.k, layout.spell(anchors, &ends), layout.alternates(anchors));
     let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
 
-    let rules = ScaffoldRules::new(&anchors.rules, &library);
-    let scaffolds = scaffolds::scaffolds(&sequences, &rules, &index.reaches(&batches, &rules));
-    Ok((sequences.with_scaffolds(scaffolds), unused_lanes))
+    let reaches = |rules: &ScaffoldRules| index.reaches(&batches, rules);
+    Ok((scaffolds::add(sequences, &anchors.rules, Some(&library), reaches, reads), unused_lanes))
 }
 
 /// The unitigs, as the rules for pairs see them. An end is given by its number.

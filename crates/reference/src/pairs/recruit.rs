@@ -51,20 +51,14 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
 
     /// Looks up the first k-mer of some bases.
     pub fn find(&self, bases: &[u8]) -> Option<Position> {
-        let k = self.anchors.rules.k;
-        let mut words = bases.get(..k)?.chunks(32).map(pack);
-        let kmer = Kmer::<W>(std::array::from_fn(|_| words.next().expect("a k-mer fills its words")));
-        let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+        let (key, is_lesser) = fingerprint_of::<W>(bases.get(..self.anchors.rules.k)?);
         let found = self.kmers.binary_search_by_key(&key, |&(key, _)| key).ok()?;
         Some(Position::from_word(self.kmers[found].1).reversed_if(!is_lesser))
     }
 
     /// What is found for the two k-mers of a read, and where in the read they start.
     fn look_up(&self, read: &[u8]) -> ([Option<Position>; 2], [usize; 2]) {
-        let k = self.anchors.rules.k;
-        let (all, is_wanted) = (0..(read.len() + 1).saturating_sub(k), |&at: &usize| has_indexed_kmer(&read[at..], k));
-        let [first, last] =
-            [all.clone().take(SEARCHED_KMERS).find(is_wanted), all.rev().take(SEARCHED_KMERS).find(is_wanted)];
+        let [first, last] = outermost_indexed(read, self.anchors.rules.k);
         let starts = [first, last].map(Option::unwrap_or_default);
         let first = first.and_then(|at| self.find(&read[at..]));
         let last = last.filter(|_| needs_last_kmer(first, starts)).and_then(|at| self.find(&read[at..]));
@@ -148,13 +142,26 @@ impl Recruited<'_> {
     }
 }
 
+/// The [`fingerprint`] of the k-mer that has these bases.
+pub(super) fn fingerprint_of<const W: usize>(bases: &[u8]) -> (u64, bool) {
+    let mut words = bases.chunks(32).map(pack);
+    let kmer = Kmer::<W>(std::array::from_fn(|_| words.next().expect("a k-mer fills its words")));
+    fingerprint(kmer, kmer.reverse_complement(bases.len()))
+}
+
+/// Where the two k-mers of a read start that are looked up.
+pub(super) fn outermost_indexed(read: &[u8], k: usize) -> [Option<usize>; 2] {
+    let (all, is_wanted) = (0..(read.len() + 1).saturating_sub(k), |&at: &usize| has_indexed_kmer(&read[at..], k));
+    [all.clone().take(SEARCHED_KMERS).find(is_wanted), all.rev().take(SEARCHED_KMERS).find(is_wanted)]
+}
+
 /// Whether the first k-mer of some bases is one of those that are indexed.
 pub(super) fn has_indexed_kmer(bases: &[u8], k: usize) -> bool {
     is_indexed(pack(&bases[middle_start(k)..][..MIDDLE_BASES]) as u32)
 }
 
 /// The first of the longest runs of ACGT in a read, as far as it is used.
-fn usable_bases(read: PackedRead) -> Vec<u8> {
+pub(super) fn usable_bases(read: PackedRead) -> Vec<u8> {
     let longer = |best: Range<usize>, run: Range<usize>| if run.len() > best.len() { run } else { best };
     read.stretches().fold(0..0, longer).take(LONGEST_READ).map(|at| read.base(at)).collect()
 }

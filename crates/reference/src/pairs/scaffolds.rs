@@ -4,14 +4,34 @@ use std::collections::BTreeMap;
 
 use thresh_rules::UnitigEnd;
 use thresh_rules::format::Visit;
-use thresh_rules::pairs::scaffolds::{Gap, Reach, ScaffoldRules, Span};
+use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
+use thresh_rules::pairs::scaffolds::{Gap, Reach, ScaffoldRules, Span, span_key};
+use thresh_rules::pairs::{Library, PairRules};
 
-use super::reverse_complement;
+use super::{mate_pairs, reverse_complement};
 use crate::contigs::{Contig, Sequences};
+use crate::reads::Reads;
+
+/// The sequences with their scaffolds, and what was measured of each library of mate pairs.
+pub type Scaffolded = (Sequences, Vec<Result<MateLibrary, NoMatePairs>>);
+
+/// Adds the scaffolds. `reaches` gives those of the ordinary pairs, which have this `library`.
+pub(super) fn add(
+    sequences: Sequences,
+    rules: &PairRules,
+    library: Option<&Library>,
+    reaches: impl FnOnce(&ScaffoldRules) -> Vec<[Reach; 2]>,
+    reads: &Reads,
+) -> Scaffolded {
+    let (libraries, mut spans) = mate_pairs::spans(&sequences.contigs, rules, reads);
+    let rules = ScaffoldRules::new(rules, library, libraries.iter().map(|library| library.as_ref().ok()));
+    spans.extend(ordinary_spans(&sequences, &rules, &reaches(&rules)));
+    let scaffolds = spell(&sequences.contigs, &gaps(&rules, &spans));
+    (sequences.with_scaffolds(scaffolds), libraries)
+}
 
 /// Gives the scaffolds in no particular order. Their visits name contigs.
-pub(super) fn scaffolds(sequences: &Sequences, rules: &ScaffoldRules, pairs: &[[Reach; 2]]) -> Vec<Contig> {
-    let (contigs, gaps) = (&sequences.contigs, gaps(sequences, rules, pairs));
+fn spell(contigs: &[Contig], gaps: &BTreeMap<UnitigEnd, Gap>) -> Vec<Contig> {
     let (mut scaffolds, mut is_spelt) = (Vec::new(), vec![false; contigs.len()]);
     let ends = || (0..contigs.len() as u64).flat_map(UnitigEnd::both);
     // What no walk from an open end reaches is a circle.
@@ -31,19 +51,33 @@ pub(super) fn scaffolds(sequences: &Sequences, rules: &ScaffoldRules, pairs: &[[
     scaffolds
 }
 
-/// The gap after each end that is joined.
-fn gaps(sequences: &Sequences, rules: &ScaffoldRules, pairs: &[[Reach; 2]]) -> BTreeMap<UnitigEnd, Gap> {
+fn ordinary_spans(sequences: &Sequences, rules: &ScaffoldRules, pairs: &[[Reach; 2]]) -> Vec<Span> {
     let locations = sequences.locations();
     let in_contig = |reach: Reach| {
         let location = *locations.get(&reach.end.unitig())?;
         let contig = &sequences.contigs[location.contig as usize];
         rules.in_contig(reach, location).filter(|_| rules.is_joinable(contig.bases.len(), contig.total_count))
     };
-    let spans = pairs.iter().filter_map(|&[one, other]| Some(Span::both(in_contig(one)?, in_contig(other)?)));
-    let mut spans: Vec<_> = spans.flatten().collect();
-    spans.sort_unstable();
-    let by_end = spans.chunk_by(|a, b| a.ends[0] == b.ends[0]);
-    let chosen: BTreeMap<_, _> = by_end.filter_map(|spans| Some((spans[0].ends[0], rules.judge(spans)?))).collect();
-    let is_mutual = |(end, gap): &(UnitigEnd, Gap)| chosen.get(&gap.neighbour).is_some_and(|it| it.neighbour == *end);
-    chosen.clone().into_iter().filter(is_mutual).collect()
+    let spans = pairs.iter().filter_map(|&[one, other]| Some([in_contig(one)?, in_contig(other)?]));
+    spans.filter(|[one, other]| one.end.unitig() != other.end.unitig()).collect()
+}
+
+/// The gap after each end that is joined.
+fn gaps(rules: &ScaffoldRules, spans: &[Span]) -> BTreeMap<UnitigEnd, Gap> {
+    let mut spans: Vec<_> = spans.iter().flat_map(|&[one, other]| [[one, other], [other, one]]).collect();
+    spans.sort_unstable_by_key(span_key);
+    let by_end = spans.chunk_by(|a, b| a[0].end == b[0].end);
+    let mut open: BTreeMap<_, _> = by_end.map(|spans| (spans[0][0].end, rules.judge(spans))).collect();
+    let mut joined = BTreeMap::new();
+    for _ in 0..rules.rounds() {
+        let before = std::mem::take(&mut open);
+        for (&end, candidates) in &before {
+            let rank_there = |gap: &Gap| before.get(&gap.neighbour)?.iter().position(|it| it.neighbour == end);
+            match candidates.first() {
+                Some(first) if rank_there(first) == Some(0) => drop(joined.insert(end, *first)),
+                _ => drop(open.insert(end, candidates.iter().copied().filter(|it| rank_there(it).is_some()).collect())),
+            }
+        }
+    }
+    joined
 }

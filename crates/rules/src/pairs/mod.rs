@@ -38,7 +38,7 @@
 //!    [`PairRules::is_written_alone`] for the unitigs that are in no chain, and [`PairRules::is_alternate`] for those
 //!    that were set aside as the other allele.
 //! 9. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
-//!    [`scaffolds`].
+//!    [`scaffolds`]. [`mate_pairs`] take part only in this step.
 //!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
@@ -48,9 +48,11 @@ mod alleles;
 mod anchors;
 mod connections;
 pub mod consensus;
+mod gap_size;
 mod gc_bias;
 mod index;
 mod library;
+pub mod mate_pairs;
 mod paths;
 mod recruit;
 pub mod scaffolds;

@@ -2,12 +2,21 @@
 //!
 //! 1. A pair whose mates lie in two anchors gives two [`Reach`]es. If both anchors lie near the ends of two contigs, and
 //!    the mates point out of those ends, the pair is a [`Span`].
-//! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans. Two ends are joined if each chooses the other.
-//! 3. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
+//!    [Mate pairs](super::mate_pairs) are placed in the contigs themselves, and give spans too.
+//! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans, which gives its candidates for a neighbour, the
+//!    best first.
+//! 3. In each of a few [rounds](ScaffoldRules::rounds), two ends are joined if each is the other's first candidate. Every
+//!    other end then keeps only the candidates that were open in that round and had it as a candidate too. So an end steps
+//!    over a repeat or a short contig that will not have it.
+//! 4. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
 //!    first end of its least contig. Scaffolds are put in the same form and order as contigs, with A for N.
 //!
 //! Contigs are named here by their positions, and their ends are numbered like those of unitigs.
 
+use std::cmp::Reverse;
+
+use super::gap_size::InsertSizes;
+use super::mate_pairs::MateLibrary;
 use super::{Library, PairRules, Placement};
 use crate::agp::written_gap;
 use crate::alternates::Location;
@@ -19,6 +28,10 @@ const LEAST_FRAGMENTS: usize = 3;
 const RIVAL_RATIO: usize = 5;
 /// A contig is joined only if it is this many of the longest inserts long. Most false joins are to shorter ones.
 const LEAST_INSERTS: usize = 2;
+/// Neighbours may overlap by so many bases, since both may have been extended over the same ones.
+const MOST_OVERLAP: i32 = 1000;
+/// Later rounds would join next to nothing.
+const ROUNDS_WITH_MATE_PAIRS: usize = 7;
 
 /// Says how far from an end of an anchor a read starts that points out of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,38 +43,27 @@ pub struct Reach {
 }
 
 /// Says the same of an end of a contig.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ContigReach {
     /// That end.
     pub end: UnitigEnd,
+    /// The read's library. The ordinary pairs have number 0, and the libraries of mate pairs follow.
+    pub library: u16,
     /// The bases from the start of the read to that end.
     pub distance: u16,
-    /// Those of them that lie beyond the read's anchor.
-    pub flank: u16,
+    /// A distance at which another read could have been placed too. It is no greater.
+    pub nearest: u16,
+    /// About the length of the contig, or `u16::MAX` if it is longer than any insert.
+    pub contig_len: u16,
 }
 
-/// A pair whose mates point out of two contigs, as one of the two ends sees it. Spans are ordered so that those of one
-/// end are together, and among them those to one neighbour.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Span {
-    /// That end and the other.
-    pub ends: [UnitigEnd; 2],
-    /// The [`ContigReach::distance`] of each mate. Pairs that agree in these are copies of one fragment.
-    pub distances: [u16; 2],
-    /// The [`ContigReach::flank`] of each mate.
-    pub flanks: [u16; 2],
-}
+/// A pair whose mates reach the ends of two contigs, as the first of those ends sees it.
+pub type Span = [ContigReach; 2];
 
-impl Span {
-    /// The span of a pair from each of its ends, unless both are of one contig.
-    pub fn both(one: ContigReach, other: ContigReach) -> impl Iterator<Item = Self> {
-        let seen_from = |[a, b]: [ContigReach; 2]| Self {
-            ends: [a.end, b.end],
-            distances: [a.distance, b.distance],
-            flanks: [a.flank, b.flank],
-        };
-        [[one, other], [other, one]].map(seen_from).into_iter().filter(move |_| one.end.unitig() != other.end.unitig())
-    }
+/// The key by which spans are sorted. Those of one end come together, and among them those to one neighbour. Spans with
+/// equal keys are copies of one fragment.
+pub fn span_key([own, other]: &Span) -> ([UnitigEnd; 2], u16, [u16; 2]) {
+    ([own.end, other.end], own.library, [own.distance, other.distance])
 }
 
 /// The neighbour that an end of a contig has chosen.
@@ -73,34 +75,50 @@ pub struct Gap {
     pub len: usize,
 }
 
-/// The rules for the contigs of one graph and one library.
+/// All that the spans between two ends say. Both ends get the same figures.
+struct Link {
+    neighbour: UnitigEnd,
+    neighbour_len: i32,
+    fragments: usize,
+    /// It is negative if the contigs overlap.
+    gap: i32,
+}
+
+impl Link {
+    /// Whether the neighbours of two links from one end cannot both lie where their links put them.
+    fn conflicts_with(&self, other: &Self) -> bool {
+        let overlap = (self.gap + self.neighbour_len).min(other.gap + other.neighbour_len) - self.gap.max(other.gap);
+        self.neighbour.unitig() == other.neighbour.unitig()
+            || overlap > MOST_OVERLAP.min(self.neighbour_len.min(other.neighbour_len) / 2)
+    }
+}
+
+/// The rules for the contigs of one graph and its libraries.
 pub struct ScaffoldRules {
     rules: PairRules,
+    /// The longest insert of the ordinary pairs.
     longest_insert: i32,
-    /// For each length of the shortest insert that can span a gap, the mean slack, in tenths, of the pairs that do. It
-    /// never rises.
-    ///
-    /// The *slack* of a pair is the number of bases by which it is longer than that. A pair with more slack has more
-    /// places in which it spans the gap, so long inserts are seen more often than the library has them. A gap is
-    /// estimated by finding its pairs' mean slack here, which allows for that.
-    mean_slacks: Vec<u64>,
+    /// The inserts of each library, by its number. One that is not used has none.
+    libraries: Vec<InsertSizes>,
 }
 
 impl ScaffoldRules {
-    /// Derives the rules from those by which the contigs were made.
-    pub fn new(rules: &PairRules, library: &Library) -> Self {
-        let mut least = u64::MAX;
-        let mean_slack = |shortest: u64| {
-            let (mut places, mut slacks) = (0_u128, 0_u128);
-            for (insert, reads) in library.sizes.rows().filter(|&(insert, _)| insert <= library.longest as u64) {
-                let Some(slack) = insert.checked_sub(shortest).map(u128::from) else { continue };
-                places += u128::from(reads) * (slack + 1);
-                slacks += u128::from(reads) * (slack + 1) * slack;
-            }
-            least = least.min((10 * slacks).checked_div(places)? as u64);
-            Some(least)
-        };
-        Self { rules: *rules, longest_insert: library.longest, mean_slacks: (0..).map_while(mean_slack).collect() }
+    /// Derives the rules from those by which the contigs were made, and from the libraries that can be used.
+    pub fn new<'a>(
+        rules: &PairRules,
+        ordinary: Option<&Library>,
+        mate_pairs: impl Iterator<Item = Option<&'a MateLibrary>>,
+    ) -> Self {
+        let longest_insert = ordinary.map_or(0, |library| library.longest);
+        let sizes = ordinary.into_iter().flat_map(|library| library.sizes.rows_in(..=longest_insert as u64));
+        let others = mate_pairs.map(|library| library.map_or(Vec::new(), |library| library.sizes.clone()));
+        let all = std::iter::once(sizes.map(|(size, reads)| (size as i32, reads)).collect()).chain(others);
+        Self { rules: *rules, longest_insert, libraries: all.map(InsertSizes::new).collect() }
+    }
+
+    /// The number of rounds in which ends are joined. Only mate pairs reach beyond the nearest neighbour.
+    pub fn rounds(&self) -> usize {
+        if self.libraries.len() > 1 { ROUNDS_WITH_MATE_PAIRS } else { 1 }
     }
 
     /// The reaches of a pair, given the first placement of each mate, if it may span the gap between two anchors.
@@ -128,36 +146,57 @@ impl ScaffoldRules {
         let flank = if points_to_last { contig_len - visit.start - visit.len } else { visit.start };
         let (end, distance) =
             (UnitigEnd::both(contig)[usize::from(points_to_last)], flank + usize::from(reach.distance));
-        (distance < self.longest_insert as usize).then_some(ContigReach {
+        // A mate needs only k bases in its anchor, unless no read hangs over the end. Then all of it must lie there.
+        let nearest = distance.min(flank + self.rules.k + self.rules.kmers_per_read as usize - 1);
+        let [distance, nearest, contig_len] = [distance, nearest, contig_len].map(|it| it.min(u16::MAX.into()) as u16);
+        (i32::from(distance) < self.longest_insert).then_some(ContigReach {
             end,
-            distance: distance as u16,
-            flank: flank as u16,
+            library: 0,
+            distance,
+            nearest,
+            contig_len,
         })
     }
 
-    /// Chooses the neighbour of an end, given all of its spans in order. It needs several fragments, and no rival.
-    pub fn judge(&self, spans: &[Span]) -> Option<Gap> {
-        let mut fragments = spans.to_vec();
-        fragments.dedup_by_key(|span| (span.ends, span.distances));
-        let mut by_neighbour: Vec<_> = fragments.chunk_by(|a, b| a.ends == b.ends).collect();
-        by_neighbour.sort_by_key(|spans| std::cmp::Reverse(spans.len()));
-        let (best, rival) = (by_neighbour.first()?, by_neighbour.get(1).map_or(0, |spans| spans.len()));
-        if best.len() < LEAST_FRAGMENTS || rival > 1 && RIVAL_RATIO * rival > best.len() {
-            return None;
-        }
-        Some(Gap { neighbour: best[0].ends[1], len: written_gap(self.gap(best, spans)) })
+    /// Gives the candidates for the neighbour of an end, the best first, given all of its spans in order. Each has several
+    /// fragments, and no rival.
+    pub fn judge(&self, spans: &[Span]) -> Vec<Gap> {
+        let by_neighbour = spans.chunk_by(|a, b| a[1].end == b[1].end);
+        let mut links: Vec<_> = by_neighbour.filter_map(|spans| self.link(spans)).collect();
+        links.sort_by_key(|link| (Reverse(link.fragments), link.neighbour));
+        let has_rival = |link: &Link| {
+            let strong = links.iter().take_while(|other| RIVAL_RATIO * other.fragments > link.fragments);
+            strong.filter(|other| other.neighbour != link.neighbour).any(|other| other.conflicts_with(link))
+        };
+        let candidates = links.iter().filter(|link| link.fragments >= LEAST_FRAGMENTS && !has_rival(link));
+        candidates.map(|link| Gap { neighbour: link.neighbour, len: written_gap(link.gap) }).collect()
     }
 
-    /// Estimates the distance between two contigs, which is negative if they overlap. Both ends get the same figure.
-    fn gap(&self, fragments: &[Span], spans: &[Span]) -> i32 {
-        let (k, all) = (self.rules.k as u64, || spans.iter().filter(|span| span.ends == fragments[0].ends));
-        // A mate needs only k bases in its anchor, unless no read hangs over the end. Then all of it must lie there.
-        let nearest = |side: usize| {
-            let at_most = |span: &Span| u64::from(span.flanks[side]) + k + self.rules.kmers_per_read - 1;
-            all().map(|span| u64::from(span.distances[side]).min(at_most(span))).min().expect("there is a span")
-        };
-        let (nearest, distances) = (nearest(0) + nearest(1), fragments.iter().flat_map(|span| span.distances));
-        let slack = 10 * distances.map(u64::from).sum::<u64>() / fragments.len() as u64 - 10 * nearest;
-        self.mean_slacks.partition_point(|&mean| mean > slack) as i32 - nearest as i32
+    /// The link that the spans between two ends make, unless they are all of one fragment. Its gap is the mean of those
+    /// that the libraries give, weighted by their precision.
+    fn link(&self, spans: &[Span]) -> Option<Link> {
+        let fragments = spans.chunk_by(|a, b| span_key(a) == span_key(b)).count();
+        if fragments < 2 {
+            return None;
+        }
+        let lens = [0, 1].map(|side| spans.iter().map(|span| i32::from(span[side].contig_len)).fold(0, i32::max));
+        let (mut weighted_gaps, mut weights) = (0, 0);
+        for spans in spans.chunk_by(|a, b| a[0].library == b[0].library) {
+            let nearest = |side: usize| spans.iter().map(|span| i32::from(span[side].nearest)).fold(i32::MAX, i32::min);
+            let distances =
+                spans.chunk_by(|a, b| span_key(a) == span_key(b)).map(|copies| copies[0].map(|it| it.distance));
+            let (count, sum) =
+                distances.fold((0, 0), |(count, sum), [a, b]| (count + 1, sum + i128::from(a) + i128::from(b)));
+            let sizes = &self.libraries[usize::from(spans[0][0].library)];
+            let gap = sizes.gap(&[0, 1].map(|side| nearest(side)..=lens[side]), (sum / count) as i32);
+            let weight = (count << 32) / i128::from(sizes.variance);
+            (weighted_gaps, weights) = (weighted_gaps + weight * i128::from(gap), weights + weight);
+        }
+        Some(Link {
+            neighbour: spans[0][1].end,
+            neighbour_len: lens[1],
+            fragments,
+            gap: (weighted_gaps / weights) as i32,
+        })
     }
 }

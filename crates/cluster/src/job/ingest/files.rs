@@ -144,7 +144,7 @@ impl<'a> FileReader<'a> {
         let (node, config) = (&self.context.node, self.context.config());
         node.observer.note_batch(batch.bytes().len());
         if config.spec.options.trim {
-            self.tails.prepare(&batch, config.memory);
+            self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), config.memory);
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_assembly::TailCache;
+use thresh_assembly::{MateLibrary, TailCache};
 use thresh_exchange::Result;
 use thresh_reads::Summary;
 use thresh_slices::AccessPoints;
@@ -46,6 +46,10 @@ pub(super) struct Reads {
     pub batches: usize,
     /// The sources, in the order of their batches.
     pub lanes: Vec<thresh_assembly::Lane>,
+    /// The sources that are libraries of mate pairs.
+    pub mate_libraries: Vec<MateLibrary>,
+    /// The number of pairs in those.
+    pub mate_pairs: u64,
     /// This member's share, each with its number among all.
     pub to_scan: Vec<(usize, BatchId)>,
     /// Batches of other members' shares that it holds too: the scanner's rank, the number, and the batch.
@@ -258,12 +262,18 @@ fn check_touched_files(
 
 /// Numbers the batches of the complete input, adds up their totals, and starts to sync them.
 fn number_batches(context: &EpochContext, replicas: &[Replica], reconciled: Reconciled) -> Result<Reads> {
-    let mut summary = Summary::default();
+    let sources = context.node.sources();
+    let libraries = || sources.iter().filter(|source| source.declared.pairing.has_mate_pairs());
+    let (library_ids, mut summary, mut mate_pairs) =
+        (BTreeSet::from_iter(libraries().map(|it| it.id)), Summary::default(), 0);
     let scanned = replicas.iter().filter(|held| reconciled.to_scan.binary_search(&held.version.id).is_ok());
-    scanned.for_each(|held| summary.merge(&held.summary));
-    let summary = context.team.all_reduce(summary, |mut all, more| {
-        all.merge(&more);
-        all
+    for held in scanned {
+        summary.merge(&held.summary);
+        mate_pairs += if library_ids.contains(&held.version.id.source) { held.summary.pairs } else { 0 };
+    }
+    let (summary, mate_pairs) = context.team.all_reduce((summary, mate_pairs), |mut all, more| {
+        all.0.merge(&more.0);
+        (all.0, all.1 + more.1)
     })?;
 
     let (store, reporter) = (context.node.store.clone(), context.reporter.clone());
@@ -281,8 +291,17 @@ fn number_batches(context: &EpochContext, replicas: &[Replica], reconciled: Reco
         first_batch,
     };
     let lanes = first_numbers.iter().map(lane).collect();
+    let library = |source: &Source| {
+        let (&first, checksum) = first_numbers.get(&source.id).zip(reconciled.totals.checksums.get(&source.id))?;
+        Some(MateLibrary {
+            name: source.declared.files().to_string(),
+            batches: first..first + checksum.batches as usize,
+        })
+    };
+    let mate_libraries = libraries().filter_map(library).collect();
     let number = |id: BatchId| first_numbers[&id.source] + id.ordinal as usize;
     let to_scan = reconciled.to_scan.into_iter().map(|id| (number(id), id)).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (scanner, number(id), id)).collect();
-    Ok(Reads { manifest: hash_of(&reconciled.totals.checksums), summary, batches, lanes, to_scan, to_assist })
+    let manifest = hash_of(&(&reconciled.totals.checksums, library_ids));
+    Ok(Reads { manifest, summary, batches, lanes, mate_libraries, mate_pairs, to_scan, to_assist })
 }

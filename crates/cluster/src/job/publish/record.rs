@@ -57,6 +57,7 @@ pub(super) fn describe(
         kmers_solid: statistics.rounds[0].kmers_solid,
         rounds: statistics.rounds.clone(),
         pairing: statistics.pairing.clone(),
+        mate_pairs: statistics.mate_pairs.clone(),
         warnings: [&context.config().input_warnings[..], &statistics.warnings].concat(),
         contigs: lengths.values().sum(),
         contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),

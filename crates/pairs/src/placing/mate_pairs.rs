@@ -1,0 +1,127 @@
+//! Looks up the mate pairs of this node's batches in the sorted contigs, and measures each library.
+//!
+//! The index is built and asked as that of the anchors is, once that one has been dropped. Both seeds of a read are asked
+//! about at once, and the batch is read again when the answers have come.
+
+use parking_lot::Mutex;
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Record, RecordList, Word};
+use thresh_graph::{Contigs, UnitigEnd};
+use thresh_reads::PackedRead;
+use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
+use thresh_rules::pairs::{Depth, PairRules};
+
+use super::index::AnchorIndex;
+use super::questions::Question;
+use super::reads::Batches;
+use super::syncmers::Syncmers;
+use super::usable::Usable;
+use crate::totals::Totals;
+
+/// What all nodes have measured of each library of mate pairs, or why it cannot be used.
+pub type MateLibraries = Vec<Result<MateLibrary, NoMatePairs>>;
+
+/// Where the mate pairs of this node's batches lie in the contigs.
+#[derive(Default)]
+pub(crate) struct PlacedMatePairs {
+    pub libraries: MateLibraries,
+    /// For each batch, its library, and two [`Placed`] records for each pair that lies in two contigs.
+    batches: Vec<(usize, RecordList)>,
+}
+
+struct Placed(ReadStart);
+
+impl Record<'_> for Placed {
+    fn write(&self, out: &mut Vec<Word>) {
+        let ReadStart { end, distances: [ahead, behind], depth } = self.0;
+        (end, u64::from(ahead) << 32 | u64::from(behind) << 16 | u64::from(depth.0)).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (end, rest): (UnitigEnd, u64) = Record::take(words);
+        Self(ReadStart { end, distances: [32, 16].map(|shift| (rest >> shift) as u16), depth: Depth(rest as u8) })
+    }
+}
+
+impl PlacedMatePairs {
+    /// Takes no step at all if the job has no mate pairs.
+    pub fn place(
+        team: &Team,
+        rules: &PairRules,
+        batches: &Batches,
+        contigs: &Contigs,
+        totals: &Totals,
+    ) -> Result<Self> {
+        if batches.mate_libraries.is_empty() {
+            return Ok(Self::default());
+        }
+        let own = batches.mate_libraries.iter().enumerate();
+        let own: Vec<_> = own.flat_map(|(library, numbers)| numbers.iter().map(move |&it| (library, it))).collect();
+        let (mut sums, summarise) =
+            (vec![[0; 2]; batches.mate_libraries.len()], |(_, it)| Ok((batches.get)(it)?.summary()));
+        for (&(library, _), summary) in own.iter().zip(team.map(own.clone(), summarise)?) {
+            sums[library] = [sums[library][0] + summary.reads, sums[library][1] + summary.bases];
+        }
+        let own_reads = sums.iter().map(|[reads, _]| *reads as usize).sum::<usize>();
+        let sums = team.all_reduce(sums, |a, b| a.iter().zip(b).map(|(a, b)| [a[0] + b[0], a[1] + b[1]]).collect())?;
+        let read_lens: Vec<_> = sums.iter().map(|&[reads, bases]| bases / reads.max(1)).collect();
+        let seeds = SeedRules::new(rules, read_lens.iter().copied());
+        let starts = |read: PackedRead| Usable::of(read).outermost_indexed(seeds.len, Syncmers::get());
+
+        let (_, replies) = with_width!(seeds.len, W => {
+            let index = AnchorIndex::of_contigs::<W>(team, contigs, &seeds, totals)?;
+            index.look_up(team, own.clone(), 2 * own_reads, |(_, number), questions| {
+                for read in (batches.get)(number)?.pairs().flatten() {
+                    let seed = |at| Question::about(Usable::of(read).kmer::<W>(at, seeds.len), seeds.len);
+                    starts(read).into_iter().flatten().for_each(|at| questions.ask(seed(at)));
+                }
+                Ok(())
+            })
+        })?;
+
+        totals.mate_pairs.went_in(if team.rank() == 0 { batches.all_mate_pairs as usize } else { 0 });
+        let samples = Mutex::new(vec![MateSample::default(); read_lens.len()]);
+        let placed = team.map(own.into_iter().enumerate().collect(), |(task, (library, number))| {
+            let (mut answers, mut sample, mut records) = (replies.take(task)?, MateSample::default(), Vec::new());
+            let batch = (batches.get)(number)?;
+            for starts in batch.pairs().map(|pair| pair.map(starts)) {
+                let mates = starts.map(|starts| {
+                    seeds.place(starts.map(|at| at.and_then(|_| answers.take())), starts.map(Option::unwrap_or_default))
+                });
+                sample.add(mates);
+                if let [Some(first), Some(second)] = mates
+                    && first.end.unitig() != second.end.unitig()
+                {
+                    (Placed(first), Placed(second)).write(&mut records);
+                }
+            }
+            totals.mate_pairs.came_out(batch.read_count() as usize / 2);
+            samples.lock()[library].merge(&sample);
+            Ok((library, RecordList::new(records, team.pool())?))
+        })?;
+        let samples = team.all_reduce(samples.into_inner(), |mut all, more| {
+            all.iter_mut().zip(&more).for_each(|(sample, more)| sample.merge(more));
+            all
+        })?;
+        let libraries = samples.iter().zip(read_lens).map(|(sample, read_len)| sample.library(read_len)).collect();
+        Ok(Self { libraries, batches: placed })
+    }
+
+    /// The number of this node's batches.
+    pub fn batches(&self) -> usize {
+        self.batches.len()
+    }
+
+    /// The number of this node's pairs that lie in two contigs.
+    pub fn pairs(&self) -> usize {
+        self.batches.iter().map(|(_, records)| records.words() / 4).sum()
+    }
+
+    /// Visits those of one batch, with the number of their library.
+    pub fn for_each(&self, batch: usize, mut visit: impl FnMut(usize, [ReadStart; 2]) -> Result<()>) -> Result<()> {
+        let (library, records) = &self.batches[batch];
+        <(Placed, Placed)>::read_all(&records.read()?)
+            .try_for_each(|(Placed(first), Placed(second))| visit(*library, [first, second]))
+    }
+}
