@@ -111,6 +111,17 @@ impl<'a> Sequence<'a> {
         self.words().map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones())).sum()
     }
 
+    /// The number of positions at which two sequences differ, as far as both go.
+    pub fn mismatches(self, other: Self) -> usize {
+        let len = self.len.min(other.len);
+        let differing = |at: usize| (self.window(at as isize) ^ other.window(at as isize)) & first_bases(len - at);
+        (0..len)
+            .step_by(32)
+            .map(differing)
+            .map(|bits| ((bits | bits >> 1) & (u64::MAX / 3)).count_ones() as usize)
+            .sum()
+    }
+
     /// The memory of a sequence that has not been reversed: four bases to a byte, with the first in the lowest bits.
     pub fn packed(self) -> &'a [u8] {
         assert!(!self.reversed, "only the forward strand is in memory");

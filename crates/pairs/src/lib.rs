@@ -113,7 +113,7 @@ pub fn contigs<const W: usize>(
     announce(Step::Recruit);
     let setting = Setting { graph, rules, library: &library, totals };
     let mut recruiter = Recruiter::new(setting, &placed, batches);
-    let mut evidence = match Evidence::restore(team, setting, store)? {
+    let evidence = match Evidence::restore(team, setting, store)? {
         Some(evidence) => {
             announce(Step::Extend);
             evidence
@@ -125,23 +125,22 @@ pub fn contigs<const W: usize>(
             evidence
         }
     };
-    let layout = loop {
-        let layout = Layout::of(team, &evidence)?;
+    let mut layout = Layout::of(team, evidence)?;
+    while layout.evidence.pass < MOST_LATER_EXTENSIONS {
         let open_ends = layout.open_ends(team)?;
-        let is_worthwhile = evidence.open_before.is_none_or(|before| is_worth_extending_again(before, open_ends));
-        if evidence.pass == MOST_LATER_EXTENSIONS || !is_worthwhile {
-            break layout;
+        if layout.evidence.open_before.is_some_and(|before| !is_worth_extending_again(before, open_ends)) {
+            break;
         }
-        let requests = layout.requests_of_open_ends(team)?;
-        evidence.extend_again::<W>(team, &index, &recruiter, requests, open_ends)?;
-        evidence.save(store)?;
-    };
+        let requests = layout.requests_of_open_ends(team, open_ends)?;
+        layout.evidence.extend_again::<W>(team, &index, &recruiter, requests, open_ends)?;
+        layout.evidence.save(store)?;
+        layout.renew(team)?;
+    }
     drop((index, recruiter));
 
     announce(Step::Spell);
     let alternates = layout.alternates(team)?;
     let (contigs, figures) = layout.spell(team)?;
-    drop(evidence);
     let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
     let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
     Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, mate_libraries, lanes_without_pairs }))

@@ -29,9 +29,4 @@ impl Setting<'_> {
         let words = total(team, own_words)?;
         Ok((words > 0).then(|| self.graph.ids().layout(team, words)))
     }
-
-    /// The layout for a shuffle that carries about so many words for each unitig of the graph.
-    pub fn buckets_per_unitig(&self, team: &Team, words: u64) -> BucketLayout {
-        self.graph.ids().layout(team, words * self.graph.ids().total())
-    }
 }

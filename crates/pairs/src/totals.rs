@@ -46,6 +46,8 @@ pub(crate) struct Totals {
     pub restored_ends: Conserved,
     /// The connections that are sent to an end, and those that have been judged.
     pub connections: Conserved,
+    /// The notices about anchors that are set aside, as they are sent and as they are taken in.
+    pub notices: Conserved,
     /// The ends that are joined, and the joined ends that the spelling of a chain has passed through.
     pub joined_ends: Conserved,
     /// The pairs that are sent to an anchor because they may span a gap, and those that have been looked at there.
@@ -77,6 +79,7 @@ impl Totals {
             ("the bases of the reads that reached those ends", &self.recruited_bases),
             ("the extensions that were restored", &self.restored_ends),
             ("the connections that were judged", &self.connections),
+            ("the notices about anchors that were set aside", &self.notices),
             ("the joined ends in the contigs", &self.joined_ends),
             ("the pairs that may span a gap", &self.spanning_pairs),
             ("the contigs in the scaffolds", &self.scaffolded_contigs),

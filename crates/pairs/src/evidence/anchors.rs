@@ -17,6 +17,9 @@ use crate::setting::Setting;
 pub(crate) struct AnchorBucket {
     first_id: UnitigId,
     unitigs: Vec<Extended>,
+    /// The ends that have got other bases in the latest pass, unless that was the first, each with the path that it had
+    /// before. They are in order.
+    pub(super) earlier_paths: Vec<(UnitigEnd, Vec<Hit>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +62,7 @@ impl AnchorBucket {
             let coverage = unitig.corrected(rules);
             Extended { coverage, ends: rules.is_anchor(coverage).then(Box::default) }
         });
-        Self { first_id: ids.start, unitigs: unitigs.collect() }
+        Self { first_id: ids.start, unitigs: unitigs.collect(), earlier_paths: Vec::new() }
     }
 
     /// The ids of all unitigs in the bucket, whether they are anchors or not.
@@ -106,6 +109,17 @@ impl AnchorBucket {
         &self.unitig(end.unitig()).ends.as_ref().expect("the unitig is an anchor")[end.side()]
     }
 
+    /// Whether the latest pass has given an end of this unitig other bases than it had.
+    pub fn has_new_path(&self, id: UnitigId) -> bool {
+        self.earlier_paths.binary_search_by_key(&id, |(end, _)| end.unitig()).is_ok()
+    }
+
+    /// The path that an end had before the latest pass.
+    pub(super) fn path_before(&self, end: UnitigEnd) -> &[Hit] {
+        let replaced = self.earlier_paths.binary_search_by_key(&end, |&(end, _)| end);
+        replaced.map_or(&self.end(end).path, |at| &self.earlier_paths[at].1)
+    }
+
     /// The ends of the anchors, in order.
     pub(super) fn ends_of_anchors(&self) -> impl Iterator<Item = (UnitigEnd, &End)> {
         self.ids().filter(|&id| self.is_anchor(id)).flat_map(UnitigEnd::both).map(|end| (end, self.end(end)))
@@ -121,7 +135,8 @@ impl Spill for AnchorBucket {
     fn heap_bytes(&self) -> usize {
         let of_end = |end: &End| size_of::<End>() + end.extension.len() / 4 + end.path.capacity() * size_of::<Hit>();
         let ends = self.unitigs.iter().flat_map(|unitig| unitig.ends.as_deref()).flatten();
-        size_of_val(&self.unitigs[..]) + ends.map(of_end).sum::<usize>()
+        let earlier = self.earlier_paths.iter().map(|it| size_of_val(it) + it.1.capacity() * size_of::<Hit>());
+        size_of_val(&self.unitigs[..]) + earlier.sum::<usize>() + ends.map(of_end).sum::<usize>()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {

@@ -1,92 +1,148 @@
 //! Turns the paths into connections, and brings each connection to the two ends that it connects.
 //!
-//! A path stays with the end that it extends, its *source*. So it is the source that must know which of the anchors on
-//! its path have been set aside. Each connection is sent once, and the end keeps it until the source takes it back. So a
-//! later round of threading costs only the paths that it has changed.
+//! A path stays with the end that it extends, its *source*. So it is the source that must know in which round of
+//! threading each anchor on its path is set aside. An end keeps the connections of all rounds, each with the rounds in
+//! which it holds, and a source sends only what differs from what it has sent before. So a later round costs only the
+//! paths that it has changed, and a later layout only those that the new extensions have.
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Outbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, SequenceBuf, Unitig, UnitigEnd, UnitigId};
-use thresh_rules::pairs::{BothSides, Connection, Depth, Hit, MOST_HITS, Role};
+use thresh_rules::pairs::{BothSides, Connection, Depth, Hit, Position, Role, THREADING_ROUNDS};
 
 use super::anchors::AnchorBucket;
 use super::extend::Evidence;
 
-/// The hits of one path that are stepped over, as a bit for each.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SkippedHits(u64);
+/// A set of rounds of threading, as a bit for each. The round after the last stands for the joining.
+type Rounds = u16;
+const _: () = assert!(THREADING_ROUNDS < Rounds::BITS as usize);
 
-impl SkippedHits {
-    /// Steps over an anchor from now on, wherever the path runs through it.
-    pub fn skip(&mut self, path: &[Hit], anchor: UnitigId) {
-        let hits = (0..).zip(path).filter(|(_, hit)| hit.exit.unitig() == anchor);
-        self.0 |= hits.fold(0, |bits, (index, _)| bits | 1 << index);
+/// The bits that the number of an end takes.
+const END_BITS: u32 = Position::MOST_UNITIGS.ilog2() + 2;
+
+/// Says that an anchor on a path of `source` is set aside in some round, and is stepped over from the next on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub source: UnitigId,
+    pub anchor: UnitigId,
+    pub round: u8,
+}
+
+impl Record<'_> for Notice {
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.source, self.anchor << u8::BITS | u64::from(self.round)).write(out);
     }
 
-    fn others(self, path: &[Hit]) -> impl Iterator<Item = Hit> {
-        const { assert!(MOST_HITS <= u64::BITS as usize) };
-        (0..).zip(path).filter(move |(index, _)| self.0 >> index & 1 == 0).map(|(_, &hit)| hit)
+    fn take(words: &mut &[Word]) -> Self {
+        let (source, rest): (_, u64) = Record::take(words);
+        Self { source, anchor: rest >> u8::BITS, round: rest as u8 }
     }
 }
 
-/// All that the connections of a unitig's two paths depend on, apart from the evidence.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SourceState {
-    pub role: Role,
-    /// For each end, the hits of its path on anchors that have been set aside.
-    pub skipped: [SkippedHits; 2],
+/// All that the connections of an anchor's two paths depend on, apart from the evidence.
+#[derive(Clone, Copy)]
+pub(crate) struct SourceState<'a> {
+    /// The round in which the anchor itself is set aside, and its role from then on.
+    pub set_aside: Option<(u8, Role)>,
+    pub notices: &'a [Notice],
 }
 
-/// A unitig whose connections were last sent in another state than it has now.
-pub(crate) struct ChangedSource {
+/// An anchor whose connections may differ from those that were last sent.
+pub(crate) struct ChangedSource<'a> {
     pub id: UnitigId,
-    pub before: SourceState,
-    pub now: SourceState,
+    /// The state in which they were sent, if they ever were.
+    pub before: Option<SourceState<'a>>,
+    pub now: SourceState<'a>,
+    /// Whether they were sent before the latest pass of extension.
+    pub is_extended: bool,
 }
 
-/// A connection at one of its ends, or on its way there.
+/// A connection at one of its ends, or on its way there. Its two numbers compare like the end and then the connection.
 #[derive(Clone, Copy)]
 struct Sent<'a> {
-    end: UnitigEnd,
-    connection: Connection,
-    /// The bases between the two anchors, on the strand that runs out through `end`.
-    between: Sequence<'a>,
-    /// Whether this takes back an equal connection that was sent before. It then has no bases.
-    is_withdrawn: bool,
+    /// The end, the neighbour, the two flags, the offset and the source.
+    high: u128,
+    /// The gap, the depth and the k-mers; whether the connection [is new](Self::IS_NEW); and its rounds.
+    low: u64,
+    /// The record of the bases between the two anchors, on the strand that runs out through the end, if there are any.
+    between: &'a [Word],
 }
 
-impl Sent<'_> {
-    fn key(&self) -> (UnitigEnd, Connection) {
-        (self.end, self.connection)
+impl<'a> Sent<'a> {
+    /// Without this bit, a record only changes the rounds of a connection that was sent before, and has no bases.
+    const IS_NEW: u64 = 1 << Rounds::BITS;
+
+    fn new(end: UnitigEnd, connection: Connection, rounds: Rounds, between: Option<&'a [Word]>) -> Self {
+        let Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers } = connection;
+        let short =
+            |distance| u64::from(i16::try_from(distance).expect("it lies within an extension") as u16 ^ 1 << 15);
+        let flags = u64::from(is_inexact) << 17 | u64::from(is_bridge) << 16;
+        let ends = u128::from(end.number()) << END_BITS | u128::from(neighbour.number());
+        let high = (ends << 18 | u128::from(flags | short(offset))) << END_BITS | u128::from(source.number());
+        let low = short(gap) << 48 | u64::from(depth.0) << 40 | u64::from(kmers) << 24 | u64::from(rounds);
+        Self { high, low: low | between.map_or(0, |_| Self::IS_NEW), between: between.unwrap_or_default() }
+    }
+
+    #[inline]
+    fn end_at(&self, shift: u32) -> UnitigEnd {
+        UnitigEnd::from_number((self.high >> shift) as u64 % (1 << END_BITS))
+    }
+
+    #[inline]
+    fn end(&self) -> UnitigEnd {
+        self.end_at(2 * END_BITS + 18)
+    }
+
+    #[inline]
+    fn connection(&self) -> Connection {
+        let middle = (self.high >> END_BITS) as u64;
+        Connection {
+            neighbour: self.end_at(END_BITS + 18),
+            is_inexact: middle >> 17 & 1 == 1,
+            is_bridge: middle >> 16 & 1 == 1,
+            offset: i32::from(middle as u16) - (1 << 15),
+            source: self.end_at(0),
+            gap: self.gap(),
+            depth: Depth((self.low >> 40) as u8),
+            kmers: (self.low >> 24) as u16,
+        }
+    }
+
+    #[inline]
+    fn gap(&self) -> i32 {
+        (self.low >> 48) as i32 - (1 << 15)
+    }
+
+    #[inline]
+    fn key(&self) -> (u128, u64) {
+        (self.high, self.low >> 24)
+    }
+
+    #[inline]
+    fn holds_in(&self, round: usize) -> bool {
+        self.low >> round & 1 == 1
     }
 }
 
 impl<'a> Record<'a> for Sent<'a> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers } = self.connection;
-        let short = |distance| u64::from(i16::try_from(distance).expect("it lies within an extension") as u16);
-        let small = u64::from(self.is_withdrawn) << 10
-            | u64::from(is_inexact) << 9
-            | u64::from(is_bridge) << 8
-            | u64::from(depth.0);
-        let rest = short(offset) << 48 | short(gap) << 32 | u64::from(kmers) << 16 | small;
-        ((self.end, neighbour, source, rest), self.between).write(out);
+        [(self.high >> 64) as u64, self.high as u64, self.low].write(out);
+        if !self.between.is_empty() {
+            out.extend_from_slice(self.between);
+        }
     }
 
     #[inline]
     fn take(words: &mut &'a [Word]) -> Self {
-        let ((end, neighbour, source, rest), between): ((_, _, _, u64), _) = Record::take(words);
-        let [offset, gap] = [48, 32].map(|shift| i32::from((rest >> shift) as i16));
-        let [is_withdrawn, is_inexact, is_bridge] = [10, 9, 8].map(|shift| rest >> shift & 1 == 1);
-        let (kmers, depth) = ((rest >> 16) as u16, Depth(rest as u8));
-        Self {
-            end,
-            connection: Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers },
-            between,
-            is_withdrawn,
+        let [first, second, low] = Record::take(words);
+        let (mut sent, rest) = (Self { high: u128::from(first) << 64 | u128::from(second), low, between: &[] }, *words);
+        if low & Self::IS_NEW != 0 && sent.gap() > 0 {
+            Sequence::take(words);
+            sent.between = &rest[..rest.len() - words.len()];
         }
+        sent
     }
 }
 
@@ -100,66 +156,104 @@ impl Evidence<'_> {
         Ok(Connections(lists.collect::<Result<_>>()?))
     }
 
-    /// Brings the connections up to date with the `changed` sources of each bucket, of which the team has about `count`.
-    pub fn update_connections(
+    /// Brings the connections up to date, which takes about so many `words` on all nodes together. There is one item
+    /// for each bucket, with which `changed` visits that bucket's changed sources.
+    pub fn update_connections<I: Send>(
         &self,
         team: &Team,
-        Connections(lists): Connections,
-        changed: Vec<impl FnOnce() -> Result<Vec<ChangedSource>> + Send>,
-        count: u64,
-    ) -> Result<Connections> {
+        Connections(lists): &mut Connections,
+        (items, words): (Vec<I>, u64),
+        changed: impl Fn(I, &AnchorBucket, &mut dyn FnMut(ChangedSource) -> Result<()>) -> Result<()> + Sync,
+    ) -> Result<()> {
         let (graph, total) = (self.setting.graph, &self.setting.totals.connections);
-        let (layout, tasks) = (graph.ids().layout(team, 24 * count), changed.into_iter().enumerate().collect());
-        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, changed), outbox| {
+        let (layout, tasks) = (graph.ids().layout(team, words), items.into_iter().enumerate().collect());
+        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, item), outbox| {
             let (anchors, unitigs, mut sent) = (self.buckets[bucket].read()?, graph.bucket(bucket)?, 0);
             let (mut old, mut new) = (Vec::new(), Vec::new());
-            for ChangedSource { id, before, now } in changed()? {
-                self.list_connections(&anchors, id, before, &mut old);
-                self.list_connections(&anchors, id, now, &mut new);
-                for &sides in old.iter().filter(|sides| !new.contains(sides)) {
-                    sent += self.send_both(sides, None, outbox)?;
+            changed(item, &anchors, &mut |ChangedSource { id, before, now, is_extended }| {
+                let paths = UnitigEnd::both(id).map(|end| &anchors.end(end).path[..]);
+                if let Some(before) = before {
+                    let paths =
+                        if is_extended { UnitigEnd::both(id).map(|end| anchors.path_before(end)) } else { paths };
+                    self.list_connections(&anchors, id, paths, before, &mut old);
                 }
-                for &sides in new.iter().filter(|sides| !old.contains(sides)) {
-                    let between = bases_between(&anchors, unitigs.get(id), &sides[0].1);
-                    sent += self.send_both(sides, Some(between.sequence()), outbox)?;
+                self.list_connections(&anchors, id, paths, now, &mut new);
+                for (sides, rounds) in new.drain(..) {
+                    let may_have_other_bases = is_extended && sides[0].1.gap > 0;
+                    let known = old.iter().position(|it| it.0 == sides).filter(|_| !may_have_other_bases);
+                    match known.map(|at| old.swap_remove(at).1) {
+                        Some(earlier) if earlier == rounds => (),
+                        Some(_) => sent += self.send_both(sides, rounds, None, outbox)?,
+                        None => {
+                            let between = bases_between(&anchors, unitigs.get(id), &sides[0].1);
+                            sent += self.send_both(sides, rounds, Some(between.sequence()), outbox)?;
+                        }
+                    }
                 }
-            }
+                for (sides, _) in old.drain(..) {
+                    sent += self.send_both(sides, 0, None, outbox)?;
+                }
+                Ok(())
+            })?;
             total.went_in(sent);
             Ok(())
         })?;
 
-        let lists = team.map(lists.into_iter().enumerate().collect(), |(bucket, list)| {
+        let arrivals = lists.iter_mut().enumerate().filter(|&(bucket, _)| inbox.buckets().words_in(bucket) > 0);
+        team.map(arrivals.collect(), |(bucket, list)| {
             let arrived = inbox.take(bucket)?;
-            if arrived.is_empty() {
-                return Ok(list);
-            }
             let mut changes: Vec<Sent> = arrived.records().collect();
             total.came_out(changes.len());
-            changes.sort_unstable_by_key(Sent::key);
-            Ok(RecordList::new(apply(&list.read()?, &changes), team.pool())?)
+            changes.sort_unstable_by_key(|change| (change.high, change.low));
+            let updated = apply(&list.read()?, &changes, arrived.words());
+            *list = RecordList::new(updated, team.pool())?;
+            Ok(())
         })?;
-        Ok(Connections(lists))
+        Ok(())
     }
 
-    /// Puts the connections that a unitig makes in some state into `list`.
-    fn list_connections(&self, anchors: &AnchorBucket, id: UnitigId, state: SourceState, list: &mut Vec<BothSides>) {
+    /// Adds the connections that an anchor's paths make to an empty `list`, each with its rounds.
+    fn list_connections(
+        &self,
+        anchors: &AnchorBucket,
+        id: UnitigId,
+        paths: [&[Hit]; 2],
+        SourceState { set_aside, notices }: SourceState,
+        list: &mut Vec<(BothSides, Rounds)>,
+    ) {
         let (rules, ends, coverage) = (self.setting.rules, UnitigEnd::both(id), anchors.coverage(id));
-        let path = |end: UnitigEnd| state.skipped[end.side()].others(&anchors.end(end).path);
-        list.clear();
-        if matches!(state.role, Role::Anchor | Role::Allele) {
-            list.extend(ends.into_iter().flat_map(|end| rules.connections(end, (coverage, state.role), path(end))));
-        }
-        if state.role == Role::Allele {
-            list.extend(rules.bridge(id, coverage, ends.map(|end| path(end).next())));
+        let events = notices.iter().map(|it| it.round).chain(set_aside.map(|(round, _)| round));
+        // These are the first rounds of the spans in which nothing changes.
+        let mut firsts = events.fold(1_u32, |firsts, round| firsts | 2 << round);
+        while firsts != 0 {
+            let first = firsts.trailing_zeros() as u8;
+            firsts &= firsts - 1;
+            let rounds = Rounds::MAX << first & !Rounds::MAX.unbounded_shl(firsts.trailing_zeros());
+            let role = set_aside.filter(|&(round, _)| round < first).map_or(Role::Anchor, |(_, role)| role);
+            let is_left = |hit: &Hit| match hit.exit.unitig() {
+                anchor if anchor == id => role == Role::Anchor,
+                anchor => !notices.iter().any(|it| it.anchor == anchor && it.round < first),
+            };
+            let (path, earlier) = (|end: UnitigEnd| paths[end.side()].iter().copied().filter(is_left), list.len());
+            let mut add = |sides| match list[..earlier].iter_mut().find(|it| it.0 == sides) {
+                Some((_, known)) => *known |= rounds,
+                None => list.push((sides, rounds)),
+            };
+            if matches!(role, Role::Anchor | Role::Allele) {
+                ends.into_iter().for_each(|end| rules.connections(end, (coverage, role), path(end)).for_each(&mut add));
+            }
+            if role == Role::Allele {
+                rules.bridge(id, coverage, ends.map(|end| path(end).next())).into_iter().for_each(add);
+            }
         }
     }
 
-    /// Sends one connection to its two ends, or takes it back if there are no `bases`. Gives the number of records.
-    fn send_both(&self, sides: BothSides, bases: Option<Sequence>, outbox: &mut Outbox) -> Result<usize> {
-        let none = SequenceBuf::default();
+    /// Sends the rounds of one connection to its two ends, with its `bases` if it is new. Gives the number of records.
+    fn send_both(&self, sides: BothSides, rounds: Rounds, bases: Option<Sequence>, out: &mut Outbox) -> Result<usize> {
         for ((end, connection), is_inward) in sides.into_iter().zip([false, true]) {
-            let (between, is_withdrawn) = (bases.unwrap_or(none.sequence()).reversed_if(is_inward), bases.is_none());
-            self.setting.send(outbox, end.unitig(), &Sent { end, connection, between, is_withdrawn })?;
+            let mut record = Vec::new();
+            bases.filter(|bases| !bases.is_empty()).inspect(|bases| bases.reversed_if(is_inward).write(&mut record));
+            self.setting.send(out, end.unitig(), &Sent::new(end, connection, rounds, bases.map(|_| &record[..])))?;
         }
         Ok(sides.len())
     }
@@ -182,40 +276,69 @@ fn bases_between(anchors: &AnchorBucket, source: Unitig, connection: &Connection
     whole.sequence().part(start..start + gap)
 }
 
-/// Merges changes that are in order into the records of a bucket's connections.
-fn apply(records: &[Word], changes: &[Sent]) -> Vec<Word> {
-    let (mut old, mut updated) = (Sent::read_all(records).peekable(), Vec::with_capacity(records.len()));
+/// Merges changes that are in order, and take so many `words`, into the records of a bucket's connections.
+fn apply(mut records: &[Word], changes: &[Sent], words: usize) -> Vec<Word> {
+    let mut updated = Vec::with_capacity(records.len() + words);
     for change in changes {
-        while let Some(earlier) = old.next_if(|it| it.key() < change.key()) {
-            earlier.write(&mut updated);
+        let (all, mut rest) = (records, records);
+        while !rest.is_empty() && Sent::take(&mut rest).key() < change.key() {
+            records = rest;
         }
-        if change.is_withdrawn {
-            old.next_if(|it| it.key() == change.key()).expect("only what was sent is taken back");
-        } else {
+        updated.extend_from_slice(&all[..all.len() - records.len()]);
+        if change.low & Sent::IS_NEW != 0 {
             change.write(&mut updated);
+            continue;
+        }
+        let known = Sent::take(&mut records);
+        assert!(known.key() == change.key(), "only a connection that was sent is changed");
+        if change.low as Rounds != 0 {
+            Sent { low: change.low | Sent::IS_NEW, ..known }.write(&mut updated);
         }
     }
-    old.for_each(|later| later.write(&mut updated));
+    updated.extend_from_slice(records);
     updated
 }
 
+/// The bases of the connections that an end has in one round.
+pub(crate) struct Bases<'a>(Vec<&'a [Word]>);
+
+impl Bases<'_> {
+    /// Those between the two anchors of the connection at this position, on the strand that runs out through the end.
+    pub fn of(&self, connection: usize) -> SequenceBuf {
+        let bases = Sequence::read_all(self.0[connection]).next();
+        bases.map(|bases| bases.part(0..bases.len())).unwrap_or_default()
+    }
+}
+
 impl Connections {
-    /// Visits each end of a bucket that has connections, with all of them in order and with the bases of each.
+    /// Visits the `wanted` ends of a bucket that have connections in some round, with all of those in order. `wanted` is
+    /// also told whether they differ from those of the round before.
     pub fn for_each_end(
         &self,
-        bucket: usize,
-        mut visit: impl FnMut(UnitigEnd, &[Connection], &[Sequence]),
+        (bucket, round): (usize, usize),
+        wanted: impl Fn(UnitigEnd, bool) -> bool,
+        mut visit: impl FnMut(UnitigEnd, &[Connection], &Bases),
     ) -> Result<()> {
         let records = self.0[bucket].read()?;
-        let (mut all, mut connections, mut bases) = (Sent::read_all(&records).peekable(), Vec::new(), Vec::new());
-        while let Some(&Sent { end, .. }) = all.peek() {
-            while let Some(sent) = all.next_if(|it| it.end == end) {
-                connections.push(sent.connection);
-                bases.push(sent.between);
+        let (mut rest, mut connections, mut bases) = (&records[..], Vec::new(), Bases(Vec::new()));
+        while let Some(end) = Sent::read_all(rest).next().map(|first| first.end()) {
+            let (all, mut after, mut has_changed) = (rest, rest, round == 0);
+            while let Some(sent) = (!after.is_empty()).then(|| Sent::take(&mut after)).filter(|it| it.end() == end) {
+                has_changed |= sent.holds_in(round) != sent.holds_in(round.saturating_sub(1));
+                rest = after;
             }
-            visit(end, &connections, &bases);
+            if !wanted(end, has_changed) {
+                continue;
+            }
+            for sent in Sent::read_all(&all[..all.len() - rest.len()]).filter(|it| it.holds_in(round)) {
+                connections.push(sent.connection());
+                bases.0.push(sent.between);
+            }
+            if !connections.is_empty() {
+                visit(end, &connections, &bases);
+            }
             connections.clear();
-            bases.clear();
+            bases.0.clear();
         }
         Ok(())
     }

@@ -15,6 +15,9 @@ use super::wanted::WantedEnds;
 use crate::placing::{AnchorIndex, Question, Syncmers};
 use crate::setting::Setting;
 
+/// About the number of k-mers of an extension that are looked up.
+const PROBES_PER_END: usize = 16;
+
 /// The extensions of this node's anchors, and their paths.
 pub(crate) struct Evidence<'a> {
     pub setting: Setting<'a>,
@@ -24,6 +27,8 @@ pub(crate) struct Evidence<'a> {
     pub pass: usize,
     /// The number of ends that were open before that pass, unless it is the first.
     pub open_before: Option<u64>,
+    /// About the number of ends, on all nodes, that this team has given other bases in that pass.
+    pub extended_ends: u64,
 }
 
 /// Asks for the reads of the end `behind`, on behalf of the `open` end that lies `distance` bases further on.
@@ -105,7 +110,7 @@ impl<'a> Evidence<'a> {
             Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
         })?;
         let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
-        let mut evidence = Self { setting, buckets, pass: 0, open_before: None };
+        let mut evidence = Self { setting, buckets, pass: 0, open_before: None, extended_ends: 0 };
         evidence.find_paths::<W>(team, index, &extended)?;
         Ok(evidence)
     }
@@ -128,7 +133,7 @@ impl<'a> Evidence<'a> {
             None => (recruiter.recruit(team, &WantedEnds::of(team, setting.graph, asked)?)?, true),
         };
         let tasks = self.buckets.iter().enumerate().zip(requests).collect();
-        let (_, inbox) = all_to_all(team, setting.buckets_per_unitig(team, 16), tasks, |task, outbox| {
+        let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, 256 * open_ends), tasks, |task, outbox| {
             let ((bucket, anchors), requests) = task;
             let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
             requests.sort_unstable_by_key(|request| request.behind);
@@ -183,7 +188,7 @@ impl<'a> Evidence<'a> {
     /// Looks up the extensions of some ends of each bucket, and notes their paths.
     fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex, ends: &[RecordList]) -> Result<()> {
         let Setting { graph, rules, .. } = self.setting;
-        let (k, questions) = (rules.k, 16 * ends.iter().map(RecordList::words).sum::<usize>());
+        let (k, questions) = (rules.k, PROBES_PER_END * ends.iter().map(RecordList::words).sum::<usize>());
         let (notes, replies) = index.look_up(team, graph.buckets(), questions, |bucket, questions| {
             let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
             // For each end, the number of its probes and then the probes themselves.
@@ -204,6 +209,7 @@ impl<'a> Evidence<'a> {
             }
             Ok(SpillCell::new(notes, team.pool())?)
         })?;
+        self.extended_ends = replies.team_questions / PROBES_PER_END as u64;
         team.map(self.buckets.iter_mut().zip(notes).enumerate().collect(), |(bucket, (anchors, notes))| {
             let (mut notes, mut answers) = (notes.into_inner()?.into_iter(), replies.take(bucket)?);
             let (ends, mut probes) = (ends[bucket].read()?, Vec::new());
@@ -232,15 +238,20 @@ fn adopt(
     pass: usize,
     extensions: impl Iterator<Item = (UnitigEnd, Extension)>,
 ) -> Vec<Word> {
-    let mut extended = Vec::new();
+    let (mut extended, mut earlier_paths) = (Vec::new(), Vec::new());
     for (end, new) in extensions {
-        let End { extension: earlier, pass: made_in, .. } = anchors.end_mut(end);
-        if new.stop.replaces(new.len(), earlier.len()) {
-            if new.len() != earlier.len() || !new.bases.sequence().words().eq(earlier.bases.sequence().words()) {
-                end.write(&mut extended);
-            }
-            (*earlier, *made_in) = (new, pass as u8);
+        let End { extension: earlier, path, pass: made_in } = anchors.end_mut(end);
+        if !new.stop.replaces(new.len(), earlier.len()) {
+            continue;
         }
+        if new.len() != earlier.len() || new.bases.sequence().mismatches(earlier.bases.sequence()) > 0 {
+            end.write(&mut extended);
+            earlier_paths.extend((pass > 0).then(|| (end, std::mem::take(path))));
+        } else if (new.uncontested, new.stop) == (earlier.uncontested, earlier.stop) {
+            continue;
+        }
+        (*earlier, *made_in) = (new, pass as u8);
     }
+    anchors.earlier_paths = earlier_paths;
     extended
 }

@@ -16,7 +16,7 @@ mod saved;
 mod wanted;
 
 pub(crate) use self::anchors::AnchorBucket;
-pub(crate) use self::connections::{ChangedSource, Connections, SkippedHits, SourceState};
+pub(crate) use self::connections::{ChangedSource, Connections, Notice, SourceState};
 pub(crate) use self::extend::{Evidence, Request};
 pub(crate) use self::memo::ExtensionMemo;
 pub(crate) use self::recruit::Recruiter;

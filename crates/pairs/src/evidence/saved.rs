@@ -87,7 +87,7 @@ impl<'a> Evidence<'a> {
             total.came_out(received);
             Ok(SpillCell::new(anchors, team.pool())?)
         })?;
-        Ok(Some(Self { setting, buckets, pass: passes.len() - 1, open_before: last.open_before }))
+        Ok(Some(Self { setting, buckets, pass: passes.len() - 1, open_before: last.open_before, extended_ends: 0 }))
     }
 }
 

@@ -8,23 +8,32 @@ use thresh_pool::Spill;
 use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::Role;
 
-use crate::evidence::{AnchorBucket, ChangedSource, SkippedHits, SourceState};
+use super::history::{History, toggled};
+use crate::evidence::AnchorBucket;
 
 /// The unitigs of one bucket, whose ids are consecutive.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LayoutBucket {
     first_id: UnitigId,
-    unitigs: Vec<Laid>,
+    /// What the layout has made of each end.
+    ends: Vec<End>,
+    /// The joins that these ends offer, in the order of the ends.
+    offers: Vec<(UnitigEnd, Join)>,
+    /// The offers of other ends that these would accept, in order: the end here, the other, and their overlap.
+    offered: Vec<(UnitigEnd, UnitigEnd, usize)>,
+    /// The round of threading in which each anchor is set aside.
+    pub history: History,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Laid {
-    state: SourceState,
-    /// The state in which its connections were last sent.
-    sent: SourceState,
-    joins: [Option<Box<Join>>; 2],
-    /// For each end of an allele, the least of the ends that have set it aside.
-    origins: Option<Box<[Option<Origin>; 2]>>,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct End {
+    /// That of its unitig.
+    role: Role,
+    /// Whether that role or its join is another than in the layout before.
+    is_changed: bool,
+    /// The position of its offer, if it makes one.
+    offer: Option<u32>,
+    is_joined: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,29 +54,55 @@ impl Join {
 }
 
 impl LayoutBucket {
-    /// The unitigs of a bucket, before any is set aside or joined.
+    /// The unitigs of a bucket, before there is any layout.
     pub fn new(anchors: &AnchorBucket) -> Self {
-        let role = |id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor };
-        let unitigs = anchors.ids().map(|id| Laid {
-            state: SourceState { role: role(id), skipped: Default::default() },
-            sent: SourceState { role: Role::NoAnchor, skipped: Default::default() },
-            joins: [None, None],
-            origins: None,
-        });
-        Self { first_id: anchors.ids().start, unitigs: unitigs.collect() }
+        let ends = vec![
+            End { role: Role::NoAnchor, is_changed: false, offer: None, is_joined: false };
+            2 * anchors.ids().count()
+        ];
+        let (first_id, history) = (anchors.ids().start, History::new(anchors));
+        Self { first_id, ends, offers: Vec::new(), offered: Vec::new(), history }
     }
 
-    fn unitig(&self, id: UnitigId) -> &Laid {
-        &self.unitigs[(id - self.first_id) as usize]
+    fn end(&self, end: UnitigEnd) -> End {
+        self.ends[(end.number() - 2 * self.first_id) as usize]
     }
 
-    fn unitig_mut(&mut self, id: UnitigId) -> &mut Laid {
-        &mut self.unitigs[(id - self.first_id) as usize]
+    /// Takes the new offers of these ends, in order. Gives those that have come or gone: the end here, the other, and
+    /// their overlap.
+    pub fn offer(&mut self, offers: Vec<(UnitigEnd, Join)>) -> Vec<(UnitigEnd, UnitigEnd, usize)> {
+        let earlier = std::mem::replace(&mut self.offers, offers);
+        let mut offers = (0..).zip(&self.offers).peekable();
+        for (end, laid) in (2 * self.first_id..).map(UnitigEnd::from_number).zip(&mut self.ends) {
+            let (now, before) = (offers.next_if(|(_, it)| it.0 == end), laid.offer.map(|at| &earlier[at as usize]));
+            let next = |(_, join): &(_, Join)| (join.neighbour, join.gap);
+            laid.is_changed = laid.is_joined && now.map(|(_, it)| next(it)) != before.map(next);
+            laid.offer = now.map(|(at, _)| at);
+        }
+        let told =
+            |offers: &[(_, Join)]| Vec::from_iter(offers.iter().map(|(end, it)| (*end, it.neighbour, it.overlap())));
+        toggled(&told(&earlier), told(&self.offers))
+    }
+
+    /// Takes the acceptable offers of other ends that have come or gone, and joins the ends whose offers are mutual. The
+    /// roles are those after so many rounds of threading.
+    pub fn settle(&mut self, rounds: usize, acceptable: Vec<(UnitigEnd, UnitigEnd, usize)>) {
+        self.offered = toggled(&self.offered, acceptable);
+        let mut offered = self.offered.iter().peekable();
+        for (end, laid) in (2 * self.first_id..).map(UnitigEnd::from_number).zip(&mut self.ends) {
+            let (neighbour, mut is_joined) = (laid.offer.map(|at| self.offers[at as usize].1.neighbour), false);
+            while let Some(&(_, from, _)) = offered.next_if(|it| it.0 == end) {
+                is_joined |= neighbour == Some(from);
+            }
+            let role = self.history.role(end.unitig(), rounds);
+            let is_changed = laid.is_changed || (role, is_joined) != (laid.role, laid.is_joined);
+            *laid = End { role, is_changed, is_joined, ..*laid };
+        }
     }
 
     /// The ids of the anchors that have not been set aside.
     pub fn anchors(&self) -> impl Iterator<Item = UnitigId> {
-        (self.first_id..).zip(&self.unitigs).filter(|(_, unitig)| unitig.state.role == Role::Anchor).map(|(id, _)| id)
+        (self.first_id..).zip(self.ends.iter().step_by(2)).filter(|(_, end)| end.role == Role::Anchor).map(|(id, _)| id)
     }
 
     /// The ends of those anchors.
@@ -76,60 +111,34 @@ impl LayoutBucket {
     }
 
     pub fn role(&self, id: UnitigId) -> Role {
-        self.unitig(id).state.role
+        self.end(UnitigEnd::both(id)[0]).role
     }
 
-    /// Gives an anchor another role, unless it has one that takes precedence.
-    pub fn set_aside(&mut self, id: UnitigId, role: Role) {
-        self.unitig_mut(id).state.role = self.role(id).max(role);
-    }
-
-    /// The unitigs that have changed since the last call, whose connections must now be sent.
-    pub fn take_changes(&mut self) -> Vec<ChangedSource> {
-        let changed = (self.first_id..).zip(&mut self.unitigs).filter(|(_, it)| it.state != it.sent);
-        let change = |(id, it): (_, &mut Laid)| ChangedSource {
-            id,
-            before: std::mem::replace(&mut it.sent, it.state),
-            now: it.state,
-        };
-        changed.map(change).collect()
-    }
-
-    /// Notes that an end of an allele faces an end that has set it aside.
-    pub fn add_origin(&mut self, end: UnitigEnd, origin: Origin) {
-        let known = &mut self.unitig_mut(end.unitig()).origins.get_or_insert_default()[end.side()];
-        *known = Some(known.map_or(origin, |other| other.min(origin)));
-    }
-
+    /// For each end of an allele, the least of the ends that have set it aside.
     pub fn origins(&self, id: UnitigId) -> [Option<Origin>; 2] {
-        self.unitig(id).origins.as_deref().copied().unwrap_or_default()
-    }
-
-    pub fn skipped_mut(&mut self, end: UnitigEnd) -> &mut SkippedHits {
-        &mut self.unitig_mut(end.unitig()).state.skipped[end.side()]
+        if self.role(id) == Role::Allele { self.history.origins(id) } else { [None; 2] }
     }
 
     pub fn join(&self, end: UnitigEnd) -> Option<&Join> {
-        self.unitig(end.unitig()).joins[end.side()].as_deref()
+        self.end(end).offer.filter(|_| self.end(end).is_joined).map(|at| &self.offers[at as usize].1)
     }
 
-    pub fn set_join(&mut self, end: UnitigEnd, join: Option<Join>) {
-        self.unitig_mut(end.unitig()).joins[end.side()] = join.map(Box::new);
+    /// Whether an end has another role or another join than in the layout before.
+    pub fn is_changed(&self, end: UnitigEnd) -> bool {
+        self.end(end).is_changed
     }
 
     /// The number of a unitig's ends that are joined.
     pub fn joined_ends(&self, id: UnitigId) -> usize {
-        self.unitig(id).joins.iter().flatten().count()
+        UnitigEnd::both(id).into_iter().filter(|&end| self.end(end).is_joined).count()
     }
 }
 
 impl Spill for LayoutBucket {
     fn heap_bytes(&self) -> usize {
-        let joins = self.unitigs.iter().flat_map(|unitig| &unitig.joins).flatten();
-        let origins = self.unitigs.iter().flat_map(|unitig| unitig.origins.as_deref()).map(size_of_val);
-        size_of_val(&self.unitigs[..])
-            + origins.sum::<usize>()
-            + joins.map(|it| size_of::<Join>() + it.gap.max(0) as usize / 4).sum::<usize>()
+        let between: usize = self.offers.iter().map(|(_, it)| it.gap.max(0) as usize / 4).sum();
+        let lists = size_of_val(&self.ends[..]) + size_of_val(&self.offers[..]) + size_of_val(&self.offered[..]);
+        lists + between + self.history.heap_bytes()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {

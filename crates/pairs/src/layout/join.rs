@@ -3,39 +3,30 @@
 //! The owner of each end judges the connections that the evidence has for it. The owner of an anchor that is set aside
 //! tells the sources of its connections, and they step over it from then on. Every decision is made after a barrier,
 //! from all connections in order, so none depends on timing.
+//!
+//! A finding, a notice or an offer stands until it is sent a second time. See [`history`](super::history).
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_pool::SpillCell;
-use thresh_rules::alternates::{Origin, origins};
-use thresh_rules::pairs::{Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
+use thresh_rules::alternates::origins;
+use thresh_rules::pairs::{Connection, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
 use super::bucket::{Join, LayoutBucket};
-use crate::evidence::{Connections, Evidence};
+use super::history::Finding;
+use crate::evidence::{ChangedSource, Connections, Evidence, Notice};
+
+/// About the words that the connections of an anchor take when they are sent.
+const WORDS_PER_SOURCE: u64 = 16;
 
 /// The roles and the joins of this node's unitigs.
 pub(crate) struct Layout<'a> {
-    pub(super) evidence: &'a Evidence<'a>,
+    /// The layout must be [renewed](Self::renew) after each further pass of extension.
+    pub evidence: Evidence<'a>,
     /// One for each of the graph's buckets on this node.
     pub(super) buckets: Vec<SpillCell<LayoutBucket>>,
-}
-
-/// Tells the source of a path that an anchor on it has been set aside.
-struct Notice {
-    source: UnitigId,
-    anchor: UnitigId,
-}
-
-impl Record<'_> for Notice {
-    fn write(&self, out: &mut Vec<Word>) {
-        (self.source, self.anchor).write(out);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let (source, anchor) = Record::take(words);
-        Self { source, anchor }
-    }
+    connections: Connections,
 }
 
 /// Tells an end that another offers to be joined to it.
@@ -59,161 +50,150 @@ impl<'a> Record<'a> for Offer<'a> {
 
 impl<'a> Layout<'a> {
     /// Joins the ends by the present extensions.
-    pub fn of(team: &Team, evidence: &'a Evidence<'a>) -> Result<Self> {
+    pub fn of(team: &Team, evidence: Evidence<'a>) -> Result<Self> {
         let buckets = team.map(evidence.buckets.iter().collect(), |anchors| {
             Ok(SpillCell::new(LayoutBucket::new(&*anchors.read()?), team.pool())?)
         })?;
-        let mut layout = Self { evidence, buckets };
-        let (unitigs, own_anchors) = (evidence.setting.graph.ids().total(), layout.own_anchors(team)?);
-        let mut connections = layout.update(team, evidence.no_connections(team)?, unitigs)?;
-        let mut anchors_left = None;
-        for _ in 0..THREADING_ROUNDS {
-            layout.set_aside_ambiguous_anchors(team, &connections)?;
-            let notices = layout.notices(team, &connections)?;
-            let own = [own_anchors, layout.own_anchors(team)?, notices.iter().map(|it| it.words() as u64).sum()];
-            let [all, left, words] = team.all_reduce(own, |a, b| std::array::from_fn(|at| a[at] + b[at]))?;
-            let set_aside = anchors_left.replace(left).unwrap_or(all) - left;
-            if set_aside > 0 {
-                layout.step_over_anchors_set_aside(team, notices, words)?;
-                connections = layout.update(team, connections, words)?;
-            }
-            if !is_worth_threading_again(set_aside, all) {
-                break;
-            }
-        }
-        let offers = layout.exchange_offers(team, connections)?;
-        layout.keep_mutual_joins(team, offers)?;
+        let mut layout = Self { connections: evidence.no_connections(team)?, evidence, buckets };
+        layout.lay_out(team, true, layout.evidence.setting.graph.ids().total())?;
         Ok(layout)
     }
 
-    /// The number of this node's anchors that have not been set aside.
-    fn own_anchors(&self, team: &Team) -> Result<u64> {
-        Ok(team.map(self.buckets.iter().collect(), |it| Ok(it.read()?.anchors().count() as u64))?.into_iter().sum())
+    /// Gives the same result as [`Layout::of`] after one further pass of extension, but sends only what that has changed.
+    pub fn renew(&mut self, team: &Team) -> Result<()> {
+        self.lay_out(team, false, self.evidence.extended_ends)
     }
 
-    /// Sends the connections of the unitigs that have changed, of which the team has at most about `count`.
-    fn update(&mut self, team: &Team, connections: Connections, count: u64) -> Result<Connections> {
-        let buckets = self.buckets.iter_mut().map(|layout| || Ok(layout.update(LayoutBucket::take_changes)?));
-        self.evidence.update_connections(team, connections, buckets.collect(), count)
-    }
-
-    /// Judges every end, and sets aside the repeats and the alleles that they show.
-    fn set_aside_ambiguous_anchors(&mut self, team: &Team, connections: &Connections) -> Result<()> {
-        let evidence = self.evidence;
-        let alleles = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let (anchors, mut alleles) = (evidence.buckets[bucket].read()?, Vec::new());
-            layout.update(|layout| {
-                connections.for_each_end(bucket, |end, connections, _| {
-                    match evidence.setting.rules.judge(anchors.coverage(end.unitig()), connections) {
-                        Verdict::Open | Verdict::Unique(_) => (),
-                        Verdict::Repeat => layout.set_aside(end.unitig(), Role::Repeat),
-                        Verdict::Alleles(ids) => origins(end, connections, &ids).for_each(|it| it.write(&mut alleles)),
-                    }
-                })
-            })??;
-            Ok(RecordList::new(alleles, team.pool())?)
+    /// The paths of at most so many `sources` are new on all nodes together.
+    fn lay_out(&mut self, team: &Team, is_first: bool, sources: u64) -> Result<()> {
+        let tasks = (self.buckets.iter().collect(), WORDS_PER_SOURCE * sources);
+        self.evidence.update_connections(team, &mut self.connections, tasks, |layout, anchors, visit| {
+            let layout = layout.read()?;
+            let is_new = |&id: &UnitigId| if is_first { anchors.is_anchor(id) } else { anchors.has_new_path(id) };
+            anchors.ids().filter(is_new).try_for_each(|id| {
+                let now = layout.history.state(id);
+                visit(ChangedSource { id, before: (!is_first).then_some(now), now, is_extended: !is_first })
+            })
         })?;
-        if evidence.setting.rules.collapses { self.set_aside_alleles(team, alleles) } else { Ok(()) }
+        let mut rounds = 0;
+        while rounds < THREADING_ROUNDS {
+            let alleles = self.judge(team, rounds)?;
+            let is_worthwhile = self.step_over_anchors_set_aside(team, rounds, alleles)?;
+            rounds += 1;
+            if !is_worthwhile {
+                break;
+            }
+        }
+        self.join(team, rounds, sources)
     }
 
-    /// Tells the owners of some anchors that those are the other allele.
-    fn set_aside_alleles(&mut self, team: &Team, ids: Vec<RecordList>) -> Result<()> {
-        let setting = self.evidence.setting;
-        let Some(buckets) = setting.buckets_for(team, ids.iter().map(RecordList::words).sum())? else { return Ok(()) };
-        let (_, inbox) = all_to_all(team, buckets, ids, |ids, outbox| {
-            <(UnitigEnd, Origin)>::read_all(&ids.read()?).try_for_each(|it| setting.send(outbox, it.0.unitig(), &it))
-        })?;
-        team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let ids = inbox.take(bucket)?;
-            Ok(layout.update(|layout| {
-                for (end, origin) in ids.records::<(UnitigEnd, Origin)>() {
-                    layout.set_aside(end.unitig(), Role::Allele);
-                    layout.add_origin(end, origin);
-                }
-            })?)
-        })?;
-        Ok(())
-    }
-
-    /// The notices of each bucket. There is one for each source that still has a connection to an anchor that is set aside.
-    fn notices(&self, team: &Team, connections: &Connections) -> Result<Vec<RecordList>> {
-        team.map(self.buckets.iter().enumerate().collect(), |(bucket, layout)| {
-            let (layout, mut due, mut records) = (layout.read()?, Vec::new(), Vec::new());
-            connections.for_each_end(bucket, |end, connections, _| {
-                if layout.role(end.unitig()) != Role::Anchor {
-                    due.extend(connections.iter().map(|it| (end.unitig(), it.source.unitig())));
+    /// Judges the ends, and gives the findings that set this node's anchors aside as alleles, if any have changed.
+    ///
+    /// An end that shows a repeat or an allele loses a connection by that. So one that has lost none shows nothing.
+    fn judge(&mut self, team: &Team, round: usize) -> Result<Option<Inbox>> {
+        let (setting, tasks) = (self.evidence.setting, self.buckets.iter_mut().enumerate().collect());
+        let findings = team.map(tasks, |(bucket, layout)| {
+            let (anchors, mut repeats, mut alleles) = (self.evidence.buckets[bucket].read()?, Vec::new(), Vec::new());
+            let has_changed = |_, has_changed| has_changed;
+            self.connections.for_each_end((bucket, round), has_changed, |end, connections, _| {
+                match setting.rules.judge(anchors.coverage(end.unitig()), connections) {
+                    Verdict::Open | Verdict::Unique(_) => (),
+                    Verdict::Repeat => repeats.push(end.unitig()),
+                    Verdict::Alleles(ids) => alleles.extend(origins(end, connections, &ids)),
                 }
             })?;
-            due.sort_unstable();
-            due.dedup();
-            due.into_iter().for_each(|(anchor, source)| Notice { source, anchor }.write(&mut records));
-            Ok(RecordList::new(records, team.pool())?)
-        })
+            list(team, &layout.update(|it| it.history.judged(round, &repeats, alleles))?)
+        })?;
+        if !setting.rules.collapses {
+            return Ok(None);
+        }
+        let Some(layout) = setting.buckets_for(team, findings.iter().map(RecordList::words).sum())? else {
+            return Ok(None);
+        };
+        let (_, inbox) = all_to_all(team, layout, findings, |findings, outbox| {
+            Finding::read_all(&findings.read()?).try_for_each(|it| setting.send(outbox, it.0.unitig(), &it))
+        })?;
+        Ok(Some(inbox))
     }
 
-    /// Sends the notices, which take so many `words` on all nodes together.
-    fn step_over_anchors_set_aside(&mut self, team: &Team, notices: Vec<RecordList>, words: u64) -> Result<()> {
-        let (evidence, setting) = (self.evidence, self.evidence.setting);
-        let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, words), notices, |notices, outbox| {
-            Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source, &it))
-        })?;
-        team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let (anchors, notices) = (evidence.buckets[bucket].read()?, inbox.take(bucket)?);
-            Ok(layout.update(|layout| {
-                for Notice { source, anchor } in notices.records() {
-                    for end in UnitigEnd::both(source) {
-                        layout.skipped_mut(end).skip(&anchors.end(end).path, anchor);
-                    }
+    /// Sets the alleles aside, and tells the sources which anchors to step over. Says whether a further round is worthwhile.
+    fn step_over_anchors_set_aside(&mut self, team: &Team, round: usize, alleles: Option<Inbox>) -> Result<bool> {
+        let (setting, total) = (self.evidence.setting, &self.evidence.setting.totals.notices);
+        let listed = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
+            layout.update(|LayoutBucket { history, .. }| {
+                if let Some(alleles) = &alleles {
+                    history.receive(round, alleles.take(bucket)?.records().collect());
                 }
-            })?)
-        })?;
-        Ok(())
-    }
-
-    /// Notes each offer as a join, for now, and sends it to the other end together with the bases that would overlap.
-    fn exchange_offers(&mut self, team: &Team, connections: Connections) -> Result<Inbox> {
-        let (evidence, setting) = (self.evidence, self.evidence.setting);
-        let (rules, tasks) = (setting.rules, self.buckets.iter_mut().enumerate().collect());
-        let (_, offers) = all_to_all(team, setting.buckets_per_unitig(team, 4), tasks, |(bucket, layout), outbox| {
-            let (unitigs, anchors) = (setting.graph.bucket(bucket)?, evidence.buckets[bucket].read()?);
-            layout.update(|layout| {
-                connections.for_each_end(bucket, |end, connections, between| {
-                    let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
-                    if let Verdict::Unique(first) = rules.judge(anchor, connections)
-                        && rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
-                    {
-                        let (Connection { neighbour, gap, .. }, between) = (connections[first], between[first]);
-                        layout.set_join(end, Some(Join { neighbour, gap, between: between.part(0..between.len()) }));
-                    }
+                // In the first round, each path has a connection to every anchor on it.
+                let (is_set_aside, mut due) =
+                    (|end: UnitigEnd, _| history.is_set_aside_in(end.unitig(), round), Vec::new());
+                self.connections.for_each_end((bucket, 0), is_set_aside, |end, connections, _| {
+                    let sources = connections.iter().map(|it| it.source.unitig()).filter(|&it| it != end.unitig());
+                    due.extend(sources.map(|source| Notice { source, anchor: end.unitig(), round: round as u8 }));
                 })?;
-                for (from, join) in layout.ends().filter_map(|end| Some((end, layout.join(end)?))) {
-                    let anchor = unitigs.get(from.unitig()).towards(from);
-                    let (to, overlap) = (join.neighbour, anchor.part(anchor.len() - join.overlap()..anchor.len()));
-                    setting.send(outbox, to.unitig(), &Offer { to, from, overlap: overlap.sequence() })?;
-                }
-                Ok(())
+                let (notices, [all, set_aside, changed]) = (history.notify(round, due), history.census(round));
+                total.went_in(notices.len());
+                Ok((list(team, &notices)?, [all, set_aside, changed + notices.len() as u64]))
             })?
         })?;
-        Ok(offers)
+        let add = |a: [u64; 3], b: [u64; 3]| std::array::from_fn(|at| a[at] + b[at]);
+        let [all, set_aside, changes] = team.all_reduce(listed.iter().map(|it| it.1).fold([0; 3], add), add)?;
+        if changes > 0 {
+            let (_, inbox) =
+                all_to_all(team, setting.graph.ids().layout(team, 2 * changes), listed, |(notices, _), outbox| {
+                    Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source, &it))
+                })?;
+            let tasks = (self.buckets.iter_mut().enumerate().collect(), WORDS_PER_SOURCE * changes);
+            self.evidence.update_connections(team, &mut self.connections, tasks, |(bucket, layout), _, visit| {
+                let notices: Vec<Notice> = inbox.take(bucket)?.records().collect();
+                total.came_out(notices.len());
+                layout.update(|layout| layout.history.step_over(notices, visit))?
+            })?;
+        }
+        Ok(is_worth_threading_again(set_aside, all))
     }
 
-    /// Takes back each join that the other end has not offered too.
-    fn keep_mutual_joins(&mut self, team: &Team, offers: Inbox) -> Result<()> {
-        let setting = self.evidence.setting;
+    /// Lets the ends make their offers after so many rounds, and joins those that are mutual.
+    fn join(&mut self, team: &Team, rounds: usize, sources: u64) -> Result<()> {
+        let (setting, tasks) = (self.evidence.setting, self.buckets.iter_mut().enumerate().collect());
+        let layout = setting.graph.ids().layout(team, WORDS_PER_SOURCE * sources);
+        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, layout), outbox| {
+            let (unitigs, anchors) = (setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
+            let mut offers = Vec::new();
+            self.connections.for_each_end(
+                (bucket, rounds),
+                |_, _| true,
+                |end, connections, bases| {
+                    let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
+                    if let Verdict::Unique(first) = setting.rules.judge(anchor, connections)
+                        && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
+                    {
+                        let Connection { neighbour, gap, .. } = connections[first];
+                        offers.push((end, Join { neighbour, gap, between: bases.of(first) }));
+                    }
+                },
+            )?;
+            for (from, to, overlap) in layout.update(|layout| layout.offer(offers))? {
+                let anchor = unitigs.get(from.unitig()).towards(from);
+                let overlap = anchor.part(anchor.len() - overlap..anchor.len());
+                setting.send(outbox, to.unitig(), &Offer { to, from, overlap: overlap.sequence() })?;
+            }
+            Ok(())
+        })?;
         team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let (unitigs, offers) = (setting.graph.bucket(bucket)?, offers.take(bucket)?);
-            Ok(layout.update(|layout| {
-                let agrees = |&Offer { to, from, overlap }: &Offer| {
-                    let own = unitigs.get(to.unitig()).towards(to.opposite());
-                    layout.join(to).is_some_and(|join| join.neighbour == from)
-                        && setting.rules.may_overlap(own.bases().zip(overlap.bases()).filter(|(a, b)| a != b).count())
-                };
-                let mut accepted: Vec<_> = offers.records().filter(agrees).map(|offer| offer.to).collect();
-                accepted.sort_unstable();
-                let refused: Vec<_> = layout.ends().filter(|end| accepted.binary_search(end).is_err()).collect();
-                refused.into_iter().for_each(|end| layout.set_join(end, None));
-            })?)
+            let (unitigs, offers) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
+            let agrees = |&Offer { to, overlap, .. }: &Offer| {
+                setting.rules.may_overlap(overlap.mismatches(unitigs.get(to.unitig()).towards(to.opposite())))
+            };
+            let acceptable = offers.records().filter(agrees).map(|it| (it.to, it.from, it.overlap.len())).collect();
+            Ok(layout.update(|layout| layout.settle(rounds, acceptable))?)
         })?;
         Ok(())
     }
+}
+
+fn list<'r>(team: &Team, items: &[impl Record<'r>]) -> Result<RecordList> {
+    let mut records = Vec::new();
+    items.iter().for_each(|item| item.write(&mut records));
+    Ok(RecordList::new(records, team.pool())?)
 }

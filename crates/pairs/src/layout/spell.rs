@@ -114,7 +114,7 @@ impl Layout<'_> {
 
     /// Spells the chains, and the unitigs that are written alone. Also gives the figures of all nodes together.
     pub fn spell(self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
-        let (evidence, labels) = (self.evidence, self.label_chains(team)?);
+        let (evidence, labels) = (&self.evidence, self.label_chains(team)?);
         let Setting { graph, rules, totals, .. } = evidence.setting;
         let layout =
             BucketLayout::for_words(team, total(team, 6 * labels.iter().map(RecordList::words).sum::<usize>())?);

@@ -164,7 +164,7 @@ impl AnchorIndex {
             })?;
             inboxes.push(replies);
         }
-        Ok((notes, Replies { position_bits: self.position_bits, asked, inboxes }))
+        Ok((notes, Replies { team_questions: words, position_bits: self.position_bits, asked, inboxes }))
     }
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
@@ -243,6 +243,8 @@ fn unpack_entry(id_bits: u32, bits: &mut BitReader) -> Entry {
 
 /// The replies to one node's tasks.
 pub(crate) struct Replies {
+    /// About the number of questions that all nodes have asked.
+    pub team_questions: u64,
     position_bits: u32,
     asked: Vec<Mutex<Option<Asked>>>,
     /// One for each pass, with a bucket for each task.
