@@ -107,7 +107,17 @@ impl Extender {
     pub fn extend(&mut self, anchor: Sequence, mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
         reads.sort_unstable_by(Read::compare);
         reads.dedup_by_key(|read| read.header.signature());
-        let reads = &reads[..reads.len().min(MOST_READS)];
+        reads.truncate(MOST_READS);
+        let by_all = self.vote(anchor, &reads, library, caller);
+        if by_all.stop != Stop::Repeat {
+            return by_all;
+        }
+        reads.retain(|read| read.header.insert_start().is_none());
+        let by_overhangs = self.vote(anchor, &reads, library, caller);
+        if by_overhangs.len() > by_all.len() { Extension { stop: Stop::Repeat, ..by_overhangs } } else { by_all }
+    }
+
+    fn vote(&mut self, anchor: Sequence, reads: &[Read], library: &Library, caller: Caller) -> Extension {
         let end = self.begin(anchor, reads, library);
         let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
         let mut reach = caller.reach(end);

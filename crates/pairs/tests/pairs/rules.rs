@@ -37,6 +37,17 @@ fn a_repeat_shorter_than_the_inserts_is_written_once_for_each_copy() {
 }
 
 #[test]
+fn a_repeat_that_only_long_inserts_span_is_stepped_over() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let repeat = random(&mut rng, 400);
+        let genome = around(&mut rng, &[&repeat, &repeat]);
+        let pairs = Sequencer { inserts: 400..=650, ..Sequencer::USUAL }.pairs(&mut rng, &genome);
+        let contigs = contigs(&pairs, &options(K));
+        assert!(contigs[0].len() > 6500 && occurs_in(&contigs[0], &genome));
+    }
+}
+
+#[test]
 fn a_repeat_longer_than_the_inserts_is_not_crossed() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let repeat = random(&mut rng, 600);
@@ -53,6 +64,16 @@ fn the_length_of_a_tandem_repeat_is_not_guessed() {
         let genome = around(&mut rng, &[&array]);
         assert!(long_true_contigs(&mut rng, &genome) <= 2);
     }
+}
+
+#[test]
+fn a_tandem_repeat_that_reads_span_is_crossed() {
+    let is_crossed = |mut rng: Rng| {
+        let array = random(&mut rng, 17).repeat(4);
+        let genome = around(&mut rng, &[&array]);
+        long_true_contigs(&mut rng, &genome) == 1
+    };
+    assert!(SEEDS.map(Rng::with_seed).all(is_crossed));
 }
 
 #[test]

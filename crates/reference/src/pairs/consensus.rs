@@ -42,7 +42,20 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
     reads.sort_by_cached_key(|read| (read.signature, read.insert_start, read.bases.len(), words(read)));
     reads.dedup_by_key(|read| read.signature);
     reads.truncate(MOST_READS);
+    let by_all = vote(context, &reads, library, caller);
+    if by_all.stop != Stop::Repeat {
+        return by_all;
+    }
+    reads.retain(|read| read.insert_start.is_none());
+    let by_overhangs = vote(context, &reads, library, caller);
+    if by_overhangs.bases.len() > by_all.bases.len() {
+        Extension { stop: Stop::Repeat, ..by_overhangs }
+    } else {
+        by_all
+    }
+}
 
+fn vote(context: &[u8], reads: &[Read], library: &Library, caller: Caller) -> Extension {
     let end = context.len();
     let mut voters = Vec::new();
     // For each seed, the mates that have it, and how many of their bases come up to its end.

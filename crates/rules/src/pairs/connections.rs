@@ -19,9 +19,11 @@ pub fn is_worth_threading_again(set_aside: u64, anchors: u64) -> bool {
     100 * set_aside > anchors
 }
 
-/// Extensions can seldom step over an anchor with more k-mers than this, so it is not set aside as a repeat. Its
-/// ambiguous end stays open, and its other end can still be joined.
-const LONGEST_REPEAT_KMERS: u64 = 250;
+/// An anchor of ordinary depth with more k-mers than this is not set aside as a repeat, since the conflict is more likely
+/// a neighbour's fault. Its ambiguous end stays open, and its other end can still be joined.
+pub(super) const LONGEST_REPEAT_KMERS: u64 = 250;
+/// The same for a deep anchor, which is surely a repeat. No extension steps over a longer one.
+const LONGEST_DEEP_REPEAT_KMERS: u64 = 600;
 /// An allele with more k-mers than this is too long to make a [bridge](PairRules::bridge).
 const LONGEST_BRIDGE_KMERS: u64 = 1000;
 /// A connection gives the length of its neighbour up to this many k-mers. The index knows every length up to that.
@@ -157,9 +159,10 @@ impl PairRules {
         let others = counted.filter(|it| it.neighbour.unitig() != best.neighbour.unitig());
         let mut ids: Vec<UnitigId> = others.clone().map(|it| it.neighbour.unitig()).collect();
         ids.dedup();
+        let longest = if self.depth(anchor).is_deep() { LONGEST_DEEP_REPEAT_KMERS } else { LONGEST_REPEAT_KMERS };
         if !ids.is_empty() && others.into_iter().all(|other| self.are_alleles(anchor, [best, other])) {
             Verdict::Alleles(ids)
-        } else if anchor.kmers <= LONGEST_REPEAT_KMERS {
+        } else if anchor.kmers <= longest {
             Verdict::Repeat
         } else {
             Verdict::Open

@@ -19,6 +19,10 @@
 //! votes against the base that is taken has one more mismatch, and at [`MOST_MISMATCHES`] it stops voting: it comes from
 //! another copy, or has an indel.
 //!
+//! **In a repeat.** If the votes end in [`Stop::Repeat`], the end is extended once more by its overhangs alone, and the longer
+//! result is kept, with that stop. Their places are exact, so they cross a tandem repeat that a read spans, in which
+//! the mates of later units would have outvoted them.
+//!
 //! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it
 //! is called despite several votes for another. The first extension of an end takes no other base. A later one, which
 //! only open ends get, may cross a *dip*: up to [`LONGEST_DIP`] unconfirmed bases in a row. Where no read is left to

@@ -1,5 +1,6 @@
 //! Which sequences are written, once the anchors have been joined.
 
+use super::connections::LONGEST_REPEAT_KMERS;
 use super::consensus::has_tandem_repeat;
 use super::{Depth, PairRules, Role};
 use crate::Coverage;
@@ -9,9 +10,9 @@ const SEARCHED_BASES: usize = 1000;
 
 impl PairRules {
     /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
-    /// written with its two extensions, whose whole lengths are given. A deep repeat is not written, since the
-    /// extensions that ran into it have put it into the contig of each copy. A repeat of ordinary depth may lie between
-    /// alleles that are not written themselves, so it is.
+    /// written with its two extensions, whose whole lengths are given. A short and deep repeat is not written, since the
+    /// extensions that ran into it have put it into the contig of each copy. They may not have reached through a long
+    /// one, and one of ordinary depth may lie between alleles that are not written themselves, so those are.
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each
@@ -26,7 +27,7 @@ impl PairRules {
             Role::Anchor => {
                 unitig.kmers > 2 * k || self.depth(unitig) >= Depth::percent(if self.is_heterozygous { 25 } else { 50 })
             }
-            Role::Repeat => !self.depth(unitig).is_deep(),
+            Role::Repeat => unitig.kmers > LONGEST_REPEAT_KMERS || !self.depth(unitig).is_deep(),
             Role::Allele => false,
         }
     }
