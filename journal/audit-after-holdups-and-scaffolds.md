@@ -54,7 +54,7 @@ this machine only the stopped one gets it, which may explain [the unknown sender
 - **The dead stayed in the team, and prevented a founding** (random, seed 8820007). The leader's host, with three of five nodes, was lost for good, and
   five seconds later the other two were restarted. They never found a leader, since founding now takes most of the last team. The new
   leader had probed only the former one, so its two dead neighbours were still members. It now probes every member of a new
-  view that it has not heard from (`4e8e77e`). A new scenario failed 12 of 12 seeds before, and passes 200 of 200. This has not run on separate hosts.
+  view that it has not heard from (`4e8e77e`). A new scenario failed 12 of 12 seeds before, and passes 200 of 200. It has since run on 64 hosts as part of `973f59a`, but no leader was lost there.
   A restart before that leader's first new team still needs the lost nodes to be started again, and the harness would count that as a failure.
 - **`plan` named less memory than a node accepts** (pairs, four seeds with 32 nodes). It measures the bases, while a node guesses them from the size of the
   files. It now allows for that guess (`87b7945`). The defect is older than `8f81d83`.

@@ -14,7 +14,7 @@ not have a node in common.
 |---|---|
 | Always need most of the last voters | Killing three voters of 64 nodes would stop the job. Not built |
 | Always need most of all nodes | A job could no longer shrink node by node and lose its leader. Not built |
-| Let no new team have less than most of the one before, checked as the team forms | It is the textbook's dynamic voting, and also closes the cases under "What remains". But it needs another synced record, and a job could not outlive a host that has most of its nodes. Not built |
+| Let no new team have less than most of the one before, checked as the team forms | It is the textbook's dynamic voting, and also closes the cases under "What remains". But it needs another synced record, and a job could not outlive a host that has most of its nodes. It was [built later](#most-voters-and-under-half-of-the-team), without either flaw |
 | **Founding takes most of the last team** | Chosen. The team is already in every manifest |
 
 Of a team of more than 32, a fixed sample of 32 stands for the whole, so a founder polls at most 32 nodes more than before.
@@ -55,8 +55,27 @@ sent and whose sender was not found; that seed passed when it was run alone.
 leaders. That no longer makes a second group, which `a_minority_of_the_last_team_founds_no_second_group` demands instead. The
 old scenario keeps all its checks, with five old disks of eight.
 
+## Most voters, and under half of the team
+
+Raft needs only three voters. So three of eight nodes went on, and the other five founded a group as soon as they took the three
+for dead: behind a firewall that refuses connections, or after a restart. Nobody can tell those from a crash, so one of the
+two sides has to stop.
+
+| Option | Verdict |
+|---|---|
+| A process that has just started counts only voters that answer | It is one line, but leaves the firewall. Not built |
+| No job goes on without most of its last team | It would stop jobs with files, whose two sides can only give the same bytes. Not built |
+| **A job with streams forms no team whose outsiders could found a group and acknowledge reads** | Chosen. It asks the same function as founding does. Outsiders on one host acknowledge nothing, so a job still outlives a host that has most of its nodes |
+
+Comparing each team only with the one before is not enough. The leader gives up refusing nodes one at a time, and each of those teams is
+most of the last, though none ever meets. So a view lists the earlier teams until a member reports that all have met. That needs no
+further record on disk, which I had expected.
+
+`most_voters_form_no_team_without_most_of_the_last` failed 24 of 24 seeds before. Three tests on real processes had relied on the hole.
+The two in which three voters finish alone now have files in place of a stream, and a new one forbids that with a stream.
+`two_groups_that_exist_at_once_lose_no_acknowledged_batch` now lets the team of five meet before it kills two more, and has the same checks.
+
 ## What remains
 
-Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. So they can
-if most voters go on with less than half of the team, and the other nodes later take them for dead. That happens if a
-firewall refuses connections instead of dropping them, or if those nodes are restarted and find the voters' processes gone.
+Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
+files can also be finished by both sides of a firewall, with the same bytes.

@@ -52,7 +52,22 @@ Eight hosts of 2 cores, each with its own lane of a 16 Mb genome, and the defaul
 They are in `faults/other_samples.rs` and `saved_reads.rs`. The fault tests that restart a whole job with a closed stream now
 give `--use-saved-pipes` or a `--job-name`, and are otherwise unchanged.
 
+## `--force` beside a run that is alive
+
+While the old run had a leader or half of the processes, a new process counted as a restarted node. One with other reads was refused,
+but its fellows exited with 0 and the old contigs.
+
+| Option | Verdict |
+|---|---|
+| `--force` ends the old run | A command that is given twice by mistake would cost a running job. Not built |
+| `--force` never joins a run that is alive | A forced job could not get a crashed node back, and without the option that node is refused for the old assembly in its OUT. Not built |
+| Refuse a process at once if its predecessor had no `--force` | Built first. A lone survivor that had not yet noticed the loss of its voters turned away a whole new run |
+| **Keep it on standby, and fail it when the job ends** | Chosen. It is let in if its predecessor had `--force` too, and all nodes are there and agree with the job |
+
+The old processes still finish their own job, and say so truly. The price is paid by a forced job that has lost one node for good:
+another that restarts stays out, and exits with an error.
+
 ## What remains
 
-While the old run still has a leader or half of the processes, a node that starts is rejoining it. One with other reads is
-refused, but the rest finish with the reads that the job began with, even under `--force`.
+If all commands have `--force`, and the old process is still alive on the very host whose reads have changed, the new command fails
+there, since its folder is in use. On hosts whose old process has ended, the same command cannot be told from a restart.

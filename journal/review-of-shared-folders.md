@@ -37,5 +37,5 @@ moment later, and `thresh check` notices both. Inodes were not tried on a networ
   which goes to the whole group: the test and the nodes of other schedules were in it, and lived. Nor was it a lack of memory, by
   the kernel's log, and the thread that had started the nodes had not ended. The sender is still unknown. The history now names the signal.
 
-Two known cases have no simple fix, and are now spelt out in [what is not promised](../docs/promises.md#what-is-not-promised):
-`--force` beside an old run that is still alive, and a split after most voters have gone on with under half of the team.
+Two known cases were closed later: [`--force` beside an old run that is still alive](other-samples.md#--force-beside-a-run-that-is-alive), and
+[a split after most voters have gone on with under half of the team](one-assembly-for-each-job.md#most-voters-and-under-half-of-the-team).

@@ -66,7 +66,7 @@ Examples:
 If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or
 2 if the input or the options have to be changed first.";
 
-/// Assembles short reads into contigs on a cluster, and gives the same bytes whatever fails on the way.
+/// Assembles short reads into contigs on a cluster, and gives the same bytes despite faults, or fails and says why.
 #[derive(Parser)]
 #[command(version = thresh_cluster::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {

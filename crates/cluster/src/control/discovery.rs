@@ -13,6 +13,9 @@
 //! ended with it. But a node that has been paused, or has found most voters silent, does not know what they did before
 //! they ended. They may have finished the job without it. For such a node only an answer counts, until it has a leader.
 //!
+//! A firewall may refuse connections too, and a process that has just started has not seen who was silent. So in a job
+//! with streams, the old group also keeps from going on without such a majority: see the coordinator's `view_change`.
+//!
 //! Raft replaces a silent leader once its lease has run out, and founding waits for that. But if the leader's process is
 //! known to have ended, a voter founds a group at once, which is ten times as quick. The team runs on in either case.
 //!
@@ -30,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::follower::Contact;
 use super::leader::Leader;
+use super::majority::{self, sample_below};
 use super::manifest::ManifestFile;
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
@@ -43,9 +47,6 @@ const POLL_LIMIT: Duration = Duration::from_secs(1);
 const MOST_SLOWDOWN: u32 = 8;
 /// A group keeps its heartbeat interval when the network recovers, and takes seven of them to replace a leader.
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
-/// Any node of a running job knows its leader and its voters, so a sample is enough. Polling a thousand nodes would
-/// cost as many handshakes, just when the founder is busy with theirs.
-const MOST_POLLED: usize = 32;
 /// Only this many nodes take turns to poll.
 const MOST_FOUNDERS: usize = 16;
 
@@ -86,10 +87,9 @@ impl Discovery {
         }
     }
 
-    /// A sample stands for a large team. Every node takes the same one, so two majorities of it still have a node in common.
     fn last_team(&self) -> LastTeam {
         let last = self.manifest.last_team(self.config.spec.peers.len());
-        let members = sample_below(last.members.len()).into_iter().map(|rank| last.members[rank]).collect();
+        let members = majority::sample_of(&last.members);
         let voters = if last.voters.is_empty() { voters::seeds(&self.config.spec.peers) } else { last.voters };
         LastTeam { epoch: last.epoch, voters, members }
     }
@@ -237,11 +237,6 @@ impl Discovery {
     }
 }
 
-/// Up to [`MOST_POLLED`] numbers below `end`, evenly spread.
-fn sample_below(end: usize) -> BTreeSet<usize> {
-    (0..MOST_POLLED).map(|place| place * end / MOST_POLLED).filter(|&number| number < end).collect()
-}
-
 /// Whether most of these voters may be going on, or may have gone on, without the node that has polled them.
 fn may_have_quorum(answers: &BTreeMap<usize, Answer>, voters: &[usize], was_out_of_touch: bool) -> bool {
     let is_unaccounted_for = |voter: &&usize| match answers.get(voter) {
@@ -271,10 +266,9 @@ fn founding_voters(
     };
     available(founder)?;
     let mut candidates: Vec<_> = answers.keys().copied().filter_map(available).collect();
-    // Says whether more or fewer than half of some nodes have answered.
-    let balance = |some: &[usize]| (2 * some.iter().filter_map(|&it| available(it)).count()).cmp(&some.len());
-    let all = Vec::from_iter(sample_below(nodes));
-    let is_majority = balance(&last.members).then(balance(&all)).then(balance(&last.voters)).is_gt();
+    let is_here = |node| available(node).is_some();
+    let is_majority =
+        majority::of_team(&last.members, nodes, is_here).then(majority::among(&last.voters, is_here)).is_gt();
     if !is_majority || may_have_quorum(answers, &last.voters, was_out_of_touch) {
         return None;
     }

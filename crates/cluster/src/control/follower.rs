@@ -21,7 +21,7 @@ use super::progress::Progress;
 use super::raft::voters::seeds;
 use crate::config::Config;
 use crate::out;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Out, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
@@ -285,13 +285,12 @@ impl Follower {
         let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
-            force: self.config.force,
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             means_saved_streams: self.config.means_saved_streams,
             spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),
-            out: hash_of(&out.as_os_str().as_encoded_bytes()),
+            out: Out { digest: hash_of(&out.as_os_str().as_encoded_bytes()), force: self.config.force },
             manifest: self.manifest.latest(),
             is_stopping: known.is_stopping,
         });
@@ -320,6 +319,10 @@ impl Follower {
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.
     async fn find_success_in_out(&self) -> Option<String> {
+        // Such a process may have been kept out of the job, since not all nodes had confirmed their reads.
+        if self.config.force && self.config.spec.own_inputs && self.progress.report().job.is_none() {
+            return None;
+        }
         let (config, job) = (self.config.clone(), self.job_update.borrow().job);
         timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?
     }

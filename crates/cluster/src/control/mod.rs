@@ -15,6 +15,7 @@ pub mod discovery;
 pub mod effort;
 pub mod follower;
 pub mod leader;
+mod majority;
 pub mod manifest;
 pub mod progress;
 pub mod raft;

@@ -36,8 +36,17 @@ pub(crate) struct JobManifest {
 pub(crate) struct Arguments {
     /// The sources that each node named. If all must name the same, they are listed under node 0 only.
     pub inputs: BTreeMap<usize, Vec<SourceId>>,
-    /// A digest of the OUT of each node that has been a member since all nodes were last restarted together.
-    pub outs: BTreeMap<usize, u64>,
+    /// The OUT of each node that has been a member since all nodes were last restarted together.
+    pub outs: BTreeMap<usize, Out>,
+}
+
+/// What a node's command says about its OUT.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Out {
+    /// A digest of the path.
+    pub digest: u64,
+    /// Whether the command has `--force`.
+    pub force: bool,
 }
 
 /// What the Raft group replicates. It is lost when the group is, and the next leader rebuilds it from the manifests.
@@ -103,7 +112,7 @@ pub(crate) enum Command {
 pub(crate) struct ViewChange {
     pub view: View,
     pub incarnations: BTreeMap<usize, u64>,
-    pub outs: BTreeMap<usize, u64>,
+    pub outs: BTreeMap<usize, Out>,
     pub broken_links: BTreeSet<Link>,
     pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,

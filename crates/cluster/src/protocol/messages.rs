@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
-use super::job_state::{Arguments, JobManifest, Outcome};
+use super::job_state::{Arguments, JobManifest, Out, Outcome};
 use super::view::View;
 use crate::config::Location;
 use crate::source::{Declared, Source};
@@ -27,14 +27,11 @@ pub(crate) struct Hello {
     pub spec: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,
-    /// A digest of the path of its OUT.
-    pub out: u64,
+    pub out: Out,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
     /// See [`crate::Config::means_saved_streams`].
     pub means_saved_streams: bool,
-    /// Whether it was started with `--force`.
-    pub force: bool,
     /// What it knows of the job, from earlier leaders or from its disk.
     pub manifest: Option<JobManifest>,
     /// Whether an earlier leader has told it that a client has asked the job to end.

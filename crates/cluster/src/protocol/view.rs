@@ -1,5 +1,6 @@
 //! The team of an epoch, and how epochs are numbered.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,9 @@ pub(crate) struct View {
     pub epoch: u64,
     /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
     pub absent: Vec<usize>,
+    /// The absent nodes of each earlier team that a member of this one may still take for the latest. Once the members
+    /// have all met, none does.
+    pub predecessors: BTreeSet<Vec<usize>>,
     /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
     pub suppliers: Vec<usize>,
     /// How long a link between members may be silent.
@@ -55,6 +59,11 @@ impl View {
 
     /// The node number of each rank of the team.
     pub fn members(&self, nodes: usize) -> Vec<usize> {
-        (0..nodes).filter(|node| self.absent.binary_search(node).is_err()).collect()
+        all_but(&self.absent, nodes)
     }
+}
+
+/// The nodes of a job that are not among the `absent`, which are in ascending order.
+pub(crate) fn all_but(absent: &[usize], nodes: usize) -> Vec<usize> {
+    (0..nodes).filter(|node| absent.binary_search(node).is_err()).collect()
 }

@@ -51,6 +51,8 @@ pub struct Network {
 pub enum Trouble {
     /// Nothing passes from the first ports to the second.
     Cut(Vec<Port>, Vec<Port>),
+    /// Connections from the first ports to the second are refused, as if no process were there.
+    Firewall(Vec<Port>, Vec<Port>),
     /// Frames to and from these ports take up to this many milliseconds.
     Slow(Vec<Port>, u64),
     /// These ports lose so many percent of their packets, each of which is then sent again after a time-out.
@@ -154,6 +156,11 @@ impl Network {
         !self.unpowered.contains(&from) && !self.unpowered.contains(&to) && !self.troubles.values().any(cuts)
     }
 
+    fn refuses(&self, from: Port, to: Port) -> bool {
+        (self.troubles.values())
+            .any(|it| matches!(it, Trouble::Firewall(near, far) if near.contains(&from) && far.contains(&to)))
+    }
+
     /// How long a new packet waits behind those of other connections, at the fuller end of its pipe.
     fn queueing(&self, index: usize, rates: &[u64]) -> Duration {
         let queue_at = |end: fn(&Pipe) -> Port| {
@@ -234,7 +241,9 @@ impl Network {
         }
         let mut answers = Vec::new();
         for (from, to, answer) in std::mem::take(&mut network.dials).into_iter().filter(|dial| !dial.2.is_closed()) {
-            if !network.passes(from, to) || !network.passes(to, from) {
+            if network.refuses(from, to) {
+                drop(answer.send(Err(ErrorKind::ConnectionRefused.into())));
+            } else if !network.passes(from, to) || !network.passes(to, from) {
                 network.dials.push((from, to, answer));
             } else if let Some(listener) = network.listeners.get(&to).cloned() {
                 let [near, far] = [(from, to), (to, from)].map(|(from, to)| {

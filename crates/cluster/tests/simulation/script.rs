@@ -281,6 +281,11 @@ impl Script {
         self.status().nodes.iter().filter(|node| node.role == Role::Member).map(|node| node.node).collect()
     }
 
+    /// The latest epoch in which a node has begun its work, if it has.
+    pub fn epoch_at_work(&self, node: Port) -> Option<u64> {
+        self.cluster.place_of(node).filter(|place| place.2 != Phase::START).map(|place| place.0)
+    }
+
     /// The nodes that take themselves to lead at this moment.
     pub fn leaders(&self) -> Vec<Port> {
         self.cluster.statuses().map(|status| status.leader).collect()

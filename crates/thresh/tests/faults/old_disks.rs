@@ -1,6 +1,6 @@
 //! So many nodes come back with old copies of their disks that the job's manifest is set back.
 
-use thresh_cluster::Role;
+use thresh_cluster::{Phase, Role};
 
 use crate::harness::{Job, SAMPLE, Setup, Stream, eventually};
 use crate::rig::Spot;
@@ -76,6 +76,9 @@ fn two_groups_that_exist_at_once_lose_no_acknowledged_batch() {
     let old = old_side.map(|node| job.snapshot(node));
     job.kill([0, 1]);
     job.await_status("nodes 5 and 6 vote", |it| it.is_raft_group_whole && it.voters == [2, 3, 4, 5, 6]);
+    job.await_status("the five are at work", |it| {
+        it.epoch > 1 && it.nodes[0].role == Role::Absent && it.phase == Phase::INGEST
+    });
     job.kill([2, 3]);
     let across = old_side.into_iter().flat_map(|a| new_side.into_iter().flat_map(move |b| [(a, b), (b, a)]));
     job.change(|script| script.cuts = across.collect());

@@ -68,6 +68,61 @@ fn a_forced_resume_waits_though_one_process_of_the_old_run_has_survived() {
     job.succeeds();
 }
 
+/// A job of five nodes whose last two have been killed in the scatter. The others are held before they publish.
+fn still_running_without_two(force: &[&'static str]) -> Job {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(5) }.prepare();
+    write_other_lane(&job);
+    start(&mut job, 0..3, &[&[FILE, STREAM], force].concat());
+    start(&mut job, 3..5, &[&[FILE], force].concat());
+    job.await_first_team();
+    let epoch = job.run_until(job.all(), Spot::SCATTER);
+    job.kill([3, 4]);
+    job.change(|script| script.holds = [(0, Spot::PUBLISH.after_epoch(epoch))].into());
+    job
+}
+
+#[test]
+fn force_does_not_join_a_run_that_is_alive_and_was_not_forced() {
+    let mut job = still_running_without_two(&[]);
+    job.await_hold(0);
+    start(&mut job, 3..5, &[FILE, "--force"]);
+    job.await_status("both are heard", |status| status.nodes.iter().all(|node| node.role != Role::Absent));
+    job.release_all();
+    (3..5).for_each(|node| job.node(node).fails_saying(&["--force", "live processes"]));
+    (0..3).for_each(|node| job.node(node).succeeds());
+    job.check_results();
+}
+
+/// Node 3 has the command that it had before. It must not report success, since node 4 means other reads by now.
+#[test]
+fn force_beside_a_forced_run_that_is_alive_fails_unless_every_node_is_heard() {
+    for is_late in [false, true] {
+        let mut job = still_running_without_two(&["--force"]);
+        job.await_hold(0);
+        start(&mut job, [3], &[FILE, "--force"]);
+        if !is_late {
+            start(&mut job, [4], &[OTHER_LANE, "--force"]);
+            job.node(4).fails_saying(&["with --force on every host"]);
+        }
+        job.await_status("node 3 is heard", |status| status.nodes[3].role != Role::Absent);
+        job.release_all();
+        job.node(3).fails_saying(&["nodes 4 have not", "--force"]);
+        (0..3).for_each(|node| job.node(node).succeeds());
+        job.check_results();
+    }
+}
+
+#[test]
+fn the_nodes_of_a_forced_run_may_restart_with_their_commands() {
+    let mut job = still_running_without_two(&["--force"]);
+    start(&mut job, [3], &[FILE, "--force"]);
+    job.await_role(3, Role::Standby);
+    start(&mut job, [4], &[FILE, "--force"]);
+    [3, 4].into_iter().for_each(|node| drop(job.await_role(node, Role::Member)));
+    job.release_all();
+    job.succeeds();
+}
+
 #[test]
 fn a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads() {
     let mut job = interrupted(STREAM);

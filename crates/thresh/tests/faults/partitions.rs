@@ -162,19 +162,44 @@ fn three_voters_that_restart_cut_off_from_the_job_acknowledge_nothing() {
     assert!(three.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
 }
 
-/// The three finish the job and exit. To the others, that looks as if they had died.
-fn finish_with_most_voters_alone(part: impl FnOnce(&mut Job, [usize; 5]), rejoin: impl FnOnce(&mut Job, [usize; 5])) {
+/// The five could be started again without the three, and would then take them for dead.
+#[test]
+fn three_voters_that_are_cut_off_from_most_of_the_team_acknowledge_nothing() {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.run();
     let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
-    part(&mut job, others);
+    job.change(|script| script.cuts.extend(both_ways(&three, &others)));
+    job.await_pause("most of the team");
     let stream = job.stream_reaching(&three);
+    assert!(stream.try_to_save(0..SAMPLE.batches.len()).is_empty() && !stream.try_to_close_after(0));
+
+    job.kill(job.all());
+    job.change(|script| script.cuts.clear());
+    others.into_iter().for_each(|node| job.start_node(node));
+    let stream = job.stream_reaching(&others);
     stream.save(0..SAMPLE.batches.len());
     stream.close();
+    job.ends_well();
+    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(3).join(name)).unwrap());
+    assert!(three.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
+}
+
+/// Three voters may finish a job that has only files, and exit. To the others, that looks as if they had died.
+fn finish_with_most_voters_alone(part: impl FnOnce(&mut Job, [usize; 5]), rejoin: impl FnOnce(&mut Job, [usize; 5])) {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
+    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
+    part(&mut job, others);
+    job.release_all();
     three.into_iter().for_each(|node| job.node(node).succeeds());
     job.check_results();
 
     rejoin(&mut job, others);
-    assert_acknowledge_nothing(&mut job, &others);
+    let began = job.node(others[0]).output().len();
+    eventually("they have twice said that they find no leader", || {
+        (job.node(others[0]).output()[began..].matches("no leader").count() >= 2).then_some(())
+    });
+    let has_new_team =
+        |(node, event): &(usize, Event)| others.contains(node) && matches!(event, Event::Entered(at) if at.epoch > 1);
+    assert!(!job.events().iter().any(has_new_team));
     assert!(others.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
 }
 

@@ -47,6 +47,28 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, now: Duration, node:
         let remedy = "give it the same, or if it is meant for another job, wait for this one to end";
         Some(format!("node {node} had another OUT in the job that is running; {remedy}"))
     } else {
-        follower.misfit.clone()
+        let doubt =
+            || doubt_under_force(roster, node).filter(|_| matches!(roster.state.outcome, Some(Outcome::Published(_))));
+        let remedy = "if yours differ, start afresh with --force on every host";
+        let too_late = |doubt| format!("the job has finished with the reads that it began with, and {doubt}; {remedy}");
+        follower.misfit.clone().or_else(|| doubt().map(too_late))
     }
+}
+
+/// Why a new process with `--force` must keep out of a run that is alive, if it must.
+///
+/// `--force` says that the reads of any node may have changed. So the process counts as a node that has merely been
+/// restarted only if its predecessor had that option too, and all other nodes are here and agree with the job.
+pub(super) fn doubt_under_force(roster: &Roster, node: usize) -> Option<String> {
+    let follower = roster.followers.get(&node)?;
+    let is_new = follower.report.job.is_none() && !roster.is_admitted(node);
+    if !(is_new && follower.hello.out.force && roster.config.spec.own_inputs) || roster.is_cold_start() {
+        return None;
+    }
+    let doubt = if roster.manifest().arguments.outs.get(&node).is_some_and(|earlier| !earlier.force) {
+        "a run without it still has live processes".to_owned()
+    } else {
+        format!("nodes {} have not confirmed their reads", roster.unheard_commands()?)
+    };
+    Some(format!("node {node} stays out because it has --force and {doubt}"))
 }

@@ -151,7 +151,8 @@ fn is_being_resumed(roster: &Roster) -> bool {
 /// on without a node that names others would give the contigs of the old ones. The error says whom it waits for.
 fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
     let own_inputs = roster.config.spec.own_inputs;
-    if let Some(unheard) = roster.unheard_commands().filter(|_| roster.followers.values().any(|it| it.hello.force)) {
+    if let Some(unheard) = roster.unheard_commands().filter(|_| roster.followers.values().any(|it| it.hello.out.force))
+    {
         return Err(format!(
             "nodes {unheard} have not been started again, and --force says that their reads may have changed; start \
                  them, or leave out --force to go on with the reads that the job began with"
@@ -193,7 +194,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
 /// name other inputs. Those have discarded their state, but the rest could not know. Streamed reads are never given
 /// up in this way.
 fn is_superseded(roster: &Roster, manifest: &JobManifest) -> bool {
-    let is_forced = |it: &Follower| it.hello.force && it.report.job.is_none() && it.absent_file().is_none();
+    let is_forced = |it: &Follower| it.hello.out.force && it.report.job.is_none() && it.absent_file().is_none();
     roster.followers.values().filter(|it| is_forced(it)).count() == roster.nodes()
         && !manifest.sources.iter().any(Source::is_stream)
         && roster.followers.iter().any(|(&node, it)| roster.misfit(manifest, node, &it.hello.inputs).is_some())

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use thresh_report::Fault;
 
+use super::admission::doubt_under_force;
 use super::adoption::Adoption;
 use super::roster::Roster;
 use crate::protocol::job_state::Outcome;
@@ -124,10 +125,21 @@ pub(super) fn reason_to_pause(roster: &Roster, adoption: &Adoption, now: Duratio
         let is_missing = |node: &usize| !roster.members.contains(node) || roster.lost.contains(node);
         let missing: Vec<usize> = (0..roster.nodes()).filter(is_missing).collect();
         let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", roster.departures.get(node)?)));
-        format!("nodes {} are missing{}", list_numbers(missing.iter().map(|&it| it as u64)), known.unwrap_or_default())
+        let known = known.unwrap_or_default();
+        let doubt = missing.iter().find_map(|&node| Some(format!(", and {}", doubt_under_force(roster, node)?)));
+        format!(
+            "nodes {} are missing{known}{}",
+            list_numbers(missing.iter().map(|&it| it as u64)),
+            doubt.unwrap_or_default()
+        )
     };
     if roster.members.len() - roster.lost.len() < roster.config.spec.copies() {
         return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
+    }
+    if !roster.is_whole()
+        && roster.may_have_rival(|node| roster.members.contains(&node) && !roster.lost.contains(&node))
+    {
+        return Some(format!("most of the team may be going on elsewhere: {}; start or reconnect them", missing()));
     }
     roster.reports().find_map(|(_, report)| match &report.state {
         State::Paused(what) if roster.members.len() < roster.nodes() => Some(format!("{what}; {}", missing())),

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::config::Config;
+use crate::config::{Config, host_part};
+use crate::control::majority;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
+use crate::protocol::view::all_but;
 use crate::source::{Declared, Source, SourceKind, list_numbers};
 
 /// A process that is alive, as far as the leader knows.
@@ -24,7 +26,7 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn has_other_out(&self, node: usize, manifest: &JobManifest) -> bool {
-        manifest.arguments.outs.get(&node).is_some_and(|&out| out != self.hello.out)
+        manifest.arguments.outs.get(&node).is_some_and(|out| out.digest != self.hello.out.digest)
     }
 
     pub fn absent_file(&self) -> Option<&str> {
@@ -152,6 +154,27 @@ impl Roster {
         let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains(node);
         self.followers.values().all(|follower| follower.report.epoch == 0)
             && self.state.incarnations.keys().all(is_accounted_for)
+    }
+
+    /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this
+    /// epoch, all have heard of it.
+    pub fn last_teams(&self) -> BTreeSet<Vec<usize>> {
+        let (view, have_met) = (&self.manifest().view, self.reports().any(|(_, it)| it.phase != Phase::START));
+        let earlier = view.predecessors.iter().filter(|_| !have_met);
+        earlier.chain((view.epoch > 0).then_some(&view.absent)).cloned().collect()
+    }
+
+    /// Whether the nodes outside a team could found a group of their own, and have it acknowledge a client's reads. That
+    /// takes two hosts.
+    pub fn may_have_rival(&self, is_member: impl Fn(usize) -> bool) -> bool {
+        let (peers, is_outside) = (&self.config.spec.peers, |node| !is_member(node));
+        let hosts =
+            || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(|it| host_part(&peers[it])));
+        let are_most =
+            |absent: &Vec<usize>| majority::of_team(&all_but(absent, peers.len()), peers.len(), is_outside).is_gt();
+        self.manifest().sources.iter().any(Source::is_stream)
+            && self.last_teams().iter().any(are_most)
+            && hosts().len() > 1
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {

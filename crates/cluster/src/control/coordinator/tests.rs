@@ -76,13 +76,12 @@ impl Leader {
     fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
         let (spec, location) = (config().spec.by_name(), Location { host: format!("host{node}"), rack: None });
         let hello = Some(Hello {
-            force: false,
             unconfirmed_streams: Vec::new(),
             means_saved_streams: true,
             spec,
             location,
             inputs: Vec::new(),
-            out: 0,
+            out: Default::default(),
             manifest,
             is_stopping: false,
         });

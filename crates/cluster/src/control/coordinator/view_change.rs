@@ -4,6 +4,10 @@
 //! that admitting them costs. A live node that was left out stays in quarantine for a while, and after that for as
 //! long as it is unfit. But a job that is paused has nothing to lose, and takes such nodes back as *suppliers*: they may
 //! have reads that no other node has.
+//!
+//! Raft needs only most of the voters, and those may be a small part of the team. If the rest take them for dead, they
+//! found a group of their own. With files both groups would give the same bytes, but clients could send them different
+//! reads. So a job with streams pauses instead of forming a team that leaves out most of the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +15,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::Coordinator;
-use super::admission::refusal;
+use super::admission::{doubt_under_force, refusal};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
@@ -23,6 +27,7 @@ impl Coordinator {
         let is_paused = self.ending.pause().is_some();
         self.roster.followers.contains_key(&node)
             && refusal(&self.roster, &self.adoption, now, node).is_none()
+            && doubt_under_force(&self.roster, node).is_none()
             && !self.quarantine.holds(now, node, is_paused)
             && (is_paused || self.is_fit(node, team))
     }
@@ -67,7 +72,7 @@ impl Coordinator {
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_due = !roster.is_whole() || is_worth_admitting || latest > old.epoch;
-        if !is_due || team.len() < roster.config.spec.copies() {
+        if !is_due || team.len() < roster.config.spec.copies() || roster.may_have_rival(|it| team.contains_key(&it)) {
             return None;
         }
 
@@ -88,6 +93,7 @@ impl Coordinator {
         let view = View {
             epoch: next_epoch(latest, roster.config.incarnation),
             absent: (0..roster.nodes()).filter(|node| !team.contains_key(node)).collect(),
+            predecessors: roster.last_teams(),
             suppliers,
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spans_hosts: self.spans_hosts(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use thresh_cluster::Role;
 
 use crate::entropy::{millis, one_in, pick};
+use crate::network::Trouble;
 use crate::script::{Script, seconds};
 
 pub fn a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next() -> Script {
@@ -77,6 +78,34 @@ pub fn a_minority_of_the_last_team_founds_no_second_group() -> Script {
     }
     job.save_rest();
     job.heal();
+    job.await_whole_team();
+    job
+}
+
+/// Most voters are on the smaller side, and the larger one takes them for dead: a firewall refuses its connections, or
+/// the voters' processes have ended by the time that its own are started again.
+pub fn most_voters_form_no_team_without_most_of_the_last() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..pick(&[7, 8, 12, 40])));
+    let few = job.status().voters[..3].to_vec();
+    let (many, has_firewall) = (job.others(&few), !one_in(3));
+    let mut troubles = vec![Trouble::Cut(few.clone(), many.clone()), Trouble::Cut(many.clone(), few.clone())];
+    if has_firewall {
+        troubles.push(Trouble::Firewall(many.clone(), few.clone()));
+        troubles.extend(one_in(2).then(|| Trouble::Firewall(few.clone(), many.clone())));
+    }
+    job.trouble(troubles);
+    for _ in 0..30 {
+        job.wait(seconds(1));
+        assert!(few.iter().all(|&node| job.epoch_at_work(node).is_none_or(|it| it == 1)), "the few have gone on");
+    }
+    if !has_firewall {
+        job.kill(job.others(&[]));
+        job.heal();
+        job.start(many.clone());
+    }
+    job.wait_until("the many go on", |job| many.iter().all(|&node| job.epoch_at_work(node) > Some(1)));
+    job.heal();
+    job.start_all();
     job.await_whole_team();
     job
 }
