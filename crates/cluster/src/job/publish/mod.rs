@@ -10,6 +10,7 @@ mod checksum;
 mod confirm;
 mod folder;
 mod manifest;
+mod packing;
 mod record;
 mod routes;
 mod writing;

@@ -4,6 +4,7 @@
 //! The text is then read back and compared with its checksum, in case another program or the filesystem has damaged it.
 //! Those reads usually come from the page cache, so they do not test the disk.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
 use serde::{Deserialize, Serialize};
-use thresh_exchange::{Interrupted, Result, Scheduler, Sink};
+use thresh_exchange::{Interrupted, Post, Result, Scheduler, Sink};
 use thresh_files::Drafts;
 use thresh_graph::Text;
 use tokio::time::timeout;
@@ -22,6 +23,7 @@ use tokio::time::timeout;
 use super::checksum::{self, combined};
 use super::folder::cannot_write;
 use super::manifest::{Document, Manifest, Part};
+use super::packing::{pack, unpack};
 use super::routes::{self, BLOCK_BYTES, Route};
 use crate::job::context::EpochContext;
 
@@ -29,6 +31,9 @@ use crate::job::context::EpochContext;
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 /// The tag of a message holds the number of a result above these bits, and an offset in them.
 const OFFSET_BITS: u32 = 56;
+
+/// Marks the tag of a message whose text is [packed](pack). That is not worth it within one host.
+const IS_PACKED: u64 = 1 << 63;
 
 /// Receives text from other members, and writes it into the draft that is meant for its result and its sender.
 struct Files {
@@ -38,12 +43,28 @@ struct Files {
 
 impl Sink for Files {
     fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, offset) = (&self.by_result[(tag >> OFFSET_BITS) as usize][&from], tag % (1 << OFFSET_BITS));
+        let (result, offset) = ((tag & !IS_PACKED) >> OFFSET_BITS, tag % (1 << OFFSET_BITS));
+        let file = &self.by_result[result as usize][&from];
+        let text = || if tag & IS_PACKED == 0 { Cow::Borrowed(bytes) } else { Cow::Owned(unpack(bytes)) };
         // OUT may be on a slow file server, and the threads that serve links also send this node's heartbeats.
         let mut written = Ok(());
-        self.scheduler.step_aside(&mut || written = file.write_all_at(bytes, offset));
+        self.scheduler.step_aside(&mut || written = write_out(file, &text(), offset));
         written
     }
+}
+
+/// Writes a piece of a draft, and lets the disk begin on it, so that little is left for the sync.
+fn write_out(draft: &File, text: &[u8], offset: u64) -> io::Result<()> {
+    draft.write_all_at(text, offset)?;
+    // A page that is on its way to the disk may block the writer of the next piece, so the outermost ones are left.
+    let whole = offset.next_multiple_of(BLOCK_BYTES)..(offset + text.len() as u64) / BLOCK_BYTES * BLOCK_BYTES;
+    #[cfg(target_os = "linux")]
+    if !whole.is_empty() {
+        let (fd, len) = (std::os::fd::AsRawFd::as_raw_fd(draft), whole.end - whole.start);
+        // SAFETY: the call takes no pointer. It only gives a hint, and the sync reports any write that has failed.
+        unsafe { libc::sync_file_range(fd, whole.start as _, len as _, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+    Ok(())
 }
 
 /// What a member tells the others of its range of one result, once all that it has written is synced.
@@ -135,7 +156,15 @@ fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
 fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
     let limit = 2 * context.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
-    let syncing = context.node.scheduler.offload(move || files.iter().try_for_each(|file| file.sync_data()));
+    // Files that are synced together can share the commits of the filesystem's journal.
+    let syncs: Vec<_> =
+        files.into_iter().map(|file| context.node.scheduler.offload(move || file.sync_data())).collect();
+    let syncing = async {
+        for sync in syncs {
+            sync.await?;
+        }
+        io::Result::Ok(())
+    };
     let hung = |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", context.config().out.display()));
     context
         .team
@@ -149,6 +178,16 @@ struct Checksums {
     whole: u32,
     /// That of the text that the member has written by itself.
     direct: u32,
+}
+
+/// Sends some text to a member that writes it.
+fn send(context: &EpochContext, post: &Post, to: usize, tag: u64, text: &[u8]) -> Result<()> {
+    if context.locations[to].host == context.config().location.host {
+        return post.send(to, tag, text);
+    }
+    let mut packed = Vec::with_capacity(text.len() / 3);
+    pack(text, &mut packed);
+    post.send(to, tag | IS_PACKED, &packed)
 }
 
 /// Writes or sends all of this member's pieces, as their routes say.
@@ -179,8 +218,8 @@ fn deliver(context: &EpochContext, texts: &[(&'static str, Text)], routes: &[Rou
                 checksums.push((number, at, draft.is_some(), (crc32fast::hash(bytes), bytes.len() as u64)));
                 let tag = (number as u64) << OFFSET_BITS | at;
                 match draft {
-                    Some((draft, _)) => draft.write_all_at(bytes, at)?,
-                    None => route.holders.iter().try_for_each(|&holder| post.send(holder, tag, bytes))?,
+                    Some((draft, _)) => write_out(draft, bytes, at)?,
+                    None => route.holders.iter().try_for_each(|&holder| send(context, post, holder, tag, bytes))?,
                 }
             }
             Ok(())
