@@ -10,17 +10,18 @@
 //!    been a true variant, so its neighbours must still stop at the branch.
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::{Bubble, PairRules};
 
 use crate::checksum::KmerChecksum;
-use crate::end_record::{EndRecord, for_each_junction};
 use crate::glue::{Gluing, OverlapLength};
 use crate::graph::{Unitig, UnitigGraph};
 use crate::ids::UnitigEnd;
+use crate::junction::JunctionSide;
 use crate::piece::{self, Piece};
-use crate::shuffle::{self, Inbox, Outbox, Record, RecordBuckets, Word};
+use crate::shuffle::{self, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// What one node has taken out of the graph.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +30,32 @@ pub struct Merged {
     pub arms: u64,
     /// Their k-mers.
     pub kmers: KmerChecksum,
+}
+
+/// An end of a unitig, on its way to the owner of its junction.
+#[derive(Clone, Copy)]
+struct JunctionEnd {
+    /// A hash of the junction, and another one than has chosen its bucket. A bucket has some thousands of junctions, so
+    /// even in a graph of 16 Gb the odds that any two of them are confused are less than one in ten million.
+    junction: u64,
+    /// Which side of the junction it is on.
+    enters: bool,
+    end: UnitigEnd,
+    /// The corrected coverage of its unitig.
+    coverage: Coverage,
+}
+
+impl Record<'_> for JunctionEnd {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.junction, 2 * self.end.number() + u64::from(self.enters), self.coverage).write(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        let (junction, both, coverage): (_, u64, _) = Record::take(words);
+        Self { junction, enters: both % 2 == 1, end: UnitigEnd::from_number(both / 2), coverage }
+    }
 }
 
 /// Describes a fork to one of its arms. The coverages are corrected.
@@ -61,22 +88,27 @@ pub fn merge_alleles<const W: usize>(
     graph: UnitigGraph,
     rules: &PairRules,
 ) -> Result<(UnitigGraph, Merged)> {
-    let reports = for_each_junction::<W>(team, &graph, |unitig| unitig.corrected(rules), report)?;
+    let reports = report_forks::<W>(team, &graph, rules)?;
     let decided = RecordBuckets::new(graph.ids().local_buckets(), team.pool());
     let layout = graph.ids().layout(team, graph.ids().total());
     let (merged, flanks) = shuffle::all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
         decide::<W>(&graph, rules, bucket, &reports, &decided, outbox)
     })?;
 
-    let (k, pieces) = (graph.k(), RecordBuckets::new(decided.count(), team.pool()));
+    let (k, ids, pieces) = (graph.k(), graph.ids().clone(), RecordBuckets::new(decided.count(), team.pool()));
     drop(graph);
     team.map((0..decided.count()).collect(), |bucket| {
-        let mut open_ends: Vec<UnitigEnd> = flanks.take(bucket)?.records().collect();
-        open_ends.sort_unstable();
-        let mut records = Vec::new();
-        for (id, Piece { sequence, total_count, open, .. }) in decided.take(bucket)?.records::<(u64, Piece)>() {
-            let open = UnitigEnd::both(id).map(|end| open[end.side()] || open_ends.binary_search(&end).is_ok());
-            piece::write(&mut records, open, total_count, sequence.len(), sequence.words());
+        let (first_end, mut records) = (2 * ids.of_local_bucket(bucket).start, Vec::new());
+        let mut is_flank = vec![false; 2 * ids.of_local_bucket(bucket).count()];
+        flanks.take(bucket)?.records().for_each(|end: UnitigEnd| is_flank[(end.number() - first_end) as usize] = true);
+        for (id, piece) in decided.take(bucket)?.records::<(u64, Piece)>() {
+            match UnitigEnd::both(id).map(|end| is_flank[(end.number() - first_end) as usize]) {
+                [false, false] => piece.write(&mut records),
+                [first, last] => {
+                    let (open, sequence) = ([first || piece.open[0], last || piece.open[1]], piece.sequence);
+                    piece::write(&mut records, open, piece.total_count, sequence.len(), sequence.words());
+                }
+            }
         }
         Ok(pieces.append(bucket, &records)?)
     })?;
@@ -86,16 +118,39 @@ pub fn merge_alleles<const W: usize>(
     Ok((UnitigGraph::new::<W>(team, k, glued.sources().collect())?, Merged { arms, kmers }))
 }
 
-/// If a junction is a fork, tells its arms.
-fn report<const W: usize>(ends: &[EndRecord<W>], outbox: &mut Outbox) -> Result<()> {
-    let &[a, b, c] = ends else { return Ok(()) };
-    let unitig = |it: EndRecord<W>| (UnitigEnd::from_number(it.end), it.coverage);
-    for [own, other, flank] in [[a, b, c], [b, a, c], [a, c, b], [c, a, b], [b, c, a], [c, b, a]] {
-        if own.side == other.side && own.side != flank.side {
-            outbox.send(own.reply_to, &Fork { end: unitig(own).0, other_arm: unitig(other), flank: unitig(flank) })?;
+/// Brings together the ends at each junction, and gives the [`Fork`]s that their owners report.
+fn report_forks<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRules) -> Result<Inbox> {
+    let (k, ids) = (graph.k(), graph.ids());
+    let layout = BucketLayout::for_words(team, 2 * 3 * ids.total());
+    let (_, ends) = shuffle::all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
+        for unitig in graph.bucket(bucket)?.iter() {
+            let coverage = unitig.corrected(rules);
+            for end in UnitigEnd::both(unitig.id) {
+                let kmer = unitig.towards(end.opposite()).kmer::<W>(0, k);
+                let JunctionSide { junction, enters, .. } = JunctionSide::before(kmer, kmer.reverse_complement(k), k);
+                let record =
+                    JunctionEnd { junction: Kmer(junction.0.map(|word| !word)).digest(), enters, end, coverage };
+                outbox.send_by_hash(junction.digest(), &record)?;
+            }
         }
-    }
-    Ok(())
+        Ok(())
+    })?;
+    let (_, forks) =
+        shuffle::all_to_all(team, ids.layout(team, 3 * ids.total()), ends.non_empty(), |bucket, outbox| {
+            let mut ends: Vec<JunctionEnd> = ends.take(bucket)?.records().collect();
+            ends.sort_unstable_by_key(|it| it.junction);
+            for ends in ends.chunk_by(|a, b| a.junction == b.junction) {
+                let &[a, b, c] = ends else { continue };
+                for [own, other, flank] in [[a, b, c], [b, a, c], [a, c, b], [c, a, b], [b, c, a], [c, b, a]] {
+                    if own.enters == other.enters && own.enters != flank.enters {
+                        let [other_arm, flank] = [other, flank].map(|it| (it.end, it.coverage));
+                        outbox.send(ids.bucket_of(own.end.unitig()), &Fork { end: own.end, other_arm, flank })?;
+                    }
+                }
+            }
+            Ok(())
+        })?;
+    Ok(forks)
 }
 
 /// Appends the unitigs of a bucket that stay to `decided`, each after its id, and tells the flanks of merged bubbles.
@@ -107,13 +162,14 @@ fn decide<const W: usize>(
     decided: &RecordBuckets,
     outbox: &mut Outbox,
 ) -> Result<Merged> {
-    let mut reports: Vec<Fork> = reports.take(bucket)?.records().collect();
-    reports.sort_unstable_by_key(|report| report.end);
-    let report_of = |end| reports.binary_search_by_key(&end, |it| it.end).ok().map(|at| reports[at]);
+    let ids = graph.ids().of_local_bucket(bucket);
+    let (place_of, mut forks) =
+        (|end: UnitigEnd| (end.number() - 2 * ids.start) as usize, vec![None; 2 * ids.clone().count()]);
+    reports.take(bucket)?.records().for_each(|fork: Fork| forks[place_of(fork.end)] = Some(fork));
     let (unitigs, mut merged, mut records) = (graph.bucket(bucket)?, Merged::default(), Vec::new());
     for (id, piece) in unitigs.pieces() {
         let (mut open, mut total_count) = ([false; 2], piece.total_count);
-        if let [Some(first), Some(last)] = UnitigEnd::both(id).map(report_of)
+        if let [Some(first), Some(last)] = UnitigEnd::both(id).map(|end| &forks[place_of(end)])
             && let (other_end, other) = first.other_arm
             && last.other_arm.0 == other_end.opposite()
             && other_end.unitig() != id
@@ -136,7 +192,10 @@ fn decide<const W: usize>(
             }
         }
         id.write(&mut records);
-        piece::write(&mut records, open, total_count, piece.sequence.len(), piece.sequence.words());
+        match open {
+            [false, false] => piece.write(&mut records),
+            _ => piece::write(&mut records, open, total_count, piece.sequence.len(), piece.sequence.words()),
+        }
     }
     decided.append(bucket, &records)?;
     Ok(merged)

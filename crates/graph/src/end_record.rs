@@ -7,7 +7,7 @@
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
 
-use crate::graph::{Unitig, UnitigGraph};
+use crate::graph::UnitigGraph;
 use crate::junction::JunctionSide;
 use crate::piece::Piece;
 use crate::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Word};
@@ -106,21 +106,20 @@ impl<const W: usize> Record<'_> for EndRecord<W> {
 }
 
 /// Calls `reply` once for each junction at which unitigs of the graph end, with all the ends that are there. The
-/// records number the unitigs by their ids, and give their `coverage`. Returns the replies, in the buckets of the graph.
+/// records number the unitigs by their ids. Returns the replies, in the buckets of the graph.
 pub(crate) fn for_each_junction<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
-    coverage: impl Fn(Unitig) -> Coverage + Sync,
     reply: impl Fn(&[EndRecord<W>], &mut Outbox) -> Result<()> + Sync,
 ) -> Result<Inbox> {
     let words = 2 * graph.ids().total() * EndRecord::<W>::WORDS as u64;
     let (_, ends) =
         shuffle::all_to_all(team, BucketLayout::for_words(team, words), graph.buckets(), |bucket, outbox| {
             let reply_to = graph.ids().local_bucket_id(bucket);
-            graph.bucket(bucket)?.pieces().try_for_each(|(id, unitig)| {
-                let total_count = coverage(Unitig::new(id, unitig)).total_count;
-                EndRecord::<W>::send_both(&Piece { total_count, ..unitig }, graph.k(), reply_to, id, false, outbox)
-            })
+            graph
+                .bucket(bucket)?
+                .pieces()
+                .try_for_each(|(id, unitig)| EndRecord::<W>::send_both(&unitig, graph.k(), reply_to, id, false, outbox))
         })?;
     let (_, replies) =
         shuffle::all_to_all(team, graph.ids().layout(team, words), ends.non_empty(), |index, outbox| {

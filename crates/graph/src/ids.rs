@@ -40,11 +40,51 @@ impl Record<'_> for Option<UnitigEnd> {
 pub struct IdRanges {
     layout: BucketLayout,
     rank: usize,
-    /// The first id in each bucket of the team, followed by the number of ids.
+    buckets: Ranges,
+    /// The same for whole nodes. It stays in the cache, however large the graph is.
+    nodes: Ranges,
+}
+
+/// Consecutive ranges of ids, from 0 on.
+#[derive(Clone, Debug)]
+struct Ranges {
+    /// The first id in each range, followed by the number of ids.
     starts: Arc<[u64]>,
-    /// The bucket of every id that is a multiple of 2 to the power of `step_bits`. Most buckets hold one or two of those.
-    guide: Arc<[BucketId]>,
+    /// The range of every id that is a multiple of 2 to the power of `step_bits`. Most ranges hold one or two of those.
+    guide: Arc<[u32]>,
     step_bits: u32,
+}
+
+impl Ranges {
+    fn new(starts: Vec<u64>) -> Self {
+        let total = starts[starts.len() - 1];
+        let step_bits = (total / starts.len() as u64).max(1).ilog2();
+        let range_of = |id| (starts.partition_point(|&start| start <= id) - 1) as u32;
+        let guide = (0..total).step_by(1 << step_bits).map(range_of).collect();
+        Self { starts: starts.into(), guide, step_bits }
+    }
+
+    #[inline]
+    fn total(&self) -> u64 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    /// The number of the range that holds an id.
+    #[inline]
+    fn find(&self, id: u64) -> u32 {
+        assert!(id < self.total(), "there is no id {id}");
+        let mut range = self.guide[(id >> self.step_bits) as usize];
+        range += u32::from(self.starts[range as usize + 1] <= id);
+        while self.starts[range as usize + 1] <= id {
+            range += 1;
+        }
+        range
+    }
+
+    #[inline]
+    fn get(&self, range: usize) -> Range<u64> {
+        self.starts[range]..self.starts[range + 1]
+    }
 }
 
 impl IdRanges {
@@ -55,16 +95,13 @@ impl IdRanges {
         for count in team.all_gather(counts)?.into_iter().flatten() {
             starts.push(starts[starts.len() - 1] + count);
         }
-        let total = starts[starts.len() - 1];
-        let step_bits = (total / starts.len() as u64).max(1).ilog2();
-        let bucket_of = |id| (starts.partition_point(|&start| start <= id) - 1) as BucketId;
-        let guide = (0..total).step_by(1 << step_bits).map(bucket_of).collect();
-        Ok(Self { layout, rank: team.rank(), starts: starts.into(), guide, step_bits })
+        let nodes = Ranges::new(starts.iter().copied().step_by(layout.buckets_per_node).collect());
+        Ok(Self { layout, rank: team.rank(), buckets: Ranges::new(starts), nodes })
     }
 
     /// The number of ids on all nodes together.
     pub fn total(&self) -> u64 {
-        self.starts[self.starts.len() - 1]
+        self.nodes.total()
     }
 
     /// The layout for a shuffle to the buckets of [`bucket_of`](Self::bucket_of), whose records take about `words`
@@ -76,13 +113,7 @@ impl IdRanges {
     /// The bucket that holds an id.
     #[inline]
     pub fn bucket_of(&self, id: u64) -> BucketId {
-        assert!(id < self.total(), "there is no id {id}");
-        let mut bucket = self.guide[(id >> self.step_bits) as usize];
-        bucket += BucketId::from(self.starts[bucket as usize + 1] <= id);
-        while self.starts[bucket as usize + 1] <= id {
-            bucket += 1;
-        }
-        bucket
+        self.buckets.find(id)
     }
 
     /// The position of the bucket that holds one of this node's ids, among the node's buckets.
@@ -94,15 +125,14 @@ impl IdRanges {
     /// The rank of the node that holds an id, and the position of the id among those of that node.
     #[inline]
     pub fn locate(&self, id: u64) -> (usize, usize) {
-        let rank = self.layout.rank_of(self.bucket_of(id));
+        let rank = self.nodes.find(id) as usize;
         (rank, (id - self.of_node(rank).start) as usize)
     }
 
     /// The ids that the node with this rank holds.
     #[inline]
     pub fn of_node(&self, rank: usize) -> Range<u64> {
-        let buckets = self.layout.buckets_per_node;
-        self.starts[rank * buckets]..self.starts[(rank + 1) * buckets]
+        self.nodes.get(rank)
     }
 
     /// The ids that this node holds.
@@ -119,8 +149,7 @@ impl IdRanges {
     /// The ids in one of this node's buckets, given its position among them.
     #[inline]
     pub fn of_local_bucket(&self, bucket: usize) -> Range<u64> {
-        let bucket = self.local_bucket_id(bucket) as usize;
-        self.starts[bucket]..self.starts[bucket + 1]
+        self.buckets.get(self.local_bucket_id(bucket) as usize)
     }
 
     #[inline]

@@ -63,17 +63,12 @@ impl BucketLinks<'_> {
 }
 
 fn send_links<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<Inbox> {
-    for_each_junction::<W>(
-        team,
-        graph,
-        |unitig| unitig.coverage(graph.k()),
-        |ends, outbox| {
-            for from in ends {
-                from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(from.end, to.end)))?;
-            }
-            Ok(())
-        },
-    )
+    for_each_junction::<W>(team, graph, |ends, outbox| {
+        for from in ends {
+            from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(from.end, to.end)))?;
+        }
+        Ok(())
+    })
 }
 
 impl Adjacency {

@@ -89,12 +89,6 @@ impl BucketLayout {
         (rank * self.buckets_per_node + bucket) as BucketId
     }
 
-    /// The rank of the node that holds a bucket.
-    #[inline]
-    pub fn rank_of(self, bucket_id: BucketId) -> usize {
-        bucket_id as usize / self.buckets_per_node
-    }
-
     fn outbox<'a>(self, team: &Team, send: Sender<'a>) -> Outbox<'a> {
         let shares = if self.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
         Outbox::new(self.nodes, self.buckets_per_node, shares, send)

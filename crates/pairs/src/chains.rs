@@ -6,7 +6,7 @@
 //! a round that changes no label is the last. That takes a logarithmic number of rounds, for circles as for chains.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, total};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
 
 /// An anchor that is joined to another.
@@ -37,14 +37,22 @@ struct Jump {
     label: UnitigId,
 }
 
+/// The words of a [`Jump`]. Each of its three numbers has [`JUMP_BITS`] of them.
+const JUMP_WORDS: u64 = 2;
+const JUMP_BITS: u32 = 42;
+
 impl Record<'_> for Jump {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.to, self.beyond, self.label).write(out);
+        let numbers = [self.to.number(), self.beyond.map_or(0, |end| end.number() + 1), self.label];
+        let all = numbers.into_iter().rfold(0, |later, number| later << JUMP_BITS | u128::from(number));
+        [all as u64, (all >> 64) as u64].write(out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (to, beyond, label) = Record::take(words);
-        Self { to, beyond, label }
+        let [low, high] = <[u64; 2]>::take(words).map(u128::from);
+        let [to, beyond, label] =
+            [0, 1, 2].map(|at| ((high << 64 | low) >> (at * JUMP_BITS)) as u64 % (1 << JUMP_BITS));
+        Self { to: UnitigEnd::from_number(to), beyond: beyond.checked_sub(1).map(UnitigEnd::from_number), label }
     }
 }
 
@@ -62,10 +70,10 @@ pub(crate) fn label(
         )
     })?;
     let (mut buckets, pointers): (Vec<_>, Vec<_>) = started.into_iter().unzip();
-    let mut live = team.all_reduce(pointers.iter().sum::<usize>(), |a, b| a + b)?;
+    let (mut words, mut words_before) = (JUMP_WORDS * total(team, pointers.iter().sum())?, u64::MAX);
 
-    while live > 0 {
-        let layout = ids.layout(team, 3 * live as u64);
+    while words > 0 {
+        let layout = ids.layout(team, words);
         let (_, inbox) = all_to_all(team, layout, buckets.iter().collect(), |anchors, outbox| {
             for Labelled { label, pointers: [first, last], .. } in Labelled::read_all(&anchors.read()?) {
                 for (to, beyond) in [(first, last), (last, first)] {
@@ -86,9 +94,13 @@ pub(crate) fn label(
             (*stored, pointers) = store(team, &anchors)?;
             Ok((has_changed, pointers))
         })?;
-        let merge = |a: (bool, usize), b: (bool, usize)| (a.0 || b.0, a.1 + b.1);
-        let (has_changed, left) = team.all_reduce(outcomes.into_iter().fold((false, 0), merge), merge)?;
-        live = if has_changed { left } else { 0 };
+        // While chains come to their ends, each round moves less than the one before, and there is nothing to decide.
+        words = inbox.team_words();
+        if words >= std::mem::replace(&mut words_before, words) || team.is_light(words * size_of::<Word>() as u64 / 2) {
+            let merge = |a: (bool, usize), b: (bool, usize)| (a.0 || b.0, a.1 + b.1);
+            let (has_changed, left) = team.all_reduce(outcomes.into_iter().fold((false, 0), merge), merge)?;
+            words = if has_changed { JUMP_WORDS * left as u64 } else { 0 };
+        }
     }
     Ok(buckets)
 }

@@ -89,6 +89,10 @@ impl<F: Fn(&mut BitReader, &mut Vec<Word>) -> usize + Send + Sync> Sink for Unpa
         }
         assert_eq!(reader.position(), bits as usize, "a message holds whole records");
 
+        // In a large team, a message has fewer records than there are buckets.
+        if records.len() < 2 * self.buckets.count() {
+            return records.into_iter().try_for_each(|(bucket, record)| self.buckets.append(bucket, &words[record]));
+        }
         // A counting sort lets each bucket be locked once. Each place first counts words, and then says where the next go.
         let mut places = vec![0; self.buckets.count()];
         records.iter().for_each(|(bucket, record)| places[*bucket] += record.len());

@@ -2,7 +2,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, counts_to_starts};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 
@@ -12,7 +12,7 @@ use super::memo::ExtensionMemo;
 use super::read::Read;
 use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
-use crate::placing::{AnchorIndex, Question, Syncmers};
+use crate::placing::{AnchorIndex, Syncmers};
 use crate::setting::Setting;
 
 /// About the number of k-mers of an extension that are looked up.
@@ -138,14 +138,14 @@ impl<'a> Evidence<'a> {
             let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
             requests.sort_unstable_by_key(|request| request.behind);
             // The requests for the reads of an end begin at the index that is noted in its place, and end at the next.
-            let firsts: Vec<_> = (0..=anchors.ends())
-                .map(|place| requests.partition_point(|request| anchors.place(request.behind) < place) as u32)
-                .collect();
+            let mut firsts = vec![0; anchors.ends() + 1];
+            requests.iter().for_each(|request| firsts[anchors.place(request.behind)] += 1);
+            counts_to_starts(&mut firsts);
             let (mut moved, mut received, mut bases) = (vec![Vec::new(); requests.len()], 0, 0);
             recruits.for_each(bucket, |read| {
                 (received, bases) = (received + 1, bases + read.header.len());
                 let place = anchors.place_of(read.header);
-                let own = firsts[place] as usize..firsts[place + 1] as usize;
+                let own = firsts[place]..firsts[place + 1];
                 for (request, out) in requests[own.clone()].iter().zip(&mut moved[own]) {
                     read.write_moved(request.open, request.distance, setting.library, out);
                 }
@@ -193,6 +193,7 @@ impl<'a> Evidence<'a> {
             let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
             // For each end, the number of its probes and then the probes themselves.
             let (mut notes, mut starts): (Vec<i16>, _) = Default::default();
+            let mut kmers = questions.about_kmers::<W>(k);
             for end in UnitigEnd::read_all(&ends[bucket].read()?) {
                 let anchor = unitigs.get(end.unitig()).towards(end);
                 let extension = anchors.end(end).extension.bases.sequence();
@@ -202,7 +203,7 @@ impl<'a> Evidence<'a> {
                 let count = notes.len();
                 notes.push(0);
                 for at in rules.probes(starts.drain(..).map(|at| at as i32 + 1 - k as i32)) {
-                    questions.ask(Question::about(whole.sequence().kmer::<W>((at + k as i32 - 1) as usize, k), k));
+                    kmers.push(whole.sequence().kmer((at + k as i32 - 1) as usize, k));
                     notes.push(at as i16);
                     notes[count] += 1;
                 }

@@ -12,8 +12,9 @@ use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, 
 use thresh_graph::{Contigs, IdRanges, Sequence, Unitig, UnitigEnd, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::mate_pairs::SeedRules;
-use thresh_rules::pairs::{Depth, FINGERPRINT_BITS, PairRules, Position, fingerprint};
+use thresh_rules::pairs::{Depth, FINGERPRINT_BITS, PairRules, Position};
 
+use super::fingerprints::{Fingerprints, Question};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
 use super::syncmers::Syncmers;
 use super::table::{Bin, Bins, Candidates, Entry, Table};
@@ -98,7 +99,8 @@ impl AnchorIndex {
         let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
         let send_entries = |bucket, streams: &mut Streams| {
-            let mut entries = Entries { streams, shares: &shares, id_bits, starts: Vec::new(), sent: 0 };
+            let mut entries =
+                Entries { streams, shares: &shares, id_bits, starts: Vec::new(), found: Default::default(), sent: 0 };
             add(bucket, &mut entries).map(|()| totals.indexed_kmers.went_in(entries.sent))
         };
         let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
@@ -194,6 +196,8 @@ struct Entries<'a, 'b> {
     id_bits: u32,
     /// Room for the starts of one sequence's k-mers.
     starts: Vec<usize>,
+    /// Room for their positions and their fingerprints.
+    found: (Vec<Position>, Vec<Question>),
     sent: usize,
 }
 
@@ -207,10 +211,15 @@ impl Entries<'_, '_> {
         position: impl Fn(usize) -> Option<Position>,
     ) -> Result<()> {
         Syncmers::get().find(sequence, k, &mut self.starts);
-        for at in self.starts.drain(..) {
-            let Some(position) = position(at) else { continue };
-            let kmer = sequence.kmer::<W>(at, k);
-            let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
+        let (positions, questions) = &mut self.found;
+        let mut kmers = Fingerprints::<W>::new(k, questions);
+        for (at, position) in self.starts.drain(..).filter_map(|at| Some((at, position(at)?))) {
+            kmers.push(sequence.kmer(at, k));
+            positions.push(position);
+        }
+        drop(kmers);
+        for (position, question) in positions.drain(..).zip(questions.drain(..)) {
+            let (key, is_lesser) = (question.key(), question.is_lesser());
             self.streams
                 .send(self.shares.rank_of(key), |bits| pack_entry(key, is_lesser, position, self.id_bits, bits))?;
             self.sent += 1;

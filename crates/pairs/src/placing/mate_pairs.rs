@@ -13,7 +13,6 @@ use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, Read
 use thresh_rules::pairs::{Depth, PairRules};
 
 use super::index::AnchorIndex;
-use super::questions::Question;
 use super::reads::Batches;
 use super::syncmers::Syncmers;
 use super::usable::Usable;
@@ -72,9 +71,9 @@ impl PlacedMatePairs {
         let (_, replies) = with_width!(seeds.len, W => {
             let index = AnchorIndex::of_contigs::<W>(team, contigs, &seeds, totals)?;
             index.look_up(team, own.clone(), 2 * own_reads, |(_, number), questions| {
+                let mut kmers = questions.about_kmers::<W>(seeds.len);
                 for read in (batches.get)(number)?.pairs().flatten() {
-                    let seed = |at| Question::about(Usable::of(read).kmer::<W>(at, seeds.len), seeds.len);
-                    starts(read).into_iter().flatten().for_each(|at| questions.ask(seed(at)));
+                    starts(read).into_iter().flatten().for_each(|at| kmers.push(Usable::of(read).kmer(at, seeds.len)));
                 }
                 Ok(())
             })

@@ -4,6 +4,7 @@
 //! reads of its own batches. Only the fingerprints of k-mers travel, and the positions stay with the batch. The pairs
 //! that lie within one anchor give the sizes of the inserts.
 
+mod fingerprints;
 mod index;
 mod mate_pairs;
 mod questions;
@@ -19,7 +20,6 @@ use thresh_rules::pairs::DepthSurvey;
 pub(crate) use self::index::AnchorIndex;
 pub use self::mate_pairs::MateLibraries;
 pub(crate) use self::mate_pairs::PlacedMatePairs;
-pub(crate) use self::questions::Question;
 pub use self::reads::Batches;
 pub(crate) use self::reads::{PlacedBatch, PlacedRead, PlacedReads, PlacementMemo};
 pub(crate) use self::syncmers::Syncmers;

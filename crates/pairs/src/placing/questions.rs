@@ -8,12 +8,12 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
-use thresh_dna::Kmer;
 use thresh_exchange::{Result, Shares};
 use thresh_graph::shuffle::{BucketId, Record, Word, counts_to_starts};
 use thresh_pool::{Pool, SpillCell};
-use thresh_rules::pairs::{FINGERPRINT_BITS, Position, fingerprint};
+use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 
+use super::fingerprints::{Fingerprints, Question};
 use super::table::ABSENT;
 use crate::bits::{BitReader, BitWriter, width_of};
 
@@ -24,28 +24,10 @@ const RECENT_QUESTIONS: usize = 1 << 13;
 /// The number of low bits that are zero in every fingerprint.
 const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
 
-/// A k-mer as it is asked about: its fingerprint, with the lowest bit set if the k-mer is not the lesser strand.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(transparent)]
-pub(crate) struct Question(u64);
-
-impl Question {
-    #[inline]
-    pub fn about<const W: usize>(kmer: Kmer<W>, k: usize) -> Self {
-        let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
-        Self(key | u64::from(!is_lesser))
-    }
-
-    #[inline]
-    fn key(self) -> u64 {
-        self.0 & !1
-    }
-
-    /// Its place among a task's questions, doubled, with the bit of its strand.
-    #[inline]
-    fn numbered(self, place: usize) -> u32 {
-        2 * place as u32 + (self.0 & 1) as u32
-    }
+/// The place of a question among those of its task, doubled, with the bit of its strand.
+#[inline]
+fn numbered(question: Question, place: usize) -> u32 {
+    2 * place as u32 + u32::from(!question.is_lesser())
 }
 
 /// Collects the questions of one task.
@@ -55,7 +37,7 @@ pub(crate) struct Questions(Vec<Question>);
 /// What a task remembers until its answers have come.
 pub(super) struct Asked {
     count: usize,
-    /// The [numbers](Question::numbered) of the questions that were sent, in the order of the runs.
+    /// The [numbers](numbered) of the questions that were sent, in the order of the runs.
     sent: SpillCell<Vec<u32>>,
     /// The number of each question that was not sent, with that of an earlier one about the same k-mer.
     repeated: SpillCell<Vec<[u32; 2]>>,
@@ -66,6 +48,11 @@ impl Questions {
     #[inline]
     pub fn ask(&mut self, question: Question) {
         self.0.push(question);
+    }
+
+    /// Asks where the k-mers lie that are pushed.
+    pub fn about_kmers<const W: usize>(&mut self, k: usize) -> Fingerprints<'_, W> {
+        Fingerprints::new(k, &mut self.0)
     }
 
     /// Gives `send` one run for each node that is asked anything.
@@ -85,7 +72,7 @@ impl Questions {
         for (place, &question) in all.iter().enumerate() {
             let slot = &mut recent[(question.key() >> SPARE_BITS) as usize % RECENT_QUESTIONS];
             if let Some(earlier) = all.get(*slot as usize).filter(|earlier| earlier.key() == question.key()) {
-                repeated.push([question.numbered(place), earlier.numbered(*slot as usize)]);
+                repeated.push([numbered(question, place), numbered(*earlier, *slot as usize)]);
                 continue;
             }
             let rank = shares.rank_of(question.key());
@@ -96,7 +83,7 @@ impl Questions {
         let (mut sent, mut keys) = (vec![0; ranks.len()], vec![0; ranks.len()]);
         for (rank, place) in ranks {
             let (at, question) = (&mut places[rank as usize], all[place as usize]);
-            (sent[*at], keys[*at]) = (question.numbered(place as usize), question.key() >> SPARE_BITS);
+            (sent[*at], keys[*at]) = (numbered(question, place as usize), question.key() >> SPARE_BITS);
             *at += 1;
         }
 
@@ -232,7 +219,7 @@ mod tests {
         let (mut rng, mut questions) = (fastrand::Rng::with_seed(1), Questions::default());
         for _ in 0..200_000 {
             let kmer = if rng.usize(..5) == 0 { rng.u64(..60) } else { rng.u64(..) };
-            questions.ask(Question(mix(kmer) << SPARE_BITS | rng.u64(..2)));
+            questions.ask(bytemuck::cast(mix(kmer) << SPARE_BITS | rng.u64(..2)));
         }
         let (mut received, mut bits) = ([0; NODES], 0);
         let count = |rank: usize, run: QuestionRun| {

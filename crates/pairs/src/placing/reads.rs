@@ -15,8 +15,9 @@ use thresh_rules::pairs::{
     InsertSample, Orientation, PairRules, Placement, Position, lanes_without_pairs, needs_last_kmer,
 };
 
+use super::fingerprints::{Fingerprints, Question};
 use super::index::AnchorIndex;
-use super::questions::{Answers, Question, Questions};
+use super::questions::{Answers, Questions};
 use super::syncmers::Syncmers;
 use super::usable::Usable;
 use crate::totals::Totals;
@@ -193,12 +194,14 @@ fn ask_first<const W: usize>(
 ) -> Result<Pending<Question>> {
     let (syncmers, reads) = (Syncmers::get(), if batch.is_paired() { batch.read_count() as usize } else { 0 });
     let (mut starts, mut last_kmers) = (Vec::with_capacity(reads), Vec::with_capacity(reads));
+    let (mut firsts, mut lasts) = (questions.about_kmers::<W>(k), Fingerprints::<W>::new(k, &mut last_kmers));
     for read in batch.packed_reads().take(reads).map(Usable::of) {
         let [first, last] = read.outermost_indexed(k, syncmers);
         starts.push(Starts::new([first, last]));
-        first.inspect(|&at| questions.ask(Question::about(read.kmer::<W>(at, k), k)));
-        last.inspect(|&at| last_kmers.push(Question::about(read.kmer::<W>(at, k), k)));
+        first.inspect(|&at| firsts.push(read.kmer(at, k)));
+        last.inspect(|&at| lasts.push(read.kmer(at, k)));
     }
+    drop(lasts);
     Pending::new(team, number, starts, last_kmers)
 }
 
