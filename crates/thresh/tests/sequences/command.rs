@@ -13,8 +13,23 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use crate::common::{Running, Sandbox, peer_addresses, until};
 
 pub const SAMPLES: [&str; 2] = ["a", "b"];
-pub const OPTIONS: [&str; 3] =
-    ["-k 21 --min-count 2 --unitigs", "-k 25 --min-count 2 --unitigs --gfa", "-k 21,33 --gfa"];
+/// Each file of reads holds interleaved pairs, which are taken as such if the options end in this.
+const AS_PAIRS: &str = "--interleaved";
+pub const OPTIONS: [&str; 4] = [
+    "-k 21 --min-count 2 --unitigs",
+    "-k 25 --min-count 2 --unitigs --gfa",
+    "-k 21,33 --gfa",
+    "-k 25 --min-count 2 --interleaved",
+];
+
+/// The options, followed by the files.
+pub fn with_files(options: &str, files: &[&str]) -> String {
+    let (options, flag) = options.strip_suffix(AS_PAIRS).map_or((options, ""), |others| (others, AS_PAIRS));
+    files
+        .iter()
+        .filter(|file| !file.is_empty())
+        .fold(options.to_owned(), |words, file| format!("{words} {flag} {file}"))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Start {
@@ -61,6 +76,9 @@ pub struct Command {
     kill: Option<(Signal, Moment)>,
 }
 
+/// How a job was started, its sample, its input, and whether that was paired.
+pub type Job = (Start, &'static str, Input, bool);
+
 pub struct Ending {
     pub any_succeeded: bool,
     pub all_succeeded: bool,
@@ -98,11 +116,20 @@ impl Command {
         }
     }
 
+    /// What must be the same for a command to resume an earlier one's job.
+    pub fn job(&self) -> Job {
+        (self.start, self.sample, self.input, self.options.ends_with(AS_PAIRS))
+    }
+
     /// The names in OUT that the command needs for itself.
     pub fn files_in_out(&self) -> Vec<&'static str> {
         let mut names = vec!["contigs.fa", "spectrum.tsv", "thresh-assembly.json"];
         names.extend(self.options.contains("--gfa").then_some("graph.gfa"));
-        names.extend(["alternates.fa", "contigs.tsv"].iter().filter(|_| !self.options.contains("--unitigs")));
+        names.extend(
+            ["alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"]
+                .iter()
+                .filter(|_| !self.options.contains("--unitigs")),
+        );
         names.extend(self.parts.then_some("manifest.json"));
         names.extend(["run.json", "report.html", "thresh_mqc.json"].iter().filter(|_| self.start != Start::Reference));
         names
@@ -127,9 +154,11 @@ impl Command {
             Input::EmptyFile => reads = ["empty.fq", "", ""].map(str::to_owned),
             Input::Pipe | Input::EmptyPipe => reads = ["-", "empty.fq", "void.fq"].map(str::to_owned),
         }
-        let share = |process| reads.iter().skip(process).step_by(processes).cloned().collect::<Vec<_>>().join(" ");
+        let share = |process| reads.iter().skip(process).step_by(processes).map(String::as_str).collect::<Vec<_>>();
         let parts = if self.parts { "--parts" } else { "" };
-        (0..processes).map(|process| format!("{} {parts} -t 1 -o out {}", self.options, share(process))).collect()
+        (0..processes)
+            .map(|process| format!("{parts} -t 1 -o out {}", with_files(self.options, &share(process))))
+            .collect()
     }
 
     pub fn passes_check(&self, sandbox: &Sandbox) -> bool {

@@ -29,13 +29,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use fastrand::Rng;
 use parking_lot::Mutex;
 
-use crate::command::{Command, Input, OPTIONS, SAMPLES, Start};
+use crate::command::{Command, Input, Job, OPTIONS, SAMPLES, Start, with_files};
 use crate::common::users::TwoUsers;
-use crate::common::{Sandbox, random_letters};
+use crate::common::{Sandbox, random_letters, reverse_complement};
 use crate::neighbour::Neighbour;
 
-const IN_OUT: [&str; 15] = [
+const IN_OUT: [&str; 17] = [
     "contigs.fa",
+    "scaffolds.fa",
+    "scaffolds.agp",
     "contigs.tsv",
     "alternates.fa",
     "graph.gfa",
@@ -62,18 +64,28 @@ const IN_STATE: [&str; 8] = [
     "rendezvous-1/minutes",
 ];
 
-/// The contigs, the spectrum, the graph, the alternates and the table.
-type Files = [Option<Vec<u8>>; 5];
-const RESULTS: [&str; 5] = ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv"];
+/// Every file that the reference may write, but its receipt. The contigs come first.
+const RESULTS: [&str; 7] =
+    ["contigs.fa", "spectrum.tsv", "graph.gfa", "alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"];
+type Files = [Option<Vec<u8>>; RESULTS.len()];
 
 /// The reference's answer for each sample and each choice of options.
 static ANSWERS: LazyLock<BTreeMap<(&str, &str), Files>> = LazyLock::new(|| {
     let sandbox = with_reads(Sandbox::new());
     let answer = |(sample, options)| {
-        sandbox.run(&format!("reference {options} --force -o out {sample}0.fq {sample}1.fq {sample}2.fq"));
+        let files = [0, 1, 2].map(|file| format!("{sample}{file}.fq"));
+        sandbox
+            .run(&format!("reference --force -o out {}", with_files(options, &files.each_ref().map(String::as_str))));
+        let is_compared = |name: &String| RESULTS.contains(&name.as_str()) || name == "thresh-assembly.json";
+        assert!(sandbox.list("out").iter().all(is_compared), "{:?} are not all compared", sandbox.list("out"));
         ((sample, options), RESULTS.map(|name| fs::read(sandbox.path("out").join(name)).ok()))
     };
-    SAMPLES.iter().flat_map(|&sample| OPTIONS.map(|options| (sample, options))).map(answer).collect()
+    let answers: BTreeMap<_, Files> =
+        SAMPLES.iter().flat_map(|&sample| OPTIONS.map(|options| (sample, options))).map(answer).collect();
+    let has_gap =
+        |[.., scaffolds, _]: &&Files| scaffolds.as_ref().is_some_and(|it| it.windows(2).any(|it| it == b"NN"));
+    assert_eq!(answers.values().filter(has_gap).count(), SAMPLES.len(), "each sample's pairs must make a scaffold");
+    answers
 });
 
 /// How often each kind of ending was seen, to show that the sequences reach them all.
@@ -83,9 +95,17 @@ fn with_reads(sandbox: Sandbox) -> Sandbox {
     let mut rng = Rng::with_seed(1);
     for sample in SAMPLES {
         let genome = random_letters(&mut rng, 3000);
-        let mut read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..2900)..][..100], "I".repeat(100));
+        // No read touches the middle of the genome, so only a scaffold crosses it.
+        let is_read = |start: usize| !(1400..1540).contains(&start);
+        let mut pair = |_| loop {
+            let (first, apart) = (rng.usize(..2560), rng.usize(260..340));
+            if is_read(first) && is_read(first + apart) {
+                let mates = [genome[first..][..100].to_owned(), reverse_complement(&genome[first + apart..][..100])];
+                break mates.map(|mate| format!("@r\n{mate}\n+\n{}\n", "I".repeat(100))).concat();
+            }
+        };
         (0..3)
-            .for_each(|file| sandbox.write(&format!("{sample}{file}.fq"), (0..150).map(&mut read).collect::<String>()));
+            .for_each(|file| sandbox.write(&format!("{sample}{file}.fq"), (0..150).map(&mut pair).collect::<String>()));
     }
     sandbox.write("cut.fq", &sandbox.read("a0.fq")[..20_000]);
     ["empty.fq", "void.fq"].iter().for_each(|name| sandbox.write(name, ""));
@@ -98,7 +118,7 @@ struct Sequence {
     /// The content of each of the user's files, by its path.
     users_files: BTreeMap<String, String>,
     /// The jobs whose state may still be in the state folder.
-    leftovers: BTreeSet<(Start, &'static str, Input)>,
+    leftovers: BTreeSet<Job>,
     commands: Vec<Command>,
     neighbour: Option<Neighbour>,
 }
@@ -191,7 +211,7 @@ impl Sequence {
         }
 
         if command.start != Start::Reference {
-            self.leftovers.insert((command.start, command.sample, command.input));
+            self.leftovers.insert(command.job());
         }
         let mut in_state = fs::read_dir(self.sandbox.path(self.state_dir)).into_iter().flatten().flatten();
         if !in_state.any(|entry| entry.file_name().to_string_lossy().starts_with("node-")) {
@@ -214,12 +234,11 @@ impl Sequence {
     /// Whether thresh has a documented reason to refuse the command.
     fn clashes(&self, command: &Command, is_finished: bool) -> bool {
         // Under --peers, --force does not give up the saved reads of a pipe.
-        let is_discarded = |&(start, _, input): &(Start, &str, Input)| {
+        let is_discarded = |&(start, _, input, _): &Job| {
             let has_peers_pipe = matches!(start, Start::Peers(_)) && matches!(input, Input::Pipe | Input::EmptyPipe);
             command.force && !(start == command.start && has_peers_pipe)
         };
-        let is_in_the_way =
-            |job: &(Start, &str, Input)| *job != (command.start, command.sample, command.input) && !is_discarded(job);
+        let is_in_the_way = |job: &Job| *job != command.job() && !is_discarded(job);
         let has_other_state = command.start != Start::Reference && self.leftovers.iter().any(is_in_the_way);
         let is_blocked = self.neighbour.as_ref().is_some_and(Neighbour::is_in_the_way);
         is_blocked
@@ -240,7 +259,10 @@ impl Sequence {
         let Some(manifest) = self.result("manifest.json") else {
             return self.result("contigs.fa").map(|_| RESULTS.map(|name| self.result(name)));
         };
-        assert!(self.result("contigs.fa").is_none() && self.result("graph.gfa").is_none(), "two assemblies are mixed");
+        assert!(
+            RESULTS.iter().all(|&name| name == "spectrum.tsv" || self.result(name).is_none()),
+            "two assemblies are mixed"
+        );
         let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
         let part = |part: &serde_json::Value| self.result(part["copies"][0]["file"].as_str()?);
         let whole = |name: &str| manifest[name]["parts"].as_array()?.iter().map(part).collect::<Option<Vec<_>>>();
