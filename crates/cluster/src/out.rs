@@ -63,7 +63,7 @@ pub(crate) fn finish(config: &Config, job: u64, forfeited: Option<u64>, place: S
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
 /// job learns of it this way, provided that it shares OUT with the node that published.
 pub(crate) fn find_success(config: &Config, job: u64) -> Option<String> {
-    let is_whole = is_published_here(config, job) && out::request(&config.out).is_ok();
+    let is_whole = is_published_here(config, job) && out::looks_whole(&config.out);
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { out::CONTIGS });
     (is_whole && !out::is_serving(&config.out, assembly_id(config, job))).then(|| describe_place(config, &last_file))
 }

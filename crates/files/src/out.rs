@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::drafts::{Drafts, is_draft, remove_drafts};
 use crate::folder::{Folder, split};
 use crate::receipt::{Entry, REMEDY, Receipt};
-use crate::{destructive, name};
+use crate::{destructive, name, parts};
 
 /// The contigs.
 pub const CONTIGS: &str = "contigs.fa";
@@ -77,18 +77,27 @@ pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(listed.chain(unlisted).map(|name| out.join(name)).collect())
 }
 
-/// What was asked for by the command whose whole and unchanged assembly is in `out`. Fails if there is none.
-pub fn request(out: &Path) -> io::Result<Value> {
+/// Whether `out` holds a finished assembly, all of whose files look unchanged.
+pub fn looks_whole(out: &Path) -> bool {
+    let Ok(Some(out)) = open(out) else { return false };
+    finished_receipt(&out)
+        .is_ok_and(|it| it.is_some_and(|it| it.files.iter().all(|entry| it.covers(&out, &entry.name))))
+}
+
+/// Reads the finished assembly in `out` through, and gives what its command asked for. Fails unless it is whole and
+/// unchanged.
+pub fn verify(out: &Path) -> io::Result<Value> {
     let unfinished = || io::Error::other(format!("{} holds no finished assembly", out.display()));
     let folder = open(out)?.ok_or_else(unfinished)?;
     let receipt = finished_receipt(&folder)?.ok_or_else(unfinished)?;
-    match receipt.files.iter().find(|entry| !receipt.covers(&folder, &entry.name)) {
-        Some(entry) => {
-            folder.ensure_free_or_own(&entry.name, "assemble again")?;
-            Err(io::Error::other(format!("{} is missing or changed", out.join(&entry.name).display())))
-        }
-        None => Ok(receipt.request),
+    let is_sound = |name: &str| receipt.files.iter().any(|it| it.name == name && it.has_same_content(&folder));
+    let mut damaged = receipt.files.iter().map(|entry| entry.name.clone()).find(|name| !is_sound(name));
+    if damaged.is_none() && receipt.files.iter().any(|entry| entry.name == MANIFEST) {
+        damaged = parts::first_damaged(&folder, &folder.read(MANIFEST, REMEDY)?)?;
     }
+    let Some(name) = damaged else { return Ok(receipt.request) };
+    folder.ensure_free_or_own(&name, "assemble again")?;
+    Err(io::Error::other(format!("{} is missing or changed", out.join(name).display())))
 }
 
 /// Describes a file in OUT, if it is this user's and no other can change it.

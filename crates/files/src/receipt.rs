@@ -73,10 +73,20 @@ impl Entry {
     }
 
     fn matches(&self, folder: &Folder) -> bool {
-        let Some(found) = folder.own_file(&self.name) else { return false };
-        let crc32 = || folder.open(&self.name, File::options().read(true), REMEDY).and_then(crc32_of).ok();
-        found.len() == self.bytes && (modified(&found) == self.modified || crc32() == Some(self.crc32))
+        let is_untouched = |found: Metadata| found.len() == self.bytes && modified(&found) == self.modified;
+        folder.own_file(&self.name).is_some_and(is_untouched) || self.has_same_content(folder)
     }
+
+    /// Reads the file through.
+    pub(crate) fn has_same_content(&self, folder: &Folder) -> bool {
+        holds(folder, &self.name, self.bytes, self.crc32)
+    }
+}
+
+/// Whether a file of the user's has this length and this checksum.
+pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> bool {
+    let read = || folder.open(name, File::options().read(true), REMEDY).and_then(crc32_of).ok();
+    folder.own_file(name).is_some_and(|found| found.len() == bytes) && read() == Some(crc32)
 }
 
 fn modified(metadata: &Metadata) -> (i64, i64) {

@@ -20,7 +20,7 @@ fn publish(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str, force: b
 }
 
 fn assert_holds_only(out: &Path, text: &str) {
-    assert_eq!(out::request(out).unwrap(), text);
+    assert_eq!(out::verify(out).unwrap(), text);
     assert_eq!([SPECTRUM, CONTIGS].map(|name| fs::read_to_string(out.join(name)).unwrap()), [text; 2]);
     assert_eq!(fs::read_dir(out).unwrap().count(), 3);
 }
@@ -47,7 +47,7 @@ fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_com
         let out = folder.path();
         publish(out, 1, 1, &names, "old", false).unwrap();
         assert!(publish(out, 2, 1, &names, "unforced", false).is_err());
-        assert_eq!(out::request(out).unwrap(), "old");
+        assert_eq!(out::verify(out).unwrap(), "old");
 
         let (drafts, files) = draft(out, 2, 1, &names, "interrupted");
         let is_its_draft = |name: &str| name.starts_with(DRAFT_PREFIX) && name.ends_with(stop);
@@ -56,7 +56,7 @@ fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_com
         assert!(drafts.publish(&files, "interrupted".into(), true).is_err());
         // A process that is killed cleans nothing up.
         std::mem::forget(drafts);
-        assert!(!out.join(CONTIGS).exists() && out::request(out).is_err());
+        assert!(!out.join(CONTIGS).exists() && out::verify(out).is_err());
         publish(out, 3, 1, &[SPECTRUM, CONTIGS], "new", false).unwrap();
         assert_holds_only(out, "new");
     }
@@ -73,7 +73,7 @@ fn receipts_and_marks_of_earlier_builds_are_understood() {
     let receipt = format!(r#"{{"format": "thresh receipt 1", "id": 7, "request": "any", "files": [{entry}]}}"#);
     fs::write(out.join(RECEIPT), receipt).unwrap();
     fs::write(out.join(CONTIGS), "123456789").unwrap();
-    assert_eq!((out::finished(out).unwrap(), out::request(out).unwrap()), (Some(7), "any".into()));
+    assert_eq!((out::finished(out).unwrap(), out::verify(out).unwrap()), (Some(7), "any".into()));
     fs::write(out.join(CONTIGS), "123456780").unwrap();
     assert!(out::is_foreign(out, CONTIGS).unwrap());
 
@@ -97,7 +97,7 @@ fn a_filesystem_that_gives_files_another_owner_is_usable() {
         assert_holds_only(out, "new");
     };
     std::thread::scope(|scope| scope.spawn(publish_twice).join().unwrap());
-    assert!(out::request(out).unwrap_err().to_string().contains("belongs to another user"));
+    assert!(out::verify(out).unwrap_err().to_string().contains("belongs to another user"));
 }
 
 /// Another user can do this in a folder without the sticky bit, at any moment.

@@ -76,7 +76,7 @@ fn contents(inputs: &[Declared]) -> Map<String, Value> {
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
-    let (found, place) = (out::request(&job.assembly.out)?, job.assembly.out.display());
+    let (found, place) = (out::verify(&job.assembly.out)?, job.assembly.out.display());
     let wanted = request(job, &inputs::declare_as_found(job)?)?;
     for key in ["version", "options", "parts", "inputs", "streams", "job_name"] {
         let (found, wanted) = (&found[key], &wanted[key]);

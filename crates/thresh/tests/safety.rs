@@ -359,3 +359,27 @@ fn files_in_place_of_a_saved_pipe_are_refused_without_waiting_for_a_node_that_na
     assert!(sandbox.spawn(first.stdin(fs::File::open(sandbox.path("0.fq")).unwrap())).0.wait().unwrap().success());
     assert!(sandbox.fail(&format!("{args} --pause-limit 10 -o second 1.fq")).contains("does not name"));
 }
+
+#[test]
+fn check_notices_a_missing_part_and_any_edit_that_keeps_the_size_and_the_time() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    for parts in ["", "--parts"] {
+        let args = format!("{OPTIONS} --nodes 2 --force {parts} -o out 0.fq");
+        sandbox.run(&format!("assemble {args}"));
+        let contigs = sandbox.list("out").into_iter().filter(|name| name.ends_with("contigs.fa"));
+        let path =
+            contigs.map(|name| sandbox.path("out").join(name)).max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+        let (text, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+        let rewrite = |text: &[u8]| {
+            fs::write(&path, text).unwrap();
+            fs::File::open(&path).unwrap().set_modified(time).unwrap();
+        };
+        rewrite(&text.to_ascii_lowercase());
+        assert!(sandbox.fail(&format!("check {args}")).contains("missing or changed"));
+        rewrite(&text);
+        sandbox.run(&format!("check {args}"));
+        fs::remove_file(&path).unwrap();
+        sandbox.fail(&format!("check {args}"));
+    }
+}
