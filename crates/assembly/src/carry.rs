@@ -3,12 +3,11 @@
 //! They are packed into batches like reads, and those batches are the parts of the round's checkpoint. The next round
 //! scatters them along with the reads.
 
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_graph::Chunk;
 use thresh_reads::{Batch, BatchBuilder};
 
 use crate::checkpoint::{Checkpoint, Slot};
-use crate::context::Context;
 use crate::contigs::{Assembly, Statistics};
 
 /// What a round takes from the rounds before it. The default is what the first round takes.
@@ -29,7 +28,7 @@ pub(crate) fn save(assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carr
 }
 
 /// Takes up what [`save`] saved.
-pub(crate) fn load(_: &Context, checkpoint: Checkpoint) -> Result<Option<Carried>> {
+pub(crate) fn load(_: &Team, checkpoint: Checkpoint) -> Result<Option<Carried>> {
     Ok(Some(Carried { statistics: checkpoint.summary(), contigs: Some(checkpoint) }))
 }
 

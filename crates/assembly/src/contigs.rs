@@ -1,7 +1,7 @@
 //! The graph that one stage passes to the next, and how it is saved in a checkpoint.
 
 use serde::{Deserialize, Serialize};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
 use thresh_report::{MatePairs, Pairing, Round};
 use thresh_rules::Rules;
@@ -71,12 +71,12 @@ pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
 
 /// Reads back what [`save`] saved, and spreads the graph over the present team. Gives `None` unless it then has the
 /// k-mers that were saved. The whole team must call this.
-pub(crate) fn load(context: &Context, checkpoint: Checkpoint) -> Result<Option<Assembly>> {
+pub(crate) fn load(team: &Team, checkpoint: Checkpoint) -> Result<Option<Assembly>> {
     let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
     let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
-    let graph = UnitigGraph::restore(context.team, rules.k, checkpoint.share.len(), read)?;
-    let found = context.team.all_reduce(graph.kmer_checksum(context.team)?, |a, b| a + b)?;
-    if found != kmers && context.team.rank() == 0 {
+    let graph = UnitigGraph::restore(team, rules.k, checkpoint.share.len(), read)?;
+    let found = team.all_reduce(graph.kmer_checksum(team)?, |a, b| a + b)?;
+    if found != kmers && team.rank() == 0 {
         tracing::warn!("the restored graph fails its checksum, so it is built again; this is a bug or faulty memory");
     }
     Ok((found == kmers).then_some(Assembly { graph, rules, kmers, statistics }))

@@ -44,7 +44,7 @@ mod trim;
 
 use thresh_exchange::Result;
 use thresh_graph::{Filter, Sequences};
-use thresh_rules::RoundSpec;
+use thresh_rules::{Options, RoundSpec};
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
@@ -69,7 +69,7 @@ pub use crate::trim::{TailCache, TrimmedReads};
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
-        context.progress.set_course(course(context, rounds, true));
+        context.progress.set_course(course(context.options, rounds, true));
         // Short unitigs can be joined, so the filter on length waits for the contigs.
         let graph = build_graph(context, tables, rounds, 0);
         let join = |graph, key| pairs::run(context, memo, graph, key);
@@ -81,7 +81,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
             Err(unusable) => warnings.push(unusable.to_string()),
         }
     }
-    context.progress.set_course(course(context, &series.without_pairs, false));
+    context.progress.set_course(course(context.options, &series.without_pairs, false));
     let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
     assembly.statistics.warnings.extend(warnings);
     assembly.statistics.sample = sample;
@@ -92,8 +92,8 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     assembly.finish(context, sequences)
 }
 
-fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
-    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !context.options.unitigs, uses_pairs }
+fn course(options: &Options, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
+    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs }
 }
 
 /// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.

@@ -9,7 +9,7 @@
 //! checkpoints are not needed any more.
 
 use serde::Serialize;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 
 use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
@@ -62,11 +62,11 @@ impl<'a, T: 'a> Stage<'a, T> {
     pub fn checkpoint<U>(
         self,
         save: impl FnOnce(T, Slot) -> Result<U> + 'a,
-        load: impl FnOnce(&Context, Checkpoint) -> Result<Option<U>> + 'a,
+        load: impl FnOnce(&Team, Checkpoint) -> Result<Option<U>> + 'a,
     ) -> Stage<'a, U> {
         let (context, key, number) = (self.context, self.key, self.number);
         let slot = Slot { checkpoints: context.checkpoints, key, role: Role::Replacement };
-        let compute = move || match slot.find()?.map_or(Ok(None), |found| load(context, found))? {
+        let compute = move || match slot.find()?.map_or(Ok(None), |found| load(context.team, found))? {
             Some(output) => Ok(output),
             None => save(self.run()?, slot),
         };

@@ -18,6 +18,7 @@ mod reconcile;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use thresh_assembly::{Checkpoints, Context, Node, PairsMemo, ServedShards, Tables, TailCache, TrimmedReads, Tuning};
 use thresh_exchange::Result;
 
@@ -51,7 +52,7 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     let trimmed = TrimmedReads::new(&untrimmed, &cache.tails)?;
     let stages = trimmed.context();
     if context.config().spec.serve {
-        serve_lookups(context, &stages, &cache.tables)?;
+        serve_lookups(&context.node.query_index, context.view.epoch, &stages, &cache.tables)?;
     }
     finish(context, || {
         let finished = thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
@@ -119,12 +120,12 @@ fn context_for_stages<'a>(
 
 /// Makes the table of the first round whole, and lets clients look up counts in this node's shards of it. Every epoch
 /// does this, even after the first round is over.
-fn serve_lookups(context: &EpochContext, stages: &Context, tables: &Tables) -> Result<()> {
-    if context.node.query_index.lock().take_if(|index| index.is_damaged.load(Relaxed)).is_some() {
+fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &Context, tables: &Tables) -> Result<()> {
+    if served.lock().take_if(|index| index.is_damaged.load(Relaxed)).is_some() {
         tables.discard_served();
     }
     let ServedShards { plan, digest, owners, shards } = thresh_assembly::count_for_lookups(stages, tables)?;
-    let directory = Directory { epoch: context.view.epoch, digest, plan, owners };
-    *context.node.query_index.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
+    let directory = Directory { epoch, digest, plan, owners };
+    *served.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
     Ok(())
 }

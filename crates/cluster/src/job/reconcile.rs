@@ -14,12 +14,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 
-use super::context::EpochContext;
 use crate::config::Location;
 use crate::protocol::primary;
-use crate::source::{BatchId, BatchVersion, SourceChecksum, SourceId};
-use crate::store::Replica;
+use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 use crate::store::submit::StreamLength;
+use crate::store::{Replica, Store};
 
 /// What a member tells a primary about one of its replicas.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,8 +82,14 @@ impl Totals {
 }
 
 /// The whole team must call this, each member with the replicas that it holds.
-pub(super) fn reconcile_replicas(context: &EpochContext, replicas: &[Replica]) -> Result<Reconciled> {
-    let (team, rank) = (&*context.team, context.team.rank());
+pub(super) fn reconcile_replicas(
+    team: &Team,
+    store: &Store,
+    locations: &[Location],
+    sources: &[Source],
+    replicas: &[Replica],
+) -> Result<Reconciled> {
+    let rank = team.rank();
     let report = |&Replica { version, is_first, is_last, .. }: &Replica| {
         (primary(version.id, team.size()), Holder { rank, version, is_first, is_last })
     };
@@ -94,9 +99,8 @@ pub(super) fn reconcile_replicas(context: &EpochContext, replicas: &[Replica]) -
     let (most, all) = team.all_reduce((firsts, firsts), |a, b| (a.0.max(b.0), a.1 + b.1))?;
     // They count as even if no member has more than about 5% above the mean.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
-    let streams = context.node.sources().iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
-    let Primary { versions, totals, orders, .. } =
-        Primary::new(&context.locations, streams, firsts_are_even).decide(holders);
+    let streams = sources.iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
+    let Primary { versions, totals, orders, .. } = Primary::new(locations, streams, firsts_are_even).decide(holders);
 
     let mut reconciled = Reconciled { versions, ..Reconciled::default() };
     for (order, version) in exchange(team, orders)? {
@@ -104,7 +108,7 @@ pub(super) fn reconcile_replicas(context: &EpochContext, replicas: &[Replica]) -
             Order::Scan => reconciled.to_scan.push(version.id),
             Order::Assist(scanner) => reconciled.to_assist.push((version.id, scanner)),
             Order::Replicate => reconciled.to_replicate.push(version),
-            Order::Forget => context.node.store.forget(version),
+            Order::Forget => store.forget(version),
         }
     }
     reconciled.to_scan.sort_unstable();

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
+use thresh_dna::LETTERS;
 use thresh_pairs::Memo;
 use thresh_reads::Batch;
 use thresh_reference::{Reads, gfa};
 use thresh_rules::{Haplotypes, Options};
 
-use crate::sample::{Letters, Pair, Sequencer, mutated, options, random, reverse_complement, sequences};
+use crate::sample::{Letters, Pair, Sequencer, mutated, occurs_in, options, random, reverse_complement, sequences};
 use crate::store::Passes;
 use crate::team::SCALE;
 
@@ -81,7 +82,7 @@ fn sample(rng: &mut Rng, k: usize) -> Vec<Pair> {
 #[test]
 fn any_team_gives_the_contigs_of_the_reference() {
     let seeds = std::env::var("THRESH_PAIR_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    let (mut with_joins, mut with_alternates, mut with_merges) = (0, 0, 0);
+    let [mut with_longer, mut with_joins, mut with_alternates, mut with_merges] = [0; 4];
     for seed in 0..seeds {
         let rng = &mut Rng::with_seed(seed);
         let k = [15, 21, 31, 33, 63, 65, 97, 127][rng.usize(..8)];
@@ -137,9 +138,14 @@ fn any_team_gives_the_contigs_of_the_reference() {
         assert_eq!(canonical.len(), contigs.len(), "seed {seed}: two contigs are equal");
         with_merges += u64::from(merged.unitigs.len() < graph.unitigs.len());
         let longest_unitig = graph.unitigs.iter().map(|unitig| unitig.bases.len()).max();
-        with_joins += u64::from(contigs.first().map(Vec::len) > longest_unitig);
+        with_longer += u64::from(contigs.first().map(Vec::len) > longest_unitig);
+        let spell = |bases: &[u8]| Vec::from_iter(bases.iter().map(|&base| LETTERS[usize::from(base)]));
+        let long = Vec::from_iter(merged.unitigs.iter().filter(|it| it.bases.len() > 3 * k).map(|it| spell(&it.bases)));
+        with_joins +=
+            u64::from(contigs.iter().any(|contig| long.iter().filter(|it| occurs_in(it, contig)).count() > 1));
     }
     assert!(20 * with_alternates > seeds, "only {with_alternates} samples had alternates");
     assert!(20 * with_merges > seeds, "only {with_merges} samples had bubbles to merge");
-    assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig longer than any unitig");
+    assert!(2 * with_longer > seeds, "only {with_longer} samples had a contig longer than any unitig");
+    assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig that holds two long unitigs");
 }

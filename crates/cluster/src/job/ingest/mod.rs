@@ -16,21 +16,22 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::{MateLibrary, TailCache};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_reads::Summary;
 use thresh_slices::AccessPoints;
 
 use self::assign::{Assignment, Members};
 use self::files::FileReader;
 use self::inventory::BatchInventory;
+use crate::config::Location;
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
 use crate::job::reconcile::{self, Reconciled};
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, Phase, State};
 use crate::source::{BatchId, Declared, FileFacts, Source, SourceId, SourceKind, hash_of};
-use crate::store::Replica;
 use crate::store::submit::SubmitHandler;
+use crate::store::{Replica, Store};
 
 /// How often a paused team looks again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -73,18 +74,19 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &Tail
     let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
     let threads = context.team.all_reduce(context.team.threads(), usize::min)?;
     let members = Members { count: context.team.size(), threads, suppliers: context.suppliers() };
+    let (team, store, job) = (&*context.team, &*context.node.store, context.node.job_update.borrow().job);
     let mut unsliceable = BTreeSet::new();
     loop {
         let sources = context.node.sources();
-        let (replicas, inventories) = take_inventory(context, &sources, &mut files)?;
-        if share_digests(context, &sources, &inventories)? {
+        let (replicas, inventories) = take_inventory(team, store, job, &sources, &mut files)?;
+        if share_digests(team, store, &sources, &inventories)? {
             continue;
         }
         let is_complete = inventories.iter().all(BatchInventory::is_complete);
         let mut ambiguity = None;
         // Replicas are reconciled before anything is added to them, and again once nothing is missing.
         if is_complete || !is_checked {
-            let mut reconciled = reconcile_sources(context, &sources, &inventories, &replicas)?;
+            let mut reconciled = reconcile_sources(team, store, &context.locations, &sources, &inventories, &replicas)?;
             if !std::mem::replace(&mut is_accepting, true) {
                 accept_submissions(context, &mut reconciled);
             }
@@ -119,11 +121,12 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &Tail
 
 /// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
 fn take_inventory(
-    context: &EpochContext,
+    team: &Team,
+    store: &Store,
+    job: u64,
     sources: &[Source],
     files: &mut [Declared],
 ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
-    let job = context.node.job_update.borrow().job;
     let mut seen = BTreeMap::new();
     for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
         let earlier = if let SourceKind::File(facts) = file.kind { Some(facts) } else { None };
@@ -131,25 +134,23 @@ fn take_inventory(
         file.kind = facts.map_or(SourceKind::AbsentFile, SourceKind::File);
         seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
     }
-    let store = &context.node.store;
     store.retry_unreadable();
     let (mut replicas, mut own) = (Vec::new(), Vec::new());
     for source in sources {
         let has_digests = store.select_versions(source).is_some();
         let held = store.replicas(source.id);
-        own.push(BatchInventory::of(source, &held, has_digests, context.team.rank(), seen.get(&source.id).copied()));
+        own.push(BatchInventory::of(source, &held, has_digests, team.rank(), seen.get(&source.id).copied()));
         replicas.extend(held);
     }
-    let all = context.team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
+    let all = team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
     Ok((replicas, all))
 }
 
 /// Passes the list with which a stream was closed to the members that were not there to get it from the client.
 /// Returns whether there were any, in which case the inventory may have counted versions that are not on the list.
-fn share_digests(context: &EpochContext, sources: &[Source], inventories: &[BatchInventory]) -> Result<bool> {
-    let store = &context.node.store;
+fn share_digests(team: &Team, store: &Store, sources: &[Source], inventories: &[BatchInventory]) -> Result<bool> {
     for (stream, _) in sources.iter().zip(inventories).filter(|(_, inventory)| inventory.must_share_digests()) {
-        let digests = context.team.all_reduce(store.select_versions(stream), Option::or)?;
+        let digests = team.all_reduce(store.select_versions(stream), Option::or)?;
         store.put_digests(stream.id, digests.expect("the inventory has shown that a member has them"))?;
     }
     Ok(inventories.iter().any(BatchInventory::must_share_digests))
@@ -157,7 +158,9 @@ fn share_digests(context: &EpochContext, sources: &[Source], inventories: &[Batc
 
 /// A new job that has only files holds nothing yet, and skips the exchanges.
 fn reconcile_sources(
-    context: &EpochContext,
+    team: &Team,
+    store: &Store,
+    locations: &[Location],
     sources: &[Source],
     inventories: &[BatchInventory],
     replicas: &[Replica],
@@ -165,7 +168,7 @@ fn reconcile_sources(
     if !sources.iter().any(Source::is_stream) && inventories.iter().all(BatchInventory::is_blank) {
         return Ok(Reconciled::default());
     }
-    reconcile::reconcile_replicas(context, replicas)
+    reconcile::reconcile_replicas(team, store, locations, sources, replicas)
 }
 
 /// Starts to take batches from clients.

@@ -9,6 +9,7 @@ use thresh_report::{Measurements, Run};
 use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
+use crate::config::Config;
 use crate::job::context::EpochContext;
 use crate::out;
 use crate::protocol::job_state::Outcome;
@@ -41,8 +42,11 @@ pub(super) fn put_in_place(
         }
         context.barrier()
     };
-    let files =
-        if publishes { draft_small_files(context, drafts, manifest, run, measurements) } else { Ok(Vec::new()) };
+    let files = if publishes {
+        draft_small_files(config, is_first, drafts, manifest, run, measurements)
+    } else {
+        Ok(Vec::new())
+    };
     let files = files.map_err(fail)?;
     let publish = || {
         if config.spec.serve {
@@ -82,19 +86,20 @@ pub(super) fn put_in_place(
 
 /// Drafts the spectrum, the reports and the manifest. Gives all files that this member publishes, in their order.
 fn draft_small_files(
-    context: &EpochContext,
+    config: &Config,
+    with_reports: bool,
     drafts: &Drafts,
     manifest: &Manifest,
     run: &Run,
     measurements: &Measurements,
 ) -> io::Result<Vec<Entry>> {
     let mut files = vec![drafts.write(SPECTRUM, spectrum_tsv(&measurements.spectrum).as_bytes())?];
-    if context.team.rank() == 0 {
-        for (name, text) in thresh_report::render(&context.config().out, run, measurements) {
+    if with_reports {
+        for (name, text) in thresh_report::render(&config.out, run, measurements) {
             files.push(drafts.write(name, text.as_bytes())?);
         }
     }
-    if context.config().spec.parts {
+    if config.spec.parts {
         files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
     } else {
         for (name, document) in

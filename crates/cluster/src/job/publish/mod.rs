@@ -16,11 +16,11 @@ mod routes;
 mod writing;
 
 use thresh_assembly::Finished;
-use thresh_exchange::{Interrupted, Result};
+use thresh_exchange::{Interrupted, Result, Team};
 use thresh_files::out::{AGP, ALTERNATES, CONTIGS, GRAPH, SCAFFOLDS, TABLE};
 use thresh_graph::{Sequences, Text};
 use thresh_report::{Round, Run};
-use thresh_rules::NoContigs;
+use thresh_rules::{NoContigs, Options};
 
 pub(super) use self::confirm::{Confirmed, confirm};
 use crate::job::context::EpochContext;
@@ -37,7 +37,7 @@ pub(super) fn publish(
 ) -> Result<()> {
     context.enter(finished.graph.k(), Phase::PUBLISH);
     let drafts = folder::drafts(context);
-    let manifest = writing::write(context, &drafts, &texts(context, finished)?)?;
+    let manifest = writing::write(context, &drafts, &texts(&context.team, &context.config().spec.options, finished)?)?;
     context.team.wait_for_self(context.node.store.sync())??;
     let (run, measurements) = record::describe(context, reads, trimming, finished, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
@@ -49,8 +49,7 @@ pub(super) fn publish(
 }
 
 /// This member's range of each large file, with its name.
-fn texts<'a>(context: &EpochContext, finished: &'a Finished) -> Result<Vec<(&'static str, Text<'a>)>> {
-    let (team, options) = (&*context.team, &context.config().spec.options);
+fn texts<'a>(team: &Team, options: &Options, finished: &'a Finished) -> Result<Vec<(&'static str, Text<'a>)>> {
     let (Sequences { contigs, alternates, scaffolds, .. }, mut texts) = (&finished.sequences, Vec::new());
     if options.gfa {
         texts.push((GRAPH, Text::of_graph(team, &finished.graph, contigs, options)?));
