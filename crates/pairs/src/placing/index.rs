@@ -2,13 +2,14 @@
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the node, and there one of several [`Table`]s. Lookups are
 //! batched: one shuffle takes the [questions](super::questions) to the nodes, and a second takes the answers back to the
-//! task that asked. A node whose tables do not fit in memory together answers in several passes, each with some of them.
+//! task that asked. A node whose tables do not fit in memory together answers in several passes, each with some of them
+//! and with the questions for those.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Shares, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total};
+use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total};
 use thresh_graph::{Contigs, IdRanges, Sequence, Unitig, UnitigEnd, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::mate_pairs::SeedRules;
@@ -131,19 +132,20 @@ impl AnchorIndex {
         // A question or an answer takes about a word.
         let (most_tasks, words) = team.all_reduce((items.len(), questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
-        let owners = BucketLayout::for_words(team, words);
+        let buckets_per_pass = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(self.passes);
+        let owners = BucketLayout::with_buckets(team, buckets_per_pass * self.passes).with_volume(team, words);
         let (asked, inbox) =
             all_to_all(team, owners, items.into_iter().enumerate().collect(), |(task, item), outbox| {
                 let mut questions = Questions::default();
                 let notes = ask(item, &mut questions)?;
-                // Any bucket of the right node will do, since a node answers from all of its tables at once.
-                let bucket = (team.rank() * most_tasks + task) % owners.buckets_per_node;
+                // Any bucket of the right pass will do, since a node answers from all tables of a pass at once.
+                let bucket = (team.rank() * most_tasks + task) % buckets_per_pass;
                 let asked = questions.send(
                     team.pool(),
-                    &self.shares,
-                    team.size(),
+                    team.size() * self.passes,
+                    |key| self.pass_among_all(key),
                     askers.bucket_id(team.rank(), task),
-                    |rank, run| outbox.send(owners.bucket_id(rank, bucket), &run),
+                    |pass, run| outbox.send((pass * buckets_per_pass + bucket) as BucketId, &run),
                 )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;
@@ -151,22 +153,27 @@ impl AnchorIndex {
 
         let mut inboxes = Vec::new();
         for pass in 0..self.passes {
-            let [first, end] = [pass, pass + 1].map(|pass| pass * self.tables.len() / self.passes);
+            let [first, end] = [pass, pass + 1].map(|pass| (pass * self.tables.len()).div_ceil(self.passes));
             let loaded = team.map(self.tables[first..end].iter().collect(), |table| Ok(table.read()?))?;
             let mut tables = vec![Bins::EMPTY; self.tables.len()];
             tables[first..end].iter_mut().zip(&loaded).for_each(|(bins, table)| *bins = table.bins());
-            let (_, replies) = all_to_all(team, askers, inbox.non_empty(), |bucket, outbox| {
-                let answer = |runs: &[Word]| self.answer(runs, &tables, outbox);
-                if pass + 1 == self.passes {
-                    return inbox.buckets().drain(bucket, answer);
-                }
-                let (mut runs, mut answer) = (Vec::new(), answer);
-                inbox.buckets().scan(bucket, |more| runs.extend_from_slice(more))?;
-                answer(&runs)
+            let buckets = inbox.non_empty().into_iter().filter(|bucket| bucket / buckets_per_pass == pass).collect();
+            let (_, replies) = all_to_all(team, askers, buckets, |bucket, outbox| {
+                inbox.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
             })?;
             inboxes.push(replies);
         }
         Ok((notes, Replies { team_questions: words, position_bits: self.position_bits, asked, inboxes }))
+    }
+
+    /// The pass that answers about a key, if those of all nodes are numbered in the order of their ranks.
+    #[inline]
+    fn pass_among_all(&self, key: u64) -> usize {
+        if self.passes == 1 {
+            return self.shares.rank_of(key);
+        }
+        let (rank, table) = self.shares.locate(key, self.tables.len() as u32);
+        rank * self.passes + table as usize * self.passes / self.tables.len()
     }
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.

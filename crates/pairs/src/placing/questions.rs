@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
-use thresh_exchange::{Result, Shares};
+use thresh_exchange::Result;
 use thresh_graph::shuffle::{BucketId, Record, Word, counts_to_starts};
 use thresh_pool::{Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
@@ -44,10 +44,9 @@ pub(super) struct Asked {
 }
 
 impl Questions {
-    /// Asks where a k-mer lies.
-    #[inline]
-    pub fn ask(&mut self, question: Question) {
-        self.0.push(question);
+    /// Asks where some k-mers lie.
+    pub fn ask(&mut self, questions: &[Question]) {
+        self.0.extend_from_slice(questions);
     }
 
     /// Asks where the k-mers lie that are pushed.
@@ -55,19 +54,19 @@ impl Questions {
         Fingerprints::new(k, &mut self.0)
     }
 
-    /// Gives `send` one run for each node that is asked anything.
+    /// Gives `send` one run for each of so many `owners` that is asked anything. Each owns a range of the keys.
     pub(super) fn send(
         self,
         pool: &Arc<Pool>,
-        shares: &Shares,
-        nodes: usize,
+        owners: usize,
+        owner_of: impl Fn(u64) -> usize,
         reply_to: BucketId,
         mut send: impl FnMut(usize, QuestionRun) -> Result<()>,
     ) -> Result<Asked> {
         let (all, mut repeated) = (self.0, Vec::new());
         assert!(all.len() < 1 << 31, "a task asks too many questions");
-        // This is a counting sort by node. Each place first counts questions, and then says where the next goes.
-        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; nodes]);
+        // This is a counting sort by owner. Each place first counts questions, and then says where the next goes.
+        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; owners]);
         let mut ranks = Vec::with_capacity(all.len());
         for (place, &question) in all.iter().enumerate() {
             let slot = &mut recent[(question.key() >> SPARE_BITS) as usize % RECENT_QUESTIONS];
@@ -75,7 +74,7 @@ impl Questions {
                 repeated.push([numbered(question, place), numbered(*earlier, *slot as usize)]);
                 continue;
             }
-            let rank = shares.rank_of(question.key());
+            let rank = owner_of(question.key());
             (*slot, places[rank]) = (place as u32, places[rank] + 1);
             ranks.push((rank as u32, place as u32));
         }
@@ -122,7 +121,7 @@ impl Asked {
             let (position, is_other_strand) = (position_of(words[earlier as usize / 2]), (number ^ earlier) % 2 == 1);
             words[number as usize / 2] = position.map_or(ABSENT, |it| it.reversed_if(is_other_strand).to_word());
         }
-        Ok(Answers(words.into_iter()))
+        Ok(Positions::new(words))
     }
 }
 
@@ -191,24 +190,45 @@ impl<'a> Record<'a> for ReplyRun<'a> {
 }
 
 /// The answers to one task's questions, in the order in which they were asked.
-pub(crate) struct Answers(std::vec::IntoIter<u64>);
+pub(crate) type Answers = Positions<Vec<u64>>;
 
-impl Answers {
-    /// Takes the answer to the next question.
+/// Reads a list of the words of positions, among which may be [`ABSENT`].
+pub(crate) struct Positions<L> {
+    words: L,
+    taken: usize,
+}
+
+impl<L: AsRef<[u64]>> Positions<L> {
+    pub(super) fn new(words: L) -> Self {
+        Self { words, taken: 0 }
+    }
+
+    /// Takes the next position.
     #[inline]
     pub fn take(&mut self) -> Option<Position> {
-        position_of(self.0.next().expect("every question has its answer"))
+        position_of(self.take_if(true))
+    }
+
+    /// Takes the next word if it is due, and otherwise gives [`ABSENT`]. Whether a k-mer was found cannot be predicted, so
+    /// this takes no branch for that.
+    #[inline(always)]
+    pub(super) fn take_if(&mut self, is_due: bool) -> u64 {
+        let word = self.words.as_ref().get(self.taken).copied().unwrap_or(ABSENT);
+        self.taken += usize::from(is_due);
+        assert!(self.taken <= self.words.as_ref().len(), "no position is missing");
+        select_unpredictable(is_due, word, ABSENT)
     }
 }
 
 #[inline]
-fn position_of(word: u64) -> Option<Position> {
+pub(super) fn position_of(word: u64) -> Option<Position> {
     (word != ABSENT).then(|| Position::from_word(word))
 }
 
 #[cfg(test)]
 mod tests {
     use thresh_dna::mix;
+    use thresh_exchange::Shares;
 
     use super::*;
 
@@ -219,14 +239,15 @@ mod tests {
         let (mut rng, mut questions) = (fastrand::Rng::with_seed(1), Questions::default());
         for _ in 0..200_000 {
             let kmer = if rng.usize(..5) == 0 { rng.u64(..60) } else { rng.u64(..) };
-            questions.ask(bytemuck::cast(mix(kmer) << SPARE_BITS | rng.u64(..2)));
+            questions.ask(&[bytemuck::cast(mix(kmer) << SPARE_BITS | rng.u64(..2))]);
         }
         let (mut received, mut bits) = ([0; NODES], 0);
         let count = |rank: usize, run: QuestionRun| {
             (received[rank], bits) = (run.keys().len(), bits + run.keys().len() * run.width as usize);
             Ok(())
         };
-        questions.send(&Pool::unlimited(), &Shares::new(&[1; NODES]), NODES, 0, count).unwrap();
+        let shares = Shares::new(&[1; NODES]);
+        questions.send(&Pool::unlimited(), NODES, |key| shares.rank_of(key), 0, count).unwrap();
         let sent: usize = received.iter().sum();
         assert!(sent > 160_000 && received.iter().all(|&own| own < 2 * sent / NODES), "{received:?}");
         assert!(bits <= 39 * sent, "the bits that choose the node were sent too");

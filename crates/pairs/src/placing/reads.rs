@@ -4,6 +4,7 @@
 //! which it may give another position, which are about half of them.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use std::io;
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ use thresh_rules::pairs::{
 
 use super::fingerprints::{Fingerprints, Question};
 use super::index::AnchorIndex;
-use super::questions::{Answers, Questions};
+use super::questions::{Answers, Positions, Questions, position_of};
 use super::syncmers::Syncmers;
+use super::table::ABSENT;
 use super::usable::Usable;
 use crate::totals::Totals;
 
@@ -100,7 +102,13 @@ impl Starts {
 
     #[inline]
     fn keep_if(&mut self, kmer: usize, keep: bool) {
-        self.0[kmer] = if keep { self.0[kmer] } else { Self::NONE };
+        self.0[kmer] = select_unpredictable(keep, self.0[kmer], Self::NONE);
+    }
+
+    /// Takes the words of the two positions, if they are the next ones in a batch's list.
+    #[inline(always)]
+    fn take(self, positions: &mut Positions<&[u64]>) -> [u64; 2] {
+        [positions.take_if(self.has(0)), positions.take_if(self.has(1))]
     }
 
     /// The starts. One that is missing has an arbitrary value.
@@ -212,17 +220,23 @@ fn ask_last(
     answers: &mut Answers,
     questions: &mut Questions,
 ) -> Result<Pending<u64>> {
-    let (mut starts, mut last_kmers) = (batch.starts.into_inner()?, batch.kmers.into_inner()?.into_iter());
-    let mut positions = Vec::with_capacity(starts.len());
+    let (mut starts, mut last_kmers) = (batch.starts.into_inner()?, batch.kmers.into_inner()?);
+    let (mut positions, mut found, mut passed, mut asked) = (vec![0; starts.len()], 0, 0, 0);
+    // Each list gets its next item whether that is due or not, and then counts it only if it is.
     for read in &mut starts {
-        let first = read.has(0).then(|| answers.take()).flatten();
-        let last = read.has(1).then(|| last_kmers.next().expect("its question was kept"));
-        let last = last.filter(|_| needs_last_kmer(first, read.both()));
-        read.keep_if(0, first.is_some());
-        read.keep_if(1, last.is_some());
-        first.inspect(|position| positions.push(position.to_word()));
-        last.inspect(|&question| questions.ask(question));
+        let first = answers.take_if(read.has(0));
+        let is_needed = (first == ABSENT) | needs_last_kmer(Some(Position::from_word(first)), read.both());
+        if read.has(1) {
+            last_kmers[asked] = last_kmers[passed];
+            (passed, asked) = (passed + 1, asked + usize::from(is_needed));
+        }
+        positions[found] = first;
+        found += usize::from(first != ABSENT);
+        read.keep_if(0, first != ABSENT);
+        read.keep_if(1, is_needed);
     }
+    questions.ask(&last_kmers[..asked]);
+    positions.truncate(found);
     Pending::new(team, batch.number, starts, positions)
 }
 
@@ -240,20 +254,22 @@ fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result
 impl PlacedBatch {
     /// Takes the answers about the last k-mers, and measures the inserts.
     fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
-        let (mut starts, mut firsts) = (batch.starts.into_inner()?, batch.kmers.into_inner()?.into_iter());
-        let (mut positions, mut inserts) = (Vec::with_capacity(2 * starts.len()), InsertSample::default());
+        let (mut starts, mut firsts) = (batch.starts.into_inner()?, Positions::new(batch.kmers.into_inner()?));
+        let (mut positions, mut found, mut inserts) = (vec![0; 2 * starts.len()], 0, InsertSample::default());
         for pair in starts.as_chunks_mut::<2>().0 {
-            let placed = pair.each_mut().map(|read| {
-                let first = read.has(0).then(|| Position::from_word(firsts.next().expect("its position was kept")));
-                let last = read.has(1).then(|| answers.take()).flatten();
-                read.keep_if(1, last.is_some());
-                positions.extend([first, last].into_iter().flatten().map(Position::to_word));
-                rules.placements([first, last], read.both()).next()
-            });
-            inserts.add(placed);
+            let mut take = |read: &mut Starts| {
+                let words = [firsts.take_if(read.has(0)), answers.take_if(read.has(1))];
+                read.keep_if(1, words[1] != ABSENT);
+                for word in words {
+                    positions[found] = word;
+                    found += usize::from(word != ABSENT);
+                }
+                first_placement(rules, *read, words)
+            };
+            inserts.add([take(&mut pair[0]), take(&mut pair[1])]);
         }
         // A copy of the exact size, because the memo keeps it.
-        let positions = keep(team, positions.clone())?;
+        let positions = keep(team, positions[..found].to_vec())?;
         Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
     }
 
@@ -264,12 +280,10 @@ impl PlacedBatch {
         mut visit: impl FnMut([Placement; 2]) -> Result<()>,
     ) -> Result<()> {
         let (starts, positions) = (self.starts.read()?, self.positions.read()?);
-        let mut positions = positions.iter().copied().map(Position::from_word);
+        let mut positions = Positions::new(&positions[..]);
+        let mut take = |read: Starts| first_placement(rules, read, read.take(&mut positions));
         for pair in starts.as_chunks::<2>().0 {
-            let found = pair.map(|read| [0, 1].map(|kmer| read.has(kmer).then(|| positions.next()).flatten()));
-            if let [Some(first), Some(second)] =
-                [0, 1].map(|mate| rules.placements(found[mate], pair[mate].both()).next())
-            {
+            if let [Some(first), Some(second)] = [take(pair[0]), take(pair[1])] {
                 visit([first, second])?;
             }
         }
@@ -280,7 +294,7 @@ impl PlacedBatch {
     #[inline]
     pub fn for_each_pair(&self, batch: &Batch, mut visit: impl FnMut([PlacedRead; 2]) -> Result<()>) -> Result<()> {
         let (starts, positions) = (self.starts.read()?, self.positions.read()?);
-        let mut positions = positions.iter().copied().map(Position::from_word);
+        let mut positions = Positions::new(&positions[..]);
         for (pair, starts) in batch.pairs().zip(starts.as_chunks::<2>().0) {
             if starts.iter().any(|read| read.has(0) || read.has(1)) {
                 visit([place(pair[0], starts[0], &mut positions), place(pair[1], starts[1], &mut positions)])?;
@@ -292,8 +306,14 @@ impl PlacedBatch {
 
 /// Gives a read the next of its batch's positions, as far as its k-mers were found.
 #[inline(always)]
-fn place<'a>(read: PackedRead<'a>, starts: Starts, positions: &mut impl Iterator<Item = Position>) -> PlacedRead<'a> {
-    let first = if starts.has(0) { positions.next() } else { None };
-    let last = if starts.has(1) { positions.next() } else { None };
-    PlacedRead { read: Usable::of(read), found: [first, last], starts: starts.both() }
+fn place<'a>(read: PackedRead<'a>, starts: Starts, positions: &mut Positions<&[u64]>) -> PlacedRead<'a> {
+    let [first, last] = starts.take(positions);
+    PlacedRead { read: Usable::of(read), found: [position_of(first), position_of(last)], starts: starts.both() }
+}
+
+/// The first placement of a read, given the words of its two positions.
+#[inline(always)]
+fn first_placement(rules: &PairRules, starts: Starts, words: [u64; 2]) -> Option<Placement> {
+    let kmer = usize::from(words[0] == ABSENT);
+    rules.placements([position_of(words[kmer]), None], [starts.both()[kmer], 0]).next()
 }
