@@ -11,7 +11,7 @@
 //! A sequence asks about the seed in the middle of its longest unitig. No k-mer is in two unitigs, so hardly any seed is
 //! asked about twice, and a repeat of many copies costs no more than its length in the contigs.
 
-use thresh_dna::mix;
+use thresh_dna::{Instructions, Kmer, mix};
 use thresh_exchange::{Result, Team};
 use thresh_rules::LEAST_HELD_KMERS;
 use thresh_rules::pairs::fingerprint;
@@ -113,7 +113,7 @@ pub(super) fn find<const W: usize>(
                     );
                 }
             }
-            table.sort_unstable();
+            table.sort_unstable_by_key(|&[key, _]| key);
             for same in table.chunk_by(|a, b| a[0] == b[0]) {
                 let (key, flags) = (same[0][0], if same.len() > 1 { Mention::IS_REPEATED } else { 0 });
                 outbox.send_by_hash(key, &Mention::new(key, flags, list_id).0)?;
@@ -212,10 +212,22 @@ fn seeds_of(sequence: Sequence, k: usize, window: usize) -> Vec<usize> {
 
 fn ranks_of(sequence: Sequence, k: usize) -> Vec<u32> {
     let ranked = RANKED_BASES.min(k);
-    let mut ranks = Vec::with_capacity(sequence.len());
-    sequence.for_each_kmer::<1>(ranked, |forward, backward| ranks.push(mix(forward.0[0].min(backward.0[0])) as u32));
-    ranks.truncate(ranks.len() - (k - ranked) / 2);
-    ranks.drain(..(k - ranked) / 2);
+    let (first, kmers) = ((k - ranked) / 2, sequence.len() + 1 - k);
+    let mut ranks = vec![0; kmers.next_multiple_of(32)];
+    // Each k-mer is cut out of the words around it, so that the compiler can work on several at once.
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            for (start, ranks) in (first..).step_by(32).zip(ranks.as_chunks_mut::<32>().0) {
+                let [word, next] = [start, start + 32].map(|at| sequence.window(at as isize));
+                for (at, rank) in ranks.iter_mut().enumerate() {
+                    let forward = Kmer([word >> (2 * at) | next << 1 << (63 - 2 * at)]).prefix(ranked);
+                    *rank = mix(forward.0[0].min(forward.reverse_complement(ranked).0[0])) as u32;
+                }
+            }
+        },
+    );
+    ranks.truncate(kmers);
     ranks
 }
 

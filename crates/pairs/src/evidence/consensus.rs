@@ -104,10 +104,8 @@ impl Extender {
     }
 
     /// Extends an anchor that is given on the strand that runs out through the end.
-    pub fn extend(&mut self, anchor: Sequence, mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
-        reads.sort_unstable_by(Read::compare);
-        reads.dedup_by_key(|read| read.header.signature());
-        reads.truncate(MOST_READS);
+    pub fn extend(&mut self, anchor: Sequence, reads: &[Read], library: &Library, caller: Caller) -> Extension {
+        let mut reads = Read::first_of_each_signature(reads, MOST_READS);
         let by_all = self.vote(anchor, &reads, library, caller);
         if by_all.stop != Stop::Repeat {
             return by_all;
@@ -265,8 +263,8 @@ impl Extender {
             return false;
         }
         let before_end = len.min(self.consensus.len() as i32 - start);
-        // A mate may begin before the context does.
-        let (mut mismatches, mut at) = (0, (-start).max(0) as usize);
+        // A mate may begin before the context does. Most are placed by their first seed, which is known to match.
+        let (mut mismatches, mut at) = (0, if before_end <= SEED as i32 { SEED } else { (-start).max(0) as usize });
         while at < before_end as usize {
             let (first, count) = (at % 32, (32 - at % 32).min(before_end as usize - at));
             let own = &unpacked(u64::from_le_bytes(read.words[at / 32]))[first..first + count];

@@ -92,14 +92,15 @@ impl<'a> Evidence<'a> {
             let (known, mut new, mut extender) = (recalled.take(bucket)?, Vec::new(), Extender::new());
             let (mut received, mut bases) = (0, 0);
             recruits.for_each_end(team, bucket, &anchors, |end, records| {
-                let reads: Vec<_> = Read::read_all(records).collect();
+                let mut reads = Vec::with_capacity(records.len() / 2);
+                reads.extend(Read::read_all(records));
                 (received, bases) =
                     (received + reads.len(), bases + reads.iter().map(|it| it.header.len()).sum::<usize>());
                 if !is_among(&known, end) {
                     let caller = setting.rules.caller(anchors.coverage(end.unitig()));
                     new.push((
                         end,
-                        extender.extend(unitigs.get(end.unitig()).towards(end), reads, setting.library, caller),
+                        extender.extend(unitigs.get(end.unitig()).towards(end), &reads, setting.library, caller),
                     ));
                 }
             })?;
@@ -176,7 +177,7 @@ impl<'a> Evidence<'a> {
                 if !reads.is_empty() {
                     new.push((
                         end,
-                        extender.extend(unitigs.get(end.unitig()).towards(end), reads, setting.library, caller),
+                        extender.extend(unitigs.get(end.unitig()).towards(end), &reads, setting.library, caller),
                     ));
                 }
             }

@@ -1,7 +1,5 @@
 //! The record in which a recruited read travels to the end of an anchor, and is kept there.
 
-use std::cmp::Ordering;
-
 use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, Word};
 use thresh_rules::pairs::{LONGEST_READ, Library};
@@ -99,11 +97,19 @@ impl Read<'_> {
         1 + self.words.len()
     }
 
-    /// Orders reads by their headers, and then by their bases.
-    #[inline]
-    pub fn compare(&self, other: &Self) -> Ordering {
+    /// Orders the reads of one end by their headers and then by their bases, and gives the first of each signature, up to
+    /// the `most` that are wanted.
+    pub fn first_of_each_signature(reads: &[Self], most: usize) -> Vec<Self> {
+        // Plain numbers are sorted several times as fast as the reads would be.
+        assert!(u32::try_from(reads.len()).is_ok(), "an end has far fewer than 2^32 reads");
+        let mut keys = Vec::from_iter((0..).zip(reads).map(|(at, read)| u64::from(read.header.signature()) << 32 | at));
+        keys.sort_unstable();
         let words = |read: &Self| read.words.iter().copied().map(u64::from_le_bytes);
-        self.header.cmp(&other.header).then_with(|| words(self).cmp(words(other)))
+        let order = |a: &Self, b: &Self| a.header.cmp(&b.header).then_with(|| words(a).cmp(words(b)));
+        let first = |same: &[u64]| same.iter().map(|&key| reads[key as u32 as usize]).min_by(order);
+        let mut firsts = Vec::with_capacity(most.min(reads.len()));
+        firsts.extend(keys.chunk_by(|a, b| a >> 32 == b >> 32).take(most).filter_map(first));
+        firsts
     }
 
     /// Appends the record of this read for an end that lies `distance` bases further on, if it can reach beyond that.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordBuckets, Word, counts_to_starts};
 use thresh_graph::{UnitigEnd, UnitigId};
@@ -23,6 +24,8 @@ use crate::setting::Setting;
 
 /// The memory that a task may take for recruited reads when the pool has none to give.
 const UNRESERVED_BYTES: usize = 4 << 20;
+/// How far ahead of the one that is visited the recruited reads are fetched from memory.
+const READ_AHEAD_WORDS: usize = 128;
 
 /// Gives each pass of extension the reads that it needs.
 pub(crate) struct Recruiter<'a> {
@@ -142,7 +145,13 @@ impl Recruits {
 
     /// Visits the reads of one bucket one by one.
     pub(super) fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
-        Ok(self.buckets.scan(bucket, |records| Read::read_all(records).for_each(&mut visit))?)
+        Ok(self.buckets.scan(bucket, |mut records| {
+            while !records.is_empty() {
+                // Each record says where the next begins, so the processor cannot read ahead by itself.
+                prefetch(records.as_ptr().wrapping_add(READ_AHEAD_WORDS));
+                visit(Read::take(&mut records));
+            }
+        })?)
     }
 }
 
