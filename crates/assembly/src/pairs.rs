@@ -10,8 +10,8 @@ use thresh_exchange::{Interrupted, Result};
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_pairs::{Batches, Figures, Joined, MateLibraries, Memo, PassStore, SavedPass, Step};
 use thresh_report::{MatePairs, Pairing};
-use thresh_rules::Options;
 use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
+use thresh_rules::{Haplotypes, Options};
 
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
@@ -123,7 +123,7 @@ pub(crate) fn run(
         single_copy_depth: rules.copy_tenths as f64 / 10.0,
         half_depth_substitutions,
         full_depth_substitutions,
-        collapsed_alleles: rules.collapses,
+        collapsed_alleles: rules.collapses && (rules.is_heterozygous || context.options.haplotypes != Haplotypes::Auto),
         merged_bubbles,
         anchors,
         repeats,

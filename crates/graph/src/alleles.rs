@@ -5,7 +5,7 @@
 //!
 //! 1. The owner of each fork describes it to both arms.
 //! 2. Each arm that hears of the same other arm at both ends decides, by [`PairRules::merged_arm`]. The two see the same
-//!    bubble, so they agree. One leaves the graph. The other takes over its count, and tells the flanks.
+//!    bubble, so they agree. One leaves the graph. The other takes over its count, is marked as having alleles, and tells the flanks.
 //! 3. The unitigs are glued at those junctions and nowhere else. Where a likely error has been left out, it may have
 //!    been a true variant, so its neighbours must still stop at the branch.
 
@@ -69,7 +69,7 @@ struct Fork {
 /// A fork is all small numbers, so it is written with as few bytes as each needs. That is usually three words.
 impl Record<'_> for Fork {
     fn write(&self, out: &mut Vec<Word>) {
-        // Seven numbers of at most ten bytes.
+        // Seven numbers of at most ten bytes, and two flags.
         let mut words = [Word::default(); 9];
         let bytes = postcard::to_slice(self, words.as_flattened_mut()).expect("any fork fits").len();
         out.extend_from_slice(&words[..bytes.div_ceil(size_of::<Word>())]);
@@ -194,7 +194,9 @@ fn decide<const W: usize>(
         id.write(&mut records);
         match open {
             [false, false] => piece.write(&mut records),
-            _ => piece::write(&mut records, open, total_count, piece.sequence.len(), piece.sequence.words()),
+            _ => piece::with_alleles(&mut records, true, |out| {
+                piece::write(out, open, total_count, piece.sequence.len(), piece.sequence.words());
+            }),
         }
     }
     decided.append(bucket, &records)?;

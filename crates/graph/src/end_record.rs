@@ -141,7 +141,7 @@ mod tests {
         for (kmers, total_count) in [(1, 0), ((1 << 24) - 1, (1 << 40) - 1), (1 << 24, 5), (7, 1 << 40)] {
             let side = JunctionSide { junction: Kmer([3, 4]), enters: true, palindrome: false };
             let (reply_to, end, coverage) =
-                ((1 << BUCKET_BITS) - 1, (1 << END_BITS) - 2, Coverage { kmers, total_count });
+                ((1 << BUCKET_BITS) - 1, (1 << END_BITS) - 2, Coverage::new(kmers, total_count));
             let mut words = Vec::new();
             EndRecord { side, base: 2, is_removed: false, reply_to, end, coverage }.write(&mut words);
             let read = EndRecord::<2>::read_all(&words).map(|it| (it.side, it.base, it.reply_to, it.end, it.coverage));

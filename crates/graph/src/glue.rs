@@ -47,13 +47,17 @@ impl OverlapLength {
     fn dispatch<const W: usize>(self, piece: &Piece, finished: &mut Vec<Word>, outbox: &mut Outbox) -> Result<()> {
         let Self { k, overlap } = self;
         if piece.open == [false; 2] {
-            piece::write_linear::<W>(finished, piece.sequence, piece.total_count, k);
+            piece::with_alleles(finished, piece.has_alleles(), |out| {
+                piece::write_linear::<W>(out, piece.sequence, piece.total_count, k)
+            });
             return Ok(());
         }
         let ends = [OpenEnd::<W>::at(piece, 0, overlap), OpenEnd::at(piece, 1, overlap)];
         if piece.open[0] & piece.open[1] & (ends[0].key == ends[1].key) {
             let period = piece.sequence.len() - overlap;
-            piece::write_cycle::<W>(finished, piece.sequence, period, piece.total_count, k);
+            piece::with_alleles(finished, piece.has_alleles(), |out| {
+                piece::write_cycle::<W>(out, piece.sequence, period, piece.total_count, k)
+            });
             return Ok(());
         }
         outbox.send_by_hash(OpenEnd::first_in_priority(piece.open, ends).hash, piece)
@@ -237,5 +241,7 @@ fn write_glued(
     let (first, second) = (left.sequence.reversed_if(left_end == 0), right.sequence.reversed_if(right_end == 1));
     let open = [left.open[left_end ^ 1], right.open[right_end ^ 1]];
     let len = first.len() + second.len() - overlap;
-    piece::write(out, open, left.total_count + right.total_count, len, first.followed_by(second, overlap));
+    piece::with_alleles(out, left.has_alleles() | right.has_alleles(), |out| {
+        piece::write(out, open, left.total_count + right.total_count, len, first.followed_by(second, overlap));
+    });
 }

@@ -41,12 +41,14 @@ pub struct Unitig<'a> {
     pub sequence: Sequence<'a>,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
+    /// Whether alleles have been [merged](crate::merge_alleles) in it.
+    pub has_alleles: bool,
 }
 
 impl<'a> Unitig<'a> {
     #[inline]
-    pub(crate) fn new(id: UnitigId, Piece { sequence, total_count, .. }: Piece<'a>) -> Self {
-        Self { id, sequence, total_count }
+    pub(crate) fn new(id: UnitigId, piece: Piece<'a>) -> Self {
+        Self { id, sequence: piece.sequence, total_count: piece.total_count, has_alleles: piece.has_alleles() }
     }
 
     /// The sequence on the strand that runs out of the unitig through one of its ends.
@@ -65,7 +67,11 @@ impl<'a> Unitig<'a> {
     /// The number of k-mers and their total count.
     #[inline]
     pub fn coverage(&self, k: usize) -> Coverage {
-        Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
+        Coverage {
+            kmers: (self.sequence.len() + 1 - k) as u64,
+            total_count: self.total_count,
+            has_alleles: self.has_alleles,
+        }
     }
 
     /// That coverage without GC bias.

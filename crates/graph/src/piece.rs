@@ -2,8 +2,8 @@
 //! record.
 //!
 //! A record is a header word followed by the packed bases. From its lowest bit, the header holds two bits that say
-//! which ends are open, the length in 22 bits, and the total count in 40 bits. If either number does not fit, the
-//! length field is zero, and the two numbers follow the header in a word each.
+//! which ends are open, one that says whether it has merged alleles, the length in 21 bits, and the total count in 40
+//! bits. If either number does not fit, the length field is zero, and the two numbers follow the header in a word each.
 
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;
@@ -11,8 +11,10 @@ use thresh_rules::Coverage;
 use crate::record::{Record, Word};
 use crate::sequence::{Sequence, SequenceBuf};
 
-const LEN_BITS: u32 = 22;
-const COUNT_SHIFT: u32 = 2 + LEN_BITS;
+const HAS_ALLELES: u8 = 1 << 2;
+const LEN_SHIFT: u32 = 3;
+const LEN_BITS: u32 = 21;
+const COUNT_SHIFT: u32 = LEN_SHIFT + LEN_BITS;
 
 /// A path of k-mers without branches. Its ends are numbered: 0 is the front and 1 the back.
 #[derive(Clone, Copy, Debug)]
@@ -33,13 +35,19 @@ impl<'a> Piece<'a> {
     pub fn read(words: &'a [Word]) -> Self {
         let word = |at: usize| u64::from_le_bytes(words[at]);
         let header = word(0);
-        let (start, len, total_count) = match header >> 2 & ((1 << LEN_BITS) - 1) {
+        let (start, len, total_count) = match header >> LEN_SHIFT & ((1 << LEN_BITS) - 1) {
             0 => (3, word(1) as usize, word(2)),
             len => (1, len as usize, header >> COUNT_SHIFT),
         };
         let record = &words[..start + len.div_ceil(32)];
         let open = [header & 1 != 0, header & 2 != 0];
         Self { sequence: Sequence::new(&record[start..], len), total_count, open, record }
+    }
+
+    /// Whether alleles have been merged in it.
+    #[inline]
+    pub fn has_alleles(&self) -> bool {
+        self.record[0][0] & HAS_ALLELES != 0
     }
 
     /// The first `len` bases from one end, on the strand that points into the piece.
@@ -51,7 +59,7 @@ impl<'a> Piece<'a> {
     /// The length and the total count, by which the cleaning rules judge a unitig.
     #[inline]
     pub fn coverage(&self, k: usize) -> Coverage {
-        Coverage { kmers: (self.sequence.len() + 1 - k) as u64, total_count: self.total_count }
+        Coverage::new((self.sequence.len() + 1 - k) as u64, self.total_count)
     }
 }
 
@@ -80,13 +88,21 @@ pub(crate) fn write(
 ) {
     let ends = u64::from(open[0]) | u64::from(open[1]) << 1;
     if len >> LEN_BITS == 0 && total_count >> (64 - COUNT_SHIFT) == 0 {
-        out.push((ends | (len as u64) << 2 | total_count << COUNT_SHIFT).to_le_bytes());
+        out.push((ends | (len as u64) << LEN_SHIFT | total_count << COUNT_SHIFT).to_le_bytes());
     } else {
         out.extend([ends, len as u64, total_count].map(u64::to_le_bytes));
     }
     for word in words {
         out.push(word.to_le_bytes());
     }
+}
+
+/// Calls `write`, which must append one record, and notes in that record whether it has merged alleles.
+#[inline]
+pub(crate) fn with_alleles(out: &mut Vec<Word>, has_alleles: bool, write: impl FnOnce(&mut Vec<Word>)) {
+    let header = out.len();
+    write(out);
+    out[header][0] |= u8::from(has_alleles) * HAS_ALLELES;
 }
 
 /// Appends the record of a whole unitig that is not a cycle, on its canonical strand.

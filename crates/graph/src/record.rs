@@ -76,20 +76,21 @@ impl<const W: usize> Record<'_> for Kmer<W> {
 impl Record<'_> for Coverage {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        if (1..1 << KMERS_BITS).contains(&self.kmers) && self.total_count >> (64 - KMERS_BITS) == 0 {
-            (self.total_count << KMERS_BITS | self.kmers).write(out);
+        let marked_kmers = self.kmers << 1 | u64::from(self.has_alleles);
+        if (1..1 << KMERS_BITS).contains(&marked_kmers) && self.total_count >> (64 - KMERS_BITS) == 0 {
+            (self.total_count << KMERS_BITS | marked_kmers).write(out);
         } else {
-            [0, self.kmers, self.total_count].write(out);
+            [0, marked_kmers, self.total_count].write(out);
         }
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let [kmers, total_count] = match u64::take(words) {
+        let [marked_kmers, total_count] = match u64::take(words) {
             0 => Record::take(words),
             both => [both & ((1 << KMERS_BITS) - 1), both >> KMERS_BITS],
         };
-        Self { kmers, total_count }
+        Self { kmers: marked_kmers >> 1, total_count, has_alleles: marked_kmers & 1 == 1 }
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Unitig {
     pub bases: Vec<u8>,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
+    /// Whether alleles have been merged in it.
+    pub has_alleles: bool,
 }
 
 impl Unitig {
@@ -30,7 +32,11 @@ impl Unitig {
     }
 
     pub(crate) fn coverage(&self, k: usize) -> Coverage {
-        Coverage { kmers: (self.bases.len() + 1 - k) as u64, total_count: self.total_count }
+        Coverage {
+            kmers: (self.bases.len() + 1 - k) as u64,
+            total_count: self.total_count,
+            has_alleles: self.has_alleles,
+        }
     }
 
     pub(crate) fn gc_bases(&self) -> u64 {
@@ -66,6 +72,7 @@ impl Unitig {
         assert_eq!(self.bases[self.bases.len() - overlap..], next.bases[..overlap]);
         self.bases.extend(&next.bases[overlap..]);
         self.total_count += next.total_count;
+        self.has_alleles |= next.has_alleles;
     }
 
     pub(crate) fn reversed(mut self) -> Self {

@@ -136,7 +136,7 @@ pub struct Pairing {
     pub half_depth_substitutions: u64,
     /// Such unitigs that have about all of it, as the variants that tell subgenomes or repeats apart do.
     pub full_depth_substitutions: u64,
-    /// Whether the two alleles of a site were collapsed into one contig.
+    /// Whether alleles were collapsed throughout, and not only in some stretches of an inbred sample.
     pub collapsed_alleles: bool,
     /// Bubbles of the graph whose two arms were merged as alleles.
     pub merged_bubbles: u64,

@@ -117,6 +117,9 @@ impl Pairing {
     pub(crate) fn describe_haplotypes(&self, asked: Haplotypes) -> String {
         let decision = match (asked, self.collapsed_alleles) {
             (Haplotypes::Auto, true) => "the sample is heterozygous, so alleles were collapsed",
+            (Haplotypes::Auto, false) if self.merged_bubbles + self.alleles > 0 => {
+                "few variants look like alleles, so only those were collapsed whose depths leave little doubt"
+            }
             (Haplotypes::Auto, false) => "too few variants look like alleles, so nothing was collapsed",
             (_, true) => "alleles were collapsed, as --haplotypes asks",
             (_, false) => "nothing was collapsed, as --haplotypes asks",

@@ -31,9 +31,17 @@ pub struct Coverage {
     pub kmers: u64,
     /// The sum of their counts.
     pub total_count: u64,
+    /// Whether [alleles have been merged](crate::pairs::Bubble) in it, so that its reads are of two haplotypes.
+    pub has_alleles: bool,
 }
 
 impl Coverage {
+    /// The coverage of a unitig in which no alleles have been merged.
+    #[inline]
+    pub const fn new(kmers: u64, total_count: u64) -> Self {
+        Self { kmers, total_count, has_alleles: false }
+    }
+
     /// The mean count of its k-mers, in tenths.
     pub(crate) fn mean_tenths(self) -> u64 {
         (10 * u128::from(self.total_count) / u128::from(self.kmers)) as u64
@@ -45,6 +53,7 @@ impl AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {
         self.kmers += other.kmers;
         self.total_count += other.total_count;
+        self.has_alleles |= other.has_alleles;
     }
 }
 

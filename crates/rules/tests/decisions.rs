@@ -55,7 +55,7 @@ fn rules(min_count: u64) -> Rules {
 }
 
 fn unitig(kmers: u64, mean: u64) -> Coverage {
-    Coverage { kmers, total_count: kmers * mean }
+    Coverage::new(kmers, kmers * mean)
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_given_series_is_kept() {
 fn only_short_and_weak_unitigs_could_be_errors() {
     assert!(rules(2).could_be_error(unitig(62, 4)));
     assert!(!rules(2).could_be_error(unitig(63, 4)));
-    assert!(!rules(2).could_be_error(Coverage { kmers: 62, total_count: 62 * 4 + 1 }));
+    assert!(!rules(2).could_be_error(Coverage::new(62, 62 * 4 + 1)));
 }
 
 #[test]

@@ -75,7 +75,7 @@ pub struct Assembly {
     #[arg(long, value_name = "N", default_value_t = 200)]
     min_contig_len: usize,
 
-    /// Write one allele of each heterozygous site, or both; `auto` collapses them if the sample is heterozygous. Needs pairs
+    /// Write one allele of each heterozygous site, or both; `auto` collapses them where the sample is heterozygous. Needs pairs
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 

@@ -61,12 +61,12 @@ struct Supplied<'a> {
 
 impl<'a> Record<'a> for Supplied<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.open, self.coverage.kmers, self.coverage.total_count, self.reads).write(out);
+        (self.open, self.coverage, self.reads).write(out);
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let (open, kmers, total_count, reads) = Record::take(words);
-        Self { open, coverage: Coverage { kmers, total_count }, reads }
+        let (open, coverage, reads) = Record::take(words);
+        Self { open, coverage, reads }
     }
 }
 

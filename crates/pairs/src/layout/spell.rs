@@ -85,7 +85,7 @@ impl<'a> Record<'a> for Member<'a> {
             let (neighbour, overlap, bases): (_, u64, _) = Record::take(words);
             Side { neighbour, overlap: overlap as usize, bases }
         });
-        Self { label, unitig: Unitig { id, sequence, total_count }, sides }
+        Self { label, unitig: Unitig { id, sequence, total_count, has_alleles: false }, sides }
     }
 }
 

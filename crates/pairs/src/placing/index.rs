@@ -13,7 +13,7 @@ use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, Recor
 use thresh_graph::{Contigs, IdRanges, Sequence, Unitig, UnitigEnd, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::mate_pairs::SeedRules;
-use thresh_rules::pairs::{Depth, FINGERPRINT_BITS, PairRules, Position};
+use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
 
 use super::fingerprints::{Fingerprints, Question};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
@@ -51,8 +51,10 @@ impl AnchorIndex {
             graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
                 let coverage = anchor.corrected(rules);
                 let depth = rules.depth(coverage);
-                entries
-                    .add::<W>(anchor.sequence, rules.k, |at| Position::new(anchor.id, depth, at as u64, coverage.kmers))
+                entries.add::<W>(anchor.sequence, rules.k, |at| {
+                    Position::new(anchor.id, depth, at as u64, coverage.kmers)
+                        .map(|it| it.with_alleles(coverage.has_alleles))
+                })
             })
         })
     }
@@ -239,8 +241,9 @@ impl Entries<'_, '_> {
 /// the entry before.
 #[inline]
 fn pack_entry(key: u64, is_lesser: bool, position: Position, id_bits: u32, bits: &mut BitWriter) {
-    let Position { end, before, after, depth } = position;
-    let anchor = (end.unitig() << u8::BITS | u64::from(depth.0)) << (DISTANCE_BITS + 1) | u64::from(before + after);
+    let Position { end, before, after, .. } = position;
+    let anchor = (end.unitig() << u8::BITS | u64::from(position.anchor_byte())) << (DISTANCE_BITS + 1)
+        | u64::from(before + after);
     bits.put_repeating(anchor, id_bits + u8::BITS + DISTANCE_BITS + 1);
     bits.put(key >> (64 - FINGERPRINT_BITS), FINGERPRINT_BITS);
     bits.put(u64::from(before) << 1 | u64::from(is_lesser), DISTANCE_BITS + 1);
@@ -250,10 +253,10 @@ fn pack_entry(key: u64, is_lesser: bool, position: Position, id_bits: u32, bits:
 fn unpack_entry(id_bits: u32, bits: &mut BitReader) -> Entry {
     let anchor = bits.take_repeating(id_bits + u8::BITS + DISTANCE_BITS + 1);
     let (both_distances, anchor) = (anchor % (2 << DISTANCE_BITS), anchor >> (DISTANCE_BITS + 1));
-    let ([_, end], depth) = (UnitigEnd::both(anchor >> u8::BITS), Depth(anchor as u8));
+    let [_, end] = UnitigEnd::both(anchor >> u8::BITS);
     let (key, place) = (bits.take(FINGERPRINT_BITS) << (64 - FINGERPRINT_BITS), bits.take(DISTANCE_BITS + 1));
     let (before, is_lesser) = (place >> 1, place & 1 == 1);
-    let position = Position { end, before: before as u16, after: (both_distances - before) as u16, depth };
+    let position = Position::of_parts(end, [before as u16, (both_distances - before) as u16], anchor as u8);
     Entry { key, position: position.reversed_if(!is_lesser).to_word() }
 }
 

@@ -197,6 +197,27 @@ fn alleles_are_collapsed_unless_they_are_to_be_kept() {
 }
 
 #[test]
+fn a_heterozygous_stretch_of_an_inbred_polyploid_is_collapsed_and_the_subgenomes_are_not() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (one, island) = (random(&mut rng, 100_000), random(&mut rng, 15_000));
+        let (other, allele) = (mutated(&mut rng, &one, 40), mutated(&mut rng, &island, 150));
+        let mut read = |letters, coverage| {
+            Sequencer { coverage, error_spacing: usize::MAX, ..Sequencer::USUAL }.pairs(&mut rng, letters)
+        };
+        let pairs = [read(&one, 40), read(&other, 40), read(&island, 20), read(&allele, 20)].concat();
+        let contigs = contigs(&pairs, &options(K));
+        // At the very ends of a chromosome the coverage tapers, so that subgenomes look like alleles.
+        let is_inbred = |contig: &Letters| {
+            let inner = &contig[contig.len() / 20..contig.len() * 19 / 20];
+            occurs_in(inner, &one) || occurs_in(inner, &other)
+        };
+        let (inbred, collapsed): (Vec<_>, Vec<_>) = contigs.into_iter().partition(is_inbred);
+        assert!(inbred.concat().len() > 195_000);
+        assert!(collapsed[0].len() > 12_000 && collapsed.concat().len() < 16_000, "{}", collapsed[0].len());
+    }
+}
+
+#[test]
 fn what_only_one_haplotype_has_is_in_the_contigs_or_the_alternates() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let (mut one, half) = (random(&mut rng, 20_000), Sequencer { coverage: 20, ..Sequencer::USUAL });

@@ -18,7 +18,7 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
         let &[one, other] = links.of(flank) else { return None };
         Some((flank, if one == end { other } else { one }))
     };
-    let mut left: Vec<_> = graph.unitigs.iter().map(|unitig| Some((unitig.clone(), false))).collect();
+    let mut left: Vec<_> = graph.unitigs.iter().map(|unitig| Some(unitig.clone())).collect();
     for id in 0..left.len() {
         if let [Some((before, other)), Some((after, other_last))] = End::both(id).map(fork)
             && other_last == other.opposite()
@@ -28,11 +28,11 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
         {
             let (kept, merged) = (ids[1 - arm], ids[arm]);
             left[merged] = None;
-            let (unitig, is_kept_arm) = left[kept].as_mut().expect("an arm is in one bubble only");
-            *is_kept_arm = true;
+            let unitig = left[kept].as_mut().expect("an arm is in one bubble only");
+            unitig.has_alleles = true;
             unitig.total_count = PairRules::merged_count(unitig.total_count, [kept, merged].map(coverage));
         }
     }
-    let (left, is_kept_arm): (Vec<_>, Vec<_>) = left.into_iter().flatten().unzip();
-    UnitigGraph { k, unitigs: with_width!(k, W => joined_at::<W>(&left, k, |end| is_kept_arm[end.path()])) }
+    let left: Vec<_> = left.into_iter().flatten().collect();
+    UnitigGraph { k, unitigs: with_width!(k, W => joined_at::<W>(&left, k, |end| left[end.path()].has_alleles)) }
 }

@@ -37,7 +37,8 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
                 .zip(unitigs[id].kmers::<W>(k))
                 .filter(move |&(at, _)| has_indexed_kmer(&unitigs[id].bases[at as usize..], k));
             indexed.filter_map(move |(at, kmer)| {
-                let position = Position::new(id as u64, anchors.rules.depth(coverage), at, coverage.kmers)?;
+                let position = Position::new(id as u64, anchors.rules.depth(coverage), at, coverage.kmers)?
+                    .with_alleles(coverage.has_alleles);
                 let (key, is_lesser) = fingerprint(kmer, kmer.reverse_complement(k));
                 Some((key, position.reversed_if(!is_lesser).to_word()))
             })

@@ -5,6 +5,10 @@
 //! depth of a short unitig rests on a dozen reads, so no limit on it is safe. Instead each unitig of the place gives its
 //! [odds](PairRules::odds), which grow with its number of reads, and those are added up. A long flank then outweighs
 //! a branch that is deep by chance.
+//!
+//! An inbred line often keeps some heterozygous stretches. Their bubbles are merged on the strength of their own odds, and
+//! each unitig remembers whether it has a merged bubble. Only in and beside those do the rules then
+//! [expect alleles](PairRules::expects_alleles), so the rest of the genome keeps every check.
 
 use super::{Connection, Depth, PairRules};
 use crate::Coverage;
@@ -12,12 +16,13 @@ use crate::Coverage;
 /// A unitig counts with at most this many k-mers. Coverage varies along a genome by more than chance, so further
 /// k-mers would add little.
 const MOST_KMERS_COUNTED: u64 = 500;
-/// The least odds, in tenths, at which an end takes its neighbours for alleles in a heterozygous sample.
+/// The least odds, in tenths, at which an end takes its neighbours for alleles, if its anchor has merged
+/// alleles or the whole sample is heterozygous.
 const LEAST_ODDS: i64 = 10;
-/// The same in a sample that has hardly any alleles, where a place needs far better evidence of its own.
-const LEAST_ODDS_IF_INBRED: i64 = 150;
-/// The least odds at which a bubble of such a sample is merged. In a heterozygous one, even odds are enough.
-const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 150;
+/// The same elsewhere, where a place needs far better evidence of its own.
+const LEAST_ODDS_IF_INBRED: i64 = 100;
+/// The least odds at which a bubble of a mostly inbred sample is merged. In a heterozygous one, even odds are enough.
+const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
 /// What it adds to the odds that a path steps over one neighbour to reach the other. That is usual if only one haplotype
 /// has an anchor there.
 const ODDS_OF_A_STEP: i64 = 10;
@@ -38,9 +43,10 @@ pub struct Bubble {
 }
 
 impl PairRules {
-    /// Whether alleles are collapsed, and common enough to explain why two sequences of one place differ a little.
-    pub fn expects_alleles(&self) -> bool {
-        self.collapses && self.is_heterozygous
+    /// Whether alleles can explain why two sequences differ a little, in or beside an anchor. They can if some have been
+    /// merged in that anchor, and anywhere in a sample that is heterozygous throughout.
+    pub(super) fn expects_alleles(&self, anchor_has_alleles: bool) -> bool {
+        anchor_has_alleles || self.collapses && self.is_heterozygous
     }
 
     /// How much more likely a unitig is to have `expected` as its true depth than twice that, as a log-odds ratio in
@@ -61,11 +67,14 @@ impl PairRules {
     /// allele of an indel usually stays.
     pub fn merged_arm(&self, Bubble { arms, flanks }: Bubble) -> Option<usize> {
         let of_arms = arms.map(|arm| self.odds(arm.kmers, self.depth(arm), Depth::HALF));
-        let odds: i64 = of_arms.into_iter().chain(flanks.map(|flank| self.odds_of_one_copy(flank))).sum();
+        let of_arms: i64 = of_arms.into_iter().sum();
+        let odds = of_arms + flanks.map(|flank| self.odds_of_one_copy(flank)).into_iter().sum::<i64>();
+        // Where alleles are rare, a flank of one copy beside two deep arms is more likely to lack a branch.
+        let are_alleles =
+            if self.is_heterozygous { odds >= 0 } else { of_arms >= 0 && odds >= LEAST_BUBBLE_ODDS_IF_INBRED };
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
-        (odds >= if self.is_heterozygous { 0 } else { LEAST_BUBBLE_ODDS_IF_INBRED } && own_bases < MOST_BASES_MERGED)
-            .then_some(lesser)
+        (are_alleles && own_bases < MOST_BASES_MERGED).then_some(lesser)
     }
 
     /// The total count of the arm that stays, once it stands for both alleles. The two coverages are corrected, and the
@@ -85,7 +94,7 @@ impl PairRules {
         } else {
             ODDS_OF_A_STEP
         };
-        let least = if self.is_heterozygous { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
+        let least = if self.expects_alleles(anchor.has_alleles) { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
         self.collapses && self.odds_of_one_copy(anchor) + of_neighbours >= least
     }
 }

@@ -17,8 +17,11 @@ const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
 const INDEXED_KMERS: u64 = 1600;
 /// Fewer bubbles than this are no evidence of heterozygosity.
 const LEAST_ALLELES: u64 = 8;
-/// Below this depth of one copy, it takes more bubbles to show heterozygosity.
+/// Below this depth of one copy, it takes more bubbles to show heterozygosity, and no single one can.
 const THIN_TENTHS: u64 = 90;
+/// Chance gives half of its depth to about one in 30 of the variants between subgenomes. Unless more than one in so many
+/// has that, the sample has next to no alleles, and it is not worth the time to look for them.
+const CHANCE_RATIO: u64 = 16;
 
 /// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,8 +82,10 @@ impl DepthSurvey {
         let outnumber =
             if copy_tenths < THIN_TENTHS { 2 * half_depth > 3 * full_depth } else { 3 * half_depth > full_depth };
         let is_heterozygous = half_depth >= LEAST_ALLELES && outnumber;
+        let may_be_partly_heterozygous =
+            half_depth >= LEAST_ALLELES && copy_tenths >= THIN_TENTHS && CHANCE_RATIO * half_depth > full_depth;
         let collapses = match options.haplotypes {
-            Haplotypes::Auto => is_heterozygous,
+            Haplotypes::Auto => is_heterozygous || may_be_partly_heterozygous,
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
@@ -153,7 +158,7 @@ impl PairRules {
     /// The depth of a unitig, or of several together, relative to that of one copy.
     pub fn depth(&self, unitig: Coverage) -> Depth {
         let parts = 320 * u128::from(unitig.total_count) / (u128::from(unitig.kmers) * u128::from(self.copy_tenths));
-        Depth(if parts < 128 { parts as u8 } else { Depth::FOUR_COPIES + (parts / 128).ilog2() as u8 })
+        Depth(if parts < 128 { parts as u8 } else { Depth::FOUR_COPIES + (parts / 128).ilog2().min(63) as u8 })
     }
 
     /// Whether reads are placed in a unitig, and its ends are extended and joined.
@@ -161,7 +166,7 @@ impl PairRules {
         // Heterozygous sites cut repeats into short unitigs that three or four haplotypes share, whose depth is too
         // uncertain to tell them from two. A whole allele has k k-mers, and is still an anchor.
         // But if the sites are closer together than k, such short unitigs are all that the two haplotypes have in common.
-        let is_doubtful = self.expects_alleles() && !self.is_highly_heterozygous;
+        let is_doubtful = self.collapses && self.is_heterozygous && !self.is_highly_heterozygous;
         let least = if is_doubtful { LEAST_ANCHOR_KMERS.max(3 * self.k as u64 / 4) } else { LEAST_ANCHOR_KMERS };
         unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
     }
@@ -178,6 +183,8 @@ pub struct Position {
     pub after: u16,
     /// The depth of the anchor.
     pub depth: Depth,
+    /// Whether alleles have been merged in the anchor. This is told only of one that is not deep.
+    pub has_alleles: bool,
 }
 
 impl Position {
@@ -186,13 +193,35 @@ impl Position {
     /// The number of unitigs that a graph may have for [`Position::to_word`] to hold their ends.
     pub const MOST_UNITIGS: u64 = (1 << 33) - 1;
 
+    /// In [`Position::anchor_byte`], this is added to the depth of an anchor that has alleles. No depth is as great.
+    const WITH_ALLELES: u8 = 192;
+
     /// The position of k-mer number `at` of the `kmers` in an anchor, on the anchor's own strand. Gives `None` if it is
     /// so far from both ends that it is left out of the index.
     #[inline]
     pub fn new(anchor: UnitigId, depth: Depth, at: u64, kmers: u64) -> Option<Self> {
         let [before, after] = [at, kmers - 1 - at].map(|distance| distance.min(Self::FAR.into()) as u16);
         let [_, end] = UnitigEnd::both(anchor);
-        (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end, before, after, depth })
+        (u64::from(before.min(after)) < INDEXED_KMERS).then_some(Self { end, before, after, depth, has_alleles: false })
+    }
+
+    /// The same position in an anchor that has merged alleles, or has none.
+    #[inline]
+    pub fn with_alleles(self, has_alleles: bool) -> Self {
+        Self { has_alleles: has_alleles && !self.depth.is_deep(), ..self }
+    }
+
+    /// Packs the depth of the anchor, and whether it has alleles.
+    #[inline]
+    pub fn anchor_byte(self) -> u8 {
+        self.depth.0 + u8::from(self.has_alleles) * Self::WITH_ALLELES
+    }
+
+    /// Makes a position from its parts, of which the last is its [`Position::anchor_byte`].
+    #[inline]
+    pub fn of_parts(end: UnitigEnd, [before, after]: [u16; 2], byte: u8) -> Self {
+        let has_alleles = byte >= Self::WITH_ALLELES;
+        Self { end, before, after, depth: Depth(byte - u8::from(has_alleles) * Self::WITH_ALLELES), has_alleles }
     }
 
     /// About how many of the `kmers` of an anchor are in the index.
@@ -209,24 +238,22 @@ impl Position {
     #[inline]
     pub fn reversed_if(self, reverse: bool) -> Self {
         let (before, after) = if reverse { (self.after, self.before) } else { (self.before, self.after) };
-        Self { end: self.end.opposite_if(reverse), before, after, depth: self.depth }
+        Self { end: self.end.opposite_if(reverse), before, after, ..self }
     }
 
     /// Packs the position into a word, which is never `u64::MAX`.
     #[inline]
     pub fn to_word(self) -> u64 {
-        self.end.number() << 30 | u64::from(self.before) << 19 | u64::from(self.after) << 8 | u64::from(self.depth.0)
+        self.end.number() << 30
+            | u64::from(self.before) << 19
+            | u64::from(self.after) << 8
+            | u64::from(self.anchor_byte())
     }
 
     /// The inverse of [`Position::to_word`].
     #[inline]
     pub fn from_word(word: u64) -> Self {
         let distance = |shift: u32| (word >> shift) as u16 & Self::FAR;
-        Self {
-            end: UnitigEnd::from_number(word >> 30),
-            before: distance(19),
-            after: distance(8),
-            depth: Depth(word as u8),
-        }
+        Self::of_parts(UnitigEnd::from_number(word >> 30), [distance(19), distance(8)], word as u8)
     }
 }

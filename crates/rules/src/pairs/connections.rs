@@ -179,7 +179,7 @@ impl PairRules {
     fn allows_indel(&self, anchor: Coverage, bases: i32) -> bool {
         let is_likely =
             bases.abs() <= LONGEST_SMALL_INDEL || self.odds_of_one_copy(anchor) >= LEAST_ODDS_OF_LARGE_INDEL;
-        bases == 0 || self.expects_alleles() && is_likely
+        bases == 0 || self.expects_alleles(anchor.has_alleles) && is_likely
     }
 
     /// Whether an end that is [`Verdict::Unique`] offers to be joined by that connection. `len` and `stop` are
@@ -193,6 +193,6 @@ impl PairRules {
     /// Whether two anchors are joined that differ at so many bases of their overlap. The contig then gets the bases of
     /// the one that is spelt first.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
-        mismatches <= if self.expects_alleles() { MOST_ALLELES_IN_OVERLAP } else { 0 }
+        mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 0 }
     }
 }

@@ -118,7 +118,7 @@ impl PairRules {
         let is_one_copy = read_starts * excess >= LEAST_A_STATISTIC * 10_000 * i128::from(self.kmers_per_read);
         Caller {
             is_deep: self.depth(anchors).is_deep(),
-            expects_alleles: self.expects_alleles() && is_one_copy,
+            expects_alleles: self.expects_alleles(anchors.has_alleles) && is_one_copy,
             anchor_kmers: anchors.kmers,
             crosses_dips: false,
             k: self.k,

@@ -99,7 +99,7 @@ mod tests {
 
     /// A unitig of 1,000 bases with this depth in tenths.
     fn unitig(tenths: u64) -> Coverage {
-        Coverage { kmers: 900, total_count: 90 * tenths }
+        Coverage::new(900, 90 * tenths)
     }
 
     #[test]

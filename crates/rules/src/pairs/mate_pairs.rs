@@ -59,18 +59,18 @@ impl SeedRules {
 
     /// Gives a function from the base at which a seed starts in a contig to its position.
     pub fn positions(&self, contig: u64, len: usize, total_count: u64) -> impl Fn(usize) -> Position + use<> {
-        let depth = self.rules.depth(Coverage { kmers: (len + 1 - self.rules.k) as u64, total_count });
+        let depth = self.rules.depth(Coverage::new((len + 1 - self.rules.k) as u64, total_count));
         let ([_, end], last) = (UnitigEnd::both(contig), len - self.len);
         move |at| {
             let [before, after] = [at, last - at].map(|bases| (bases / STEP).min(Position::FAR.into()) as u16);
-            Position { end, before, after, depth }
+            Position { end, before, after, depth, has_alleles: false }
         }
     }
 
     /// Places a read, given what was found for its two seeds, and at which of its bases they start. The first is
     /// preferred, since the last may lie beyond a junction that has no adapter.
     pub fn place(&self, found: [Option<Position>; 2], starts: [usize; 2]) -> Option<ReadStart> {
-        let (Position { end, before, after, depth }, at) =
+        let (Position { end, before, after, depth, .. }, at) =
             found.into_iter().zip(starts).find_map(|(it, at)| Some((it?, at)))?;
         let bases = |steps: u16| STEP * usize::from(steps) + STEP / 2;
         let distances = [bases(after) + self.len + at, bases(before).saturating_sub(at)];

@@ -5,7 +5,7 @@
 //! length, however many other copies of that sequence the genome has. The steps are these.
 //!
 //! 1. **Survey the depths.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy. A
-//!    [`DepthSurvey`] of all unitigs measures the GC bias, and says whether the sample is heterozygous. From here on,
+//!    [`DepthSurvey`] of all unitigs measures the GC bias, and says whether the sample may have alleles. From here on,
 //!    every depth is [corrected](PairRules::corrected) for that bias.
 //! 2. **Merge alleles**, if they are collapsed. Of each simple [`Bubble`] whose depths show two alleles, one arm is
 //!    [taken out](PairRules::merged_arm), and the other becomes one unitig with its flanks. The unitigs are then sorted
@@ -77,7 +77,7 @@ pub use self::recruit::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Haplotypes {
-    /// Collapse them if the graph shows that the sample is heterozygous.
+    /// Collapse them wherever the graph shows the sample to be heterozygous.
     #[default]
     Auto,
     /// Write one of them, and carry the contig on through the site.
@@ -98,11 +98,11 @@ pub struct PairRules {
     pub gc_bias: GcBias,
     /// The mean number of k-mers in a read, which is at least 1.
     pub kmers_per_read: u64,
-    /// Whether the graph shows the sample to be heterozygous.
+    /// Whether the graph shows the sample to be heterozygous throughout.
     pub is_heterozygous: bool,
     /// Whether the haplotypes differ so much that most k-mers belong to only one of them.
     pub is_highly_heterozygous: bool,
-    /// Whether alleles are collapsed.
+    /// Whether alleles are looked for, and collapsed where they are found.
     pub collapses: bool,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,

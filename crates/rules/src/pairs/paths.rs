@@ -24,7 +24,7 @@ pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
     8 * open_now < 7 * open_before
 }
 
-/// An extension that has the other allele of a site lacks the anchor's k-mers over that site. In a heterozygous sample
+/// An extension that has the other allele of a site lacks the anchor's k-mers over that site. Where alleles are expected,
 /// it runs through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is
 /// seldom a merged bubble, and must be found whole, because a part of it may well be another copy's.
 const LEAST_PERCENT_FOUND: usize = 40;
@@ -72,21 +72,21 @@ impl PairRules {
     /// A unitig can consist of a single-copy part and a repeat, if the reads lack the branch between the two. The
     /// extensions of the repeat's other copies then match only part of it, and must not count as running through it.
     pub fn path(&self, probes: &[(i32, Option<Position>)]) -> Vec<Hit> {
-        let indel = if self.expects_alleles() { LONGEST_SMALL_INDEL } else { 0 };
         let mut path: Vec<Hit> = Vec::new();
         for &(at, position) in probes {
-            let Some(Position { end: exit, before, after, depth }) = position else { continue };
+            let Some(Position { end: exit, before, after, depth, has_alleles }) = position else { continue };
             let (start, kmers) = (at - i32::from(before), i32::from(before) + 1 + i32::from(after));
             if path.len() == MOST_HITS || !self.may_follow(path.last(), exit, start, kmers) {
                 continue;
             }
+            let indel = if self.expects_alleles(has_alleles) { LONGEST_SMALL_INDEL } else { 0 };
             let within = probes.iter().filter(|(at, _)| (start..start + kmers).contains(at));
             // How far from its expected place in this anchor each probe was found.
             let mut shifts = within.map(|&(at, found)| {
                 found.filter(|it| it.end == exit).map(|it| (at - i32::from(it.before) - start).abs())
             });
             let found = shifts.clone().flatten().filter(|&shift| shift <= indel).count();
-            let may_hold_alleles = self.expects_alleles() && kmers >= 2 * self.k as i32;
+            let may_hold_alleles = self.expects_alleles(has_alleles) && kmers >= 2 * self.k as i32;
             let least_percent = if may_hold_alleles { LEAST_PERCENT_FOUND } else { 100 };
             if 100 * found >= least_percent * shifts.clone().count() {
                 let enters_exactly = start > -(self.k as i32) && shifts.clone().next() == Some(Some(0));
@@ -100,7 +100,7 @@ impl PairRules {
     /// Whether an anchor at this place can come next on a path, after its `last` hit or else after its source.
     fn may_follow(&self, last: Option<&Hit>, exit: UnitigEnd, start: i32, kmers: i32) -> bool {
         let first_free = last.map_or(1 - self.k as i32, |last| last.start + last.kmers);
-        if !self.expects_alleles() {
+        if !self.collapses {
             return start >= first_free;
         }
         let is_staggered = start >= first_free - MOST_COMMON_KMERS && start + kmers > first_free + LEAST_NEW_KMERS;

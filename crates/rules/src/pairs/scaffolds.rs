@@ -131,7 +131,7 @@ impl ScaffoldRules {
 
     /// Whether a contig may be joined to others. Pairs step over a short one, and a deep one has several places.
     pub fn is_joinable(&self, len: usize, total_count: u64) -> bool {
-        let coverage = Coverage { kmers: (len + 1 - self.rules.k) as u64, total_count };
+        let coverage = Coverage::new((len + 1 - self.rules.k) as u64, total_count);
         len >= LEAST_INSERTS * self.longest_insert as usize && !self.rules.depth(coverage).is_deep()
     }
 
