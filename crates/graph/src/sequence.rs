@@ -79,26 +79,6 @@ impl<'a> Sequence<'a> {
         Kmer(std::array::from_fn(|word| self.window((at + 32 * word) as isize))).prefix(k)
     }
 
-    /// Calls `visit` with each k-mer and its reverse complement, from the first k-mer to the last.
-    #[inline]
-    pub fn for_each_kmer<const W: usize>(self, k: usize, mut visit: impl FnMut(Kmer<W>, Kmer<W>)) {
-        if self.len < k {
-            return;
-        }
-        let mut forward = self.kmer::<W>(0, k);
-        let mut backward = forward.reverse_complement(k);
-        visit(forward, backward);
-        for start in (k..self.len).step_by(32) {
-            let mut bases = self.window(start as isize);
-            for _ in 0..32.min(self.len - start) {
-                forward = forward.successor(bases as u8 & 3, k);
-                backward = backward.predecessor(!bases as u8 & 3, k);
-                visit(forward, backward);
-                bases >>= 2;
-            }
-        }
-    }
-
     /// The packed form, 32 bases to a word with the first in the lowest bits. Bits past the end are zero.
     #[inline]
     pub fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
