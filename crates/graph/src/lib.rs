@@ -42,6 +42,7 @@ mod record;
 mod sequence;
 pub mod shuffle;
 mod sorted;
+mod staging;
 mod storage;
 
 pub use alleles::{Merged, merge_alleles};

@@ -4,12 +4,11 @@
 //! unpacks each message as it arrives, into whole words, and works out the bucket of each record itself.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Post, Result, Sink, Team};
-use thresh_graph::shuffle::{RecordBuckets, Word, counts_to_starts};
+use thresh_graph::shuffle::{RecordBuckets, Staging, Word};
 
 use crate::bits::{BitReader, BitWriter};
 
@@ -58,7 +57,8 @@ pub(crate) fn all_to_all_packed<I: Send>(
 ) -> Result<Arc<RecordBuckets>> {
     let buckets = Arc::new(RecordBuckets::new(buckets, team.pool()));
     let message_bits = 8 * (THREAD_BYTES / 2 / team.size()).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);
-    team.exchange_into(Arc::new(Unpacker { buckets: buckets.clone(), unpack }), |post| {
+    let unpacker = Arc::new(Unpacker { staging: Staging::new(buckets.clone()), unpack });
+    team.exchange_into(unpacker.clone(), |post| {
         let idle = Mutex::new(Vec::new());
         team.map(items, |item| {
             let new = || Streams { post, streams: vec![BitWriter::default(); team.size()], message_bits };
@@ -69,43 +69,26 @@ pub(crate) fn all_to_all_packed<I: Send>(
         })?;
         team.map(idle.into_inner(), |mut streams| (0..team.size()).try_for_each(|rank| streams.flush(rank)))
     })?;
-    buckets.seal();
+    unpacker.staging.finish()?;
     Ok(buckets)
 }
 
 struct Unpacker<F> {
-    buckets: Arc<RecordBuckets>,
+    staging: Staging,
     unpack: F,
 }
 
 /// The tag of a message is the number of its bits.
 impl<F: Fn(&mut BitReader, &mut Vec<Word>) -> usize + Send + Sync> Sink for Unpacker<F> {
     fn accept(&self, _: usize, bits: u64, message: &[u8]) -> io::Result<()> {
-        let (mut reader, mut words) = (BitReader::new(message.as_chunks().0), Vec::with_capacity(message.len() / 4));
-        let mut records: Vec<(usize, Range<usize>)> = Vec::with_capacity(message.len() / 8);
-        while reader.position() < bits as usize {
-            let start = words.len();
-            records.push(((self.unpack)(&mut reader, &mut words), start..words.len()));
-        }
-        assert_eq!(reader.position(), bits as usize, "a message holds whole records");
-
-        // In a large team, a message has fewer records than there are buckets.
-        if records.len() < 2 * self.buckets.count() {
-            return records.into_iter().try_for_each(|(bucket, record)| self.buckets.append(bucket, &words[record]));
-        }
-        // A counting sort lets each bucket be locked once. Each place first counts words, and then says where the next go.
-        let mut places = vec![0; self.buckets.count()];
-        records.iter().for_each(|(bucket, record)| places[*bucket] += record.len());
-        counts_to_starts(&mut places);
-        let mut sorted = vec![Word::default(); words.len()];
-        for (bucket, record) in records {
-            sorted[places[bucket]..][..record.len()].copy_from_slice(&words[record.clone()]);
-            places[bucket] += record.len();
-        }
-        let mut start = 0;
-        for (bucket, end) in places.into_iter().enumerate() {
-            self.buckets.append(bucket, &sorted[std::mem::replace(&mut start, end)..end])?;
-        }
-        Ok(())
+        let (mut reader, mut words) = (BitReader::new(message.as_chunks().0), Vec::with_capacity(16));
+        self.staging.with_stage(|stage| {
+            while reader.position() < bits as usize {
+                words.clear();
+                stage.append((self.unpack)(&mut reader, &mut words), &words)?;
+            }
+            assert_eq!(reader.position(), bits as usize, "a message holds whole records");
+            Ok(())
+        })
     }
 }

@@ -1,0 +1,83 @@
+//! Collects the records that arrive in a shuffle, so that a bucket is locked once for several of them.
+//!
+//! In a large team, a message has about one record for each bucket that it names. Appending each at once would move the
+//! bucket's lock and its last chunk from one core's cache to another's every time.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::record::Word;
+use crate::storage::RecordBuckets;
+
+/// The words that one thread may hold back for all buckets together, which stay in its cache.
+const STAGE_WORDS: usize = 48 << 10;
+/// Those that it may hold back for one bucket.
+const SLOT_WORDS: usize = 256;
+
+/// The way into some buckets, for any number of threads. It must be [finished](Self::finish).
+pub struct Staging {
+    buckets: Arc<RecordBuckets>,
+    idle: Mutex<Vec<Stage>>,
+}
+
+/// The records that one thread holds back.
+pub struct Stage {
+    buckets: Arc<RecordBuckets>,
+    slot_words: usize,
+    /// A slot for each bucket.
+    words: Vec<Word>,
+    /// The number of words in each slot.
+    filled: Vec<u16>,
+}
+
+impl Staging {
+    /// Leads into these buckets.
+    pub fn new(buckets: Arc<RecordBuckets>) -> Self {
+        Self { buckets, idle: Mutex::default() }
+    }
+
+    /// Lends a stage that no other thread is using.
+    pub fn with_stage(&self, fill: impl FnOnce(&mut Stage) -> io::Result<()>) -> io::Result<()> {
+        let idle = self.idle.lock().pop();
+        let mut stage = idle.unwrap_or_else(|| {
+            let (buckets, count) = (self.buckets.clone(), self.buckets.count());
+            let slot_words = (STAGE_WORDS / count.max(1)).min(SLOT_WORDS);
+            Stage { buckets, slot_words, words: vec![Word::default(); slot_words * count], filled: vec![0; count] }
+        });
+        fill(&mut stage).map(|()| self.idle.lock().push(stage))
+    }
+
+    /// Appends all that is held back to the buckets, and seals them. No stage may be in use.
+    pub fn finish(&self) -> io::Result<()> {
+        for mut stage in std::mem::take(&mut *self.idle.lock()) {
+            (0..self.buckets.count()).try_for_each(|bucket| stage.flush(bucket))?;
+        }
+        self.buckets.seal();
+        Ok(())
+    }
+}
+
+impl Stage {
+    /// Appends whole records to a bucket, now or later.
+    #[inline]
+    pub fn append(&mut self, bucket: usize, records: &[Word]) -> io::Result<()> {
+        if 2 * records.len() > self.slot_words {
+            return self.buckets.append(bucket, records);
+        }
+        if usize::from(self.filled[bucket]) + records.len() > self.slot_words {
+            self.flush(bucket)?;
+        }
+        let start = bucket * self.slot_words + usize::from(self.filled[bucket]);
+        self.words[start..][..records.len()].copy_from_slice(records);
+        self.filled[bucket] += records.len() as u16;
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn flush(&mut self, bucket: usize) -> io::Result<()> {
+        let filled = std::mem::take(&mut self.filled[bucket]).into();
+        self.buckets.append(bucket, &self.words[bucket * self.slot_words..][..filled])
+    }
+}
