@@ -13,7 +13,7 @@ use std::sync::Arc;
 use thresh_exchange::{Result, Shares, Sink};
 
 use crate::record::{Record, Word};
-use crate::storage::RecordBuckets;
+use crate::staging::Staging;
 
 /// A thread sorts and sends its records when they fill this many words.
 const BLOCK_WORDS: usize = 128 << 10;
@@ -139,18 +139,20 @@ fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, k
 }
 
 /// Appends each run of a message to its bucket.
-impl Sink for RecordBuckets {
+impl Sink for Staging {
     fn accept(&self, _: usize, _: u64, mut message: &[u8]) -> io::Result<()> {
-        let mut bucket = 0;
-        while !message.is_empty() {
-            let ((skipped, words), rest): ((u32, u32), _) =
-                postcard::take_from_bytes(message).expect("a message holds whole runs");
-            let run;
-            (run, message) = rest.split_at(words as usize * size_of::<Word>());
-            bucket += skipped as usize;
-            self.append(bucket, run.as_chunks().0)?;
-        }
-        Ok(())
+        self.with_stage(|stage| {
+            let mut bucket = 0;
+            while !message.is_empty() {
+                let ((skipped, words), rest): ((u32, u32), _) =
+                    postcard::take_from_bytes(message).expect("a message holds whole runs");
+                let run;
+                (run, message) = rest.split_at(words as usize * size_of::<Word>());
+                bucket += skipped as usize;
+                stage.append(bucket, run.as_chunks().0)?;
+            }
+            Ok(())
+        })
     }
 }
 
@@ -161,6 +163,7 @@ mod tests {
     use thresh_dna::mix;
 
     use super::*;
+    use crate::storage::RecordBuckets;
 
     /// The graph of a 16 Gb genome has some hundreds of thousands of buckets.
     #[test]
@@ -168,14 +171,16 @@ mod tests {
         const RECORDS: u64 = 200_000;
         let (shares, buckets_per_node) = (Arc::new(Shares::new(&[[2; 499].as_slice(), &[1]].concat())), 2000);
         let pool = thresh_pool::Pool::unlimited();
-        let (slow, bytes) = (RecordBuckets::new(buckets_per_node, &pool), AtomicUsize::new(0));
+        let (slow, bytes) = (Arc::new(RecordBuckets::new(buckets_per_node, &pool)), AtomicUsize::new(0));
+        let staging = Staging::new(slow.clone());
         let send = |rank, message: &[u8]| {
             bytes.fetch_add(message.len(), Relaxed);
-            if rank == 499 { Ok(slow.accept(0, 0, message)?) } else { Ok(()) }
+            if rank == 499 { Ok(staging.accept(0, 0, message)?) } else { Ok(()) }
         };
         let mut outbox = Outbox::new(500, buckets_per_node, shares.clone(), &send);
         (0..RECORDS).for_each(|key| outbox.send_by_hash(mix(key), &[key; 4]).unwrap());
         outbox.flush().unwrap();
+        staging.finish().unwrap();
         assert!(bytes.into_inner() < RECORDS as usize * 65 / 2 + 2 * RECORDS as usize);
 
         let mut arrived = 0;

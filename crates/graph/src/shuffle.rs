@@ -168,10 +168,12 @@ impl Inbox {
 /// Runs a shuffle that involves only this node, and delivers all records to a single bucket.
 pub(crate) fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>) -> Result<Inbox> {
     let inbox = Inbox::new(team, BucketLayout::ONE_BUCKET);
-    let send = |_, message: &[u8]| Ok(inbox.buckets.accept(team.rank(), 0, message)?);
+    let staging = Staging::new(inbox.buckets.clone());
+    let send = |_, message: &[u8]| Ok(staging.accept(team.rank(), 0, message)?);
     let mut outbox = BucketLayout::ONE_BUCKET.outbox(team, &send);
     produce(&mut outbox)?;
     outbox.flush()?;
+    staging.finish()?;
     Ok(inbox)
 }
 
@@ -196,16 +198,23 @@ pub fn all_to_all<I: Send, T: Send>(
         })?;
         team.map(idle.into_inner(), |mut outbox| outbox.flush()).map(drop)
     };
-    let inbox = deliver(team, layout, fill)?;
-    inbox.buckets.seal();
-    Ok((results, inbox))
+    let inbox = Inbox::new(team, layout);
+    let staging = Arc::new(Staging::new(inbox.buckets.clone()));
+    let team_bytes = deliver(team, layout, staging.clone(), fill)?;
+    staging.finish()?;
+    Ok((results, Inbox { team_bytes, ..inbox }))
 }
 
-fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Result<()>) -> Result<Inbox> {
-    let inbox = Inbox::new(team, layout);
+/// Gives the bytes that the whole team has sent.
+fn deliver(
+    team: &Team,
+    layout: BucketLayout,
+    sink: Arc<Staging>,
+    fill: impl FnOnce(Sender) -> Result<()>,
+) -> Result<u64> {
     if !layout.is_light {
         let produce = |post: &Post| fill(&|rank, bytes| post.send(rank, 0, bytes));
-        return Ok(Inbox { team_bytes: team.exchange_counted(inbox.buckets.clone(), produce)?.1, ..inbox });
+        return Ok(team.exchange_counted(sink, produce)?.1);
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
@@ -213,6 +222,6 @@ fn deliver(team: &Team, layout: BucketLayout, fill: impl FnOnce(Sender) -> Resul
         Ok(())
     })?;
     let (messages, bytes) = team.exchange_light(posted.into_inner())?;
-    messages.iter().try_for_each(|message| inbox.buckets.accept(message.from, message.tag, &message.bytes))?;
-    Ok(Inbox { team_bytes: bytes, ..inbox })
+    messages.iter().try_for_each(|message| sink.accept(message.from, message.tag, &message.bytes))?;
+    Ok(bytes)
 }
