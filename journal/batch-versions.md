@@ -52,3 +52,9 @@ acknowledged, since nothing shows which of two such versions was.
 **A smaller fault, mended here.** Any read error made the store forget a replica until the node restarted. Now only a
 wrong checksum does. A replica that merely cannot be read is left out of the inventory, so that the team uses the other
 copy, and is tried again at each later inventory.
+
+## A segment that cannot be read at the start
+
+A fresh seed of `bursts_of_faults_lose_nothing` (2410049) paused for batches that were sound on two disks. Their nodes had started
+while reads failed, and a store looked through its segments only once. Only replicas that had already been listed were tried again.
+The store now remembers the gaps, and tries those too at each inventory. A scenario for this failed 10 of 24 seeds before, and passes 200 of 200.

@@ -28,7 +28,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use thresh_reads::{Batch, Summary};
 use tokio::time::{Instant, timeout_at};
 
-use self::segment::Record;
+use self::segment::{Record, is_damage};
 use crate::platform::{File, Platform};
 use crate::protocol::Durability;
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
@@ -79,11 +79,6 @@ impl Replica {
     }
 }
 
-/// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
-fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-}
-
 /// One node's saved batches. Its methods block on the disk, unless they are `async` or only look at the lists.
 pub(crate) struct Store {
     platform: Platform,
@@ -102,6 +97,8 @@ struct State {
     replicas: BTreeMap<Key, Replica>,
     /// Replicas that could not be read for a reason that may pass. They are listed again once they can be.
     unreadable: Vec<Replica>,
+    /// The parts of segments that could not be read when the store was opened, likewise.
+    unscanned: Vec<(Arc<dyn File>, Range<u64>)>,
     /// The lists with which clients have asked to close streams. The job's state says which of them counts.
     digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
     /// For each closed stream, the list that counts.
@@ -126,17 +123,11 @@ impl Store {
         names.sort();
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
-            let list = |offset, record| match record {
-                Record::Replica { version, is_first, batch } => {
-                    state.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
-                }
-                Record::Digests(source, digests) => {
-                    state.digest_lists.insert((source, digests.checksum()), Arc::new(digests));
-                }
-            };
-            if let Err(error) = segment::scan(&*file, list) {
+            let gaps = segment::scan(&*file, 0..u64::MAX, |offset, record| state.take_in(&file, offset, record));
+            if let Some((_, error)) = gaps.first() {
                 tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
             }
+            state.unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
             // The process that wrote the file may have died before it synced.
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
@@ -264,6 +255,11 @@ impl Store {
 
     /// Tries again to read the replicas that could not be read, and lists those that now can be.
     pub fn retry_unreadable(&self) {
+        let unscanned = std::mem::take(&mut self.state.lock().unscanned);
+        for (file, part) in unscanned {
+            let gaps = segment::scan(&*file, part, |offset, record| self.state.lock().take_in(&file, offset, record));
+            self.state.lock().unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
+        }
         let unreadable = std::mem::take(&mut self.state.lock().unreadable);
         for replica in unreadable {
             match replica.read() {
@@ -337,6 +333,18 @@ impl Store {
 }
 
 impl State {
+    /// Lists a record that has been found in a segment.
+    fn take_in(&mut self, file: &Arc<dyn File>, offset: u64, record: Record) {
+        match record {
+            Record::Replica { version, is_first, batch } => {
+                self.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
+            }
+            Record::Digests(source, digests) => {
+                self.digest_lists.insert((source, digests.checksum()), Arc::new(digests));
+            }
+        }
+    }
+
     fn list(&mut self, replica: Replica) {
         self.replicas.entry(replica.key()).or_insert(replica);
     }

@@ -5,7 +5,8 @@
 //! list of digests with which a stream is closed. Reading skips whatever fails its checksum and searches for the next
 //! header, so a torn tail or a flipped bit costs one record.
 
-use std::io;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use thresh_reads::Batch;
@@ -82,7 +83,7 @@ fn read_with_length(file: &dyn File, offset: u64) -> io::Result<(Record, u64)> {
     file.read_at(offset, bytemuck::bytes_of_mut(&mut header))?;
     let [source, ordinal, epoch, flags, length, digest] = header.fields.map(u64::from_le_bytes);
     if header.magic != MAGIC || header.checksum != header.expected_checksum() || length > file.size()? {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "its header is damaged"));
+        return Err(io::Error::new(ErrorKind::InvalidData, "its header is damaged"));
     }
     let mut body = vec![0; length as usize];
     file.read_at(offset + HEADER_BYTES as u64, &mut body)?;
@@ -95,23 +96,42 @@ fn read_with_length(file: &dyn File, offset: u64) -> io::Result<(Record, u64)> {
         let batch = Batch::decode(body.into()).ok().filter(|batch| batch.digest() == digest);
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };
-    let record = record.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))?;
+    let record = record.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"))?;
     Ok((record, HEADER_BYTES as u64 + length))
 }
 
-/// Visits every sound record, with its offset.
-pub(super) fn scan(file: &dyn File, mut visit: impl FnMut(u64, Record)) -> io::Result<()> {
-    let (size, mut offset) = (file.size()?, 0);
-    while offset < size {
+/// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+}
+
+/// Visits every sound record in a part of a file, with its offset. Gives the gaps that could not be read for a reason
+/// that may pass, each with that reason.
+pub(super) fn scan(
+    file: &dyn File,
+    part: Range<u64>,
+    mut visit: impl FnMut(u64, Record),
+) -> Vec<(Range<u64>, io::Error)> {
+    let end = match file.size() {
+        Ok(size) => size.min(part.end),
+        Err(error) => return vec![(part, error)],
+    };
+    let (mut offset, mut gaps) = (part.start, Vec::new());
+    while offset < end {
         match read_with_length(file, offset) {
             Ok((record, length)) => {
                 visit(offset, record);
                 offset += length;
             }
-            Err(_) => offset = next_header(file, offset + 1, size)?,
+            Err(error) => {
+                let (next, error) =
+                    next_header(file, offset + 1, end).map_or_else(|it| (end, it), |next| (next, error));
+                gaps.extend((!is_damage(&error)).then_some((offset..next, error)));
+                offset = next;
+            }
         }
     }
-    Ok(())
+    gaps
 }
 
 /// The first place from `offset` on at which a header may begin, or `size` if there is none.

@@ -59,6 +59,7 @@ scenarios! {
     restarts::a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after: 100,
     restarts::a_closing_outlives_a_voter_that_forgot_and_one_that_never_knew: 6,
     restarts::empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them: 3,
+    restarts::batches_that_could_not_be_read_at_the_start_are_found_later: 24,
     restarts::a_disk_of_an_earlier_job_changes_nothing: 30,
     restarts::either_of_two_nodes_may_return_with_any_disk: 4,
     restarts::the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died: 12,

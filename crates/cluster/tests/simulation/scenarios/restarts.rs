@@ -134,3 +134,20 @@ pub fn the_first_of_two_hosts_may_come_back_empty() -> Script {
     job.start_all();
     job
 }
+
+/// Each batch has one copy on the first host, and that is lost. The other was unreadable when its node began.
+pub fn batches_that_could_not_be_read_at_the_start_are_found_later() -> Script {
+    let mut job = Script::half_saved(&[0, 1]);
+    job.wait(seconds(1));
+    job.kill([1]);
+    job.afflict([1], Some(Ailment::Failing));
+    job.start([1]);
+    job.wait(millis(1..=20));
+    job.afflict([1], None);
+    job.destroy([0]);
+    job.start([0]);
+    job.wait(seconds(1));
+    // It does not start if it cannot read its manifest.
+    job.start([1]);
+    job
+}
