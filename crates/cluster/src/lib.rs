@@ -23,7 +23,6 @@ mod duplicates;
 mod epochs;
 mod job;
 mod node;
-mod open_calls;
 mod out;
 mod platform;
 mod protocol;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use thresh_exchange::{Gauges, Interrupted};
+use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 use thresh_transport::Stream;
 use tokio::sync::watch;
@@ -67,14 +67,14 @@ impl Node {
         let (store, manifest) = platform.scheduler.offload(open).await?;
         let (store, manifest) = (Arc::new(store), Arc::new(manifest));
 
-        let (gauges, job_update) = (Arc::new(Gauges::default()), watch::Sender::default());
+        let job_update = watch::Sender::default();
         let context = Arc::new(NodeContext {
             config: config.clone(),
             store,
             disk: platform.disk.clone(),
             network: platform.network.clone(),
             job_update: job_update.subscribe(),
-            gauges: gauges.clone(),
+            gauges: Arc::default(),
             traffic: Arc::default(),
             scheduler: platform.scheduler.clone(),
             pool: config.workload(0).pool(config.memory, &config.spill_dir),
@@ -103,7 +103,12 @@ impl Node {
             scheduler: platform.scheduler.clone(),
             config,
             rpc,
-            progress: Arc::new(Progress::new(gauges, context.traffic.clone(), platform.observer.clone())),
+            progress: Arc::new(Progress::new(
+                &context.config,
+                context.gauges.clone(),
+                context.traffic.clone(),
+                platform.observer.clone(),
+            )),
             manifest,
             job_update,
             contact,
@@ -143,6 +148,8 @@ impl Node {
         tasks.spawn(self.discovery.clone().run());
         tasks.spawn(self.leader.clone().run());
         tasks.spawn(self.follower.manifest.clone().keep_saving());
+        let (store, scheduler) = (self.context.store.clone(), self.platform.scheduler.clone());
+        tasks.spawn(self.follower.progress.clone().keep_measuring(store, scheduler));
         tasks.spawn(epochs.run());
         let peers = &config.spec.peers;
         let mut outcome = self.follower.run().await;
@@ -205,7 +212,7 @@ impl Node {
             }
             Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
             Request::Status => self.leader.status(),
-            Request::StillSubmitting(awaited) => self.leader.tell(Event::ClientSeen(awaited)),
+            Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
             Request::Stop => self.leader.stop().await,
             Request::Close { source, checksum } => self.leader.close(source, checksum).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,

@@ -1,14 +1,15 @@
 //! The frames that are sent over a link between two nodes. All numbers are little-endian.
 //!
 //! ```text
-//! frame    = length of the rest: u32, number on the link: u32, step: u32, kind: u8, body
+//! frame    = length of the rest: u32, number on the link: u32, step: u32, kind: u8, stamp, body
+//! stamp    = time of writing: i32, least delay of the frames that the sender has read: i32
 //! messages = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
 //! ```
 
 /// The size of the length that begins a frame.
 pub(crate) const PREFIX: usize = 4;
 /// The size of a frame without its body.
-pub(crate) const OVERHEAD: usize = PREFIX + 9;
+pub(crate) const OVERHEAD: usize = PREFIX + 17;
 pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,14 @@ pub(crate) enum Kind {
     Ping,
 }
 
+/// What [`transit`](crate::transit) needs to tell how long a frame has taken. Both times are in microseconds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stamp {
+    pub written: i32,
+    /// It is sent as `i32::MIN` if there is none yet.
+    pub least_delay: Option<i32>,
+}
+
 /// An empty frame, with room for `body` bytes.
 pub(crate) fn begin(body: usize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(OVERHEAD + body);
@@ -31,12 +40,14 @@ pub(crate) fn begin(body: usize) -> Vec<u8> {
 }
 
 /// Fills in the prefix and the header at the start of a frame of `size` bytes.
-pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: Kind) {
+pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: Kind, stamp: Stamp) {
     let len = u32::try_from(size - PREFIX).expect("a frame is under 4 GiB");
     for (field, value) in frame.chunks_exact_mut(4).zip([len, number, step]) {
         field.copy_from_slice(&value.to_le_bytes());
     }
-    frame[OVERHEAD - 1] = kind as u8;
+    frame[12] = kind as u8;
+    frame[13..17].copy_from_slice(&stamp.written.to_le_bytes());
+    frame[17..OVERHEAD].copy_from_slice(&stamp.least_delay.unwrap_or(i32::MIN).to_le_bytes());
 }
 
 /// A frame that has been received, without its length prefix.
@@ -44,6 +55,7 @@ pub(crate) struct Frame<'a> {
     pub number: u32,
     pub step: u32,
     pub kind: Kind,
+    pub stamp: Stamp,
     pub body: &'a [u8],
 }
 
@@ -53,7 +65,9 @@ impl<'a> Frame<'a> {
         let step = u32::from_le_bytes(take(&mut body)?);
         let [kind] = take(&mut body)?;
         let kind = *[Kind::Messages, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
-        Some(Self { number, step, kind, body })
+        let written = i32::from_le_bytes(take(&mut body)?);
+        let least_delay = Some(i32::from_le_bytes(take(&mut body)?)).filter(|&delay| delay != i32::MIN);
+        Some(Self { number, step, kind, stamp: Stamp { written, least_delay }, body })
     }
 }
 

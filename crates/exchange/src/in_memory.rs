@@ -215,37 +215,15 @@ mod tests {
     }
 
     #[test]
-    fn in_every_kind_of_step_the_waiting_leads_from_each_member_to_the_one_that_is_late() {
-        const NODES: usize = 11;
-        let steps: [fn(&Team); 4] = [
-            |team| team.all_reduce((), |(), ()| ()).unwrap(),
-            |team| drop(team.exchange(|_| Ok(())).unwrap()),
-            |team| drop(team.exchange_light(Vec::new()).unwrap()),
-            |team| drop(team.exclusive_scan([(0, 1)].into(), |a, b| a + b).unwrap()),
-        ];
-        for routing in [Routing::Direct, Routing::TwoHop] {
-            let awaited = [const { AtomicUsize::new(NODES) }; NODES];
-            let leads_to = |late, start| {
-                let next = |&rank: &usize| Some(awaited.get(rank)?.load(SeqCst));
-                std::iter::successors(Some(start), next).take(NODES).any(|rank| rank == late)
-            };
-            Team::run_on_grid(Grid::new(NODES, routing), 1, 1 << 20, u64::MAX, |team| {
-                for (late, step) in (0..NODES).flat_map(|late| steps.map(|step| (late, step))) {
-                    let began = std::time::Instant::now();
-                    while team.rank() == late && !(0..NODES).all(|start| leads_to(late, start)) {
-                        assert!(began.elapsed().as_secs() < 100, "{awaited:?} does not lead to {late}");
-                        std::thread::sleep(Duration::from_millis(1));
-                    }
-                    std::thread::scope(|scope| {
-                        let program = scope.spawn(|| step(team));
-                        while !program.is_finished() {
-                            awaited[team.rank()].store(team.awaited().map_or(NODES, |it| it.peer), SeqCst);
-                            std::thread::sleep(Duration::from_millis(1));
-                        }
-                    });
-                    awaited[team.rank()].store(NODES, SeqCst);
-                }
-            });
-        }
+    fn waiting_for_a_late_member_keeps_no_link_busy() {
+        const LATE: Duration = Duration::from_secs(4);
+        let busy = Team::run_on_grid(Grid::new(4, Routing::Direct), 1, 1 << 20, u64::MAX, |team| {
+            team.exchange(|_| Ok(())).unwrap();
+            std::thread::sleep(LATE * u32::from(team.rank() == 2));
+            team.exchange(|post| (0..4).try_for_each(|to| post.send(to, 0, &[0; 100_000]))).unwrap();
+            assert!(team.inflows().all(|(_, inflow)| inflow.bytes > 100_000));
+            team.inflows().map(|(_, inflow)| inflow.busy).max().unwrap()
+        });
+        assert!(busy.iter().all(|&busy| busy < LATE * 3 / 4), "{busy:?}");
     }
 }

@@ -26,11 +26,10 @@
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
-//! says which node owns a hash, and `awaited` tells whom a step is waiting for.
+//! says which node owns a hash, and `transit` measures how long frames take.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod awaited;
 mod frame;
 mod gauges;
 mod grid;
@@ -46,15 +45,16 @@ mod shares;
 mod switch;
 mod team;
 mod termination;
+mod transit;
 mod writer;
 
-pub use awaited::Awaited;
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
 pub use shares::Shares;
 pub use team::{Interrupter, Post, Team};
+pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 

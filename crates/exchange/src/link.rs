@@ -1,11 +1,13 @@
 //! The two asynchronous tasks that serve the connection to one peer. One writes frames, and the other reads them.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Mutex, mpsc};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Envelope, Frame, Kind};
 use crate::outgoing::Outgoing;
@@ -41,7 +43,7 @@ impl Link {
             if outgoing.kind != Kind::Ping {
                 self.switch.gauges.count_frame(outgoing.frame.len());
             }
-            if let Err(error) = writer.lock().await.write(&mut outgoing).await {
+            if let Err(error) = writer.lock().await.write(&mut outgoing, port.transit.stamp()).await {
                 return self.switch.interrupt(self.broken(error));
             }
             port.note_written();
@@ -59,13 +61,25 @@ impl Link {
         mut stream: impl AsyncRead + Unpin,
         values: &mpsc::Sender<Vec<u8>>,
     ) -> Result<std::convert::Infallible> {
-        let (mut sequence, mut ended) = (Sequence::default(), 0);
+        let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), 0, Instant::now());
         loop {
-            let prefix = self.receive(&mut stream, frame::PREFIX).await?;
-            let len = u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes"));
-            let bytes = self.receive(&mut stream, len as usize).await?;
-            match sequence.arrive(self.parse(&bytes)?.number, &bytes) {
-                Arrival::Due => self.handle(&bytes, &mut ended, values).await?,
+            let prefix = self.receive(&mut stream, frame::PREFIX, false).await?;
+            let (len, arrived) =
+                (u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes")), Instant::now());
+            let bytes = self.receive(&mut stream, len as usize, true).await?;
+            let Frame { number, kind, stamp, .. } = self.parse(&bytes)?;
+            let ready = if kind == Kind::Ping { Duration::ZERO } else { arrived - ready_since };
+            self.switch.ports[self.port].transit.arrive(stamp, arrived, ready);
+            match sequence.arrive(number, &bytes) {
+                Arrival::Due => {
+                    // A slow sink is this host's doing, so it counts against the link. Waiting for another node does not.
+                    let mut handling = pin!(self.handle(&bytes, &mut ended, values));
+                    poll_fn(|context| {
+                        ready_since = Instant::now();
+                        handling.as_mut().poll(context)
+                    })
+                    .await?;
+                }
                 Arrival::NotDue => continue,
                 Arrival::Lost => return Err(self.broken("a frame went missing")),
             }
@@ -76,14 +90,18 @@ impl Link {
     }
 
     /// Reads `len` bytes. The time-out applies to each read separately, so a slow link is not taken for a dead one.
-    async fn receive(&self, stream: &mut (impl AsyncRead + Unpin), len: usize) -> Result<Vec<u8>> {
-        let mut bytes = Vec::new();
+    async fn receive(&self, stream: &mut (impl AsyncRead + Unpin), len: usize, is_body: bool) -> Result<Vec<u8>> {
+        let (mut bytes, transit) = (Vec::new(), &self.switch.ports[self.port].transit);
         while bytes.len() < len {
             let wanted = (len - bytes.len()).min(LARGEST_READ);
             bytes.reserve(wanted);
+            transit.listen();
             match timeout(self.link_timeout, stream.take(wanted as u64).read_buf(&mut bytes)).await {
                 Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
-                Ok(Ok(count)) => self.switch.gauges.count_received(count),
+                Ok(Ok(count)) => {
+                    transit.hear(count, is_body);
+                    self.switch.gauges.count_received(count);
+                }
                 Ok(Err(error)) => return Err(self.broken(error)),
                 Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.link_timeout))),
             }
@@ -96,10 +114,7 @@ impl Link {
         let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
         match kind {
             Kind::Ping => return Ok(()),
-            Kind::Value => {
-                self.switch.ports[self.port].last_frame.arrive(step);
-                return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved);
-            }
+            Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
             Kind::Messages | Kind::End => {}
         }
         if step <= *ended {
@@ -121,7 +136,6 @@ impl Link {
         }
         if let Some(bytes) = posted {
             *ended = step;
-            self.switch.ports[self.port].last_frame.arrive(step);
             self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop, bytes));
         }
         Ok(())
@@ -150,7 +164,7 @@ mod tests {
         let (near, mut far): (Vec<_>, Vec<_>) = (0..2).map(|_| tokio::io::duplex(1024)).unzip();
         for number in 0..2 {
             let mut end = vec![0; frame::OVERHEAD + size_of::<u64>()];
-            frame::seal(&mut end, frame::OVERHEAD + size_of::<u64>(), number, 1, Kind::End);
+            frame::seal(&mut end, frame::OVERHEAD + size_of::<u64>(), number, 1, Kind::End, Default::default());
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
         let (grid, link_timeout, scheduler) =

@@ -25,7 +25,6 @@ impl Team {
         };
         let own_keys: Vec<K> = values.keys().copied().collect();
         let (mut subtree, mut children) = (values, Vec::new());
-        self.need_values(step, grid.children(rank));
         for child in grid.children(rank) {
             let mut before_child = Vec::new();
             for (key, value) in decode::<BTreeMap<K, T>>(child, &self.receive_value(child)?)? {
@@ -37,7 +36,7 @@ impl Team {
         let mut outside = BTreeMap::new();
         if let Some(parent) = grid.parent(rank) {
             send(parent, &subtree);
-            outside = decode(parent, &self.receive_answer(step, parent)?)?;
+            outside = decode(parent, &self.receive_value(parent)?)?;
         }
         for (child, before_child) in children {
             let with_outside = |(key, inside): (K, Option<T>)| match (outside.get(&key), inside) {

@@ -3,10 +3,7 @@
 //! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then queues
 //! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
 
-use std::sync::atomic::{
-    AtomicU32, AtomicUsize,
-    Ordering::{Relaxed, SeqCst},
-};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +13,7 @@ use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
 use crate::outgoing::{Credit, Outgoing};
 use crate::termination::{Effect, Event, Termination};
+use crate::transit::Transit;
 use crate::writer::Writer;
 use crate::{Gauges, Interrupted, Result, Setup, Sink};
 
@@ -24,28 +22,11 @@ const LARGEST_FRAME: usize = 256 << 10;
 /// A frame that outgrows this is likely to be filled, so it is given its full size at once.
 const SMALL_FRAME: usize = 4 << 10;
 
-/// For one link, the latest step that needs a last frame, and the latest step whose last frame has come.
-#[derive(Default)]
-pub(crate) struct LastFrame {
-    pub needed: AtomicU32,
-    pub arrived: AtomicU32,
-}
-
-impl LastFrame {
-    pub fn need(&self, step: u32) {
-        self.needed.store(step, Relaxed);
-    }
-
-    pub fn arrive(&self, step: u32) {
-        self.arrived.store(step, Relaxed);
-    }
-}
-
 /// The sending side of the link to one peer.
 pub(crate) struct Port {
     pub peer: usize,
     pub hop: Hop,
-    pub last_frame: LastFrame,
+    pub transit: Transit,
     staged: Mutex<Option<Outgoing>>,
     /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
     /// credit.
@@ -70,10 +51,6 @@ impl Port {
         self.send(Outgoing::new(0, Kind::Ping, 0));
     }
 
-    pub fn unwritten(&self) -> usize {
-        self.unwritten.load(SeqCst)
-    }
-
     pub fn note_written(&self) {
         self.unwritten.fetch_sub(1, SeqCst);
     }
@@ -87,7 +64,7 @@ impl Port {
             return Some(credit);
         };
         credit.gauges.count_frame(frame::OVERHEAD + message.size());
-        writer.begin(step, message, credit);
+        writer.begin(step, message, credit, self.transit.stamp());
         if !writer.is_flushed() {
             // The link's task finishes a partly written frame before it writes the next, so a ping makes it do that.
             self.ping();
@@ -131,7 +108,7 @@ impl Switch {
                 Port {
                     peer,
                     hop,
-                    last_frame: LastFrame::default(),
+                    transit: Transit::default(),
                     staged: Mutex::default(),
                     queue,
                     unwritten: AtomicUsize::new(0),

@@ -14,7 +14,6 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::awaited::{self, Awaited};
 use crate::frame::{Envelope, Kind};
 use crate::light::LightRouter;
 use crate::link::Link;
@@ -22,7 +21,7 @@ use crate::outgoing::Outgoing;
 use crate::switch::Switch;
 use crate::termination::Event;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Interrupted, Message, Result, Scheduler, Setup, Shares, Sink};
+use crate::{Connection, Gauges, Inflow, Interrupted, Message, Result, Scheduler, Setup, Shares, Sink};
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -164,9 +163,9 @@ impl Team {
         Duration::from_nanos(self.barrier_nanos.load(Relaxed))
     }
 
-    /// The peer that the program is waiting for at this moment, if it is waiting for one. Any thread may ask.
-    pub fn awaited(&self) -> Option<Awaited> {
-        awaited::awaited(&self.switch.ports, self.steps.load(Relaxed)).filter(|_| self.gauges().is_waiting())
+    /// What has come from each of the [peers](Team::peers), with its rank. Any thread may ask.
+    pub fn inflows(&self) -> impl Iterator<Item = (usize, Inflow)> {
+        self.switch.ports.iter().map(|port| (port.peer, port.transit.inflow()))
     }
 
     /// A handle with which to stop this team.
@@ -198,7 +197,6 @@ impl Team {
         let post = Post { team: self, step, bytes: AtomicU64::new(0) };
         let result = produce(&post).and_then(|produced| {
             self.switch.advance(step, Event::Posted(post.bytes.load(Relaxed)));
-            self.switch.ports.iter().for_each(|port| port.last_frame.need(step));
             let mut finished = self.switch.finished.subscribe();
             self.wait_at_barrier(async { drop(finished.wait_for(|&finished| finished == step).await) })?;
             Ok((produced, self.switch.team_bytes()))
@@ -233,15 +231,12 @@ impl Team {
         messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
         if grid.head(rank) == rank {
             let other_heads = || grid.heads().filter(|&head| head != rank);
-            self.need_values(step, grid.rest_of_row(rank));
             grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
             other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
-            self.need_values(step, other_heads());
             other_heads().try_for_each(|head| receive(&mut router, head))?;
             grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
         } else {
             self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
-            self.need_values(step, [grid.head(rank)]);
             receive(&mut router, grid.head(rank))?;
         }
         Ok((router.arrived, router.posted_bytes))
@@ -261,7 +256,6 @@ impl Team {
     pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
-        self.need_values(step, grid.children(rank));
         let value_of = |child| decode(child, &self.receive_value(child)?);
         let mut before = None;
         for child in grid.children(rank).filter(|&child| child < rank) {
@@ -274,7 +268,7 @@ impl Team {
         let mut encoded = postcard::to_stdvec(&value).expect("values can be encoded");
         if let Some(parent) = grid.parent(rank) {
             self.send_value(parent, step, &encoded);
-            encoded = self.receive_answer(step, parent)?;
+            encoded = self.receive_value(parent)?;
             value = decode(parent, &encoded)?;
         }
         grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
@@ -394,16 +388,6 @@ impl Team {
         let mut outgoing = Outgoing::new(step, Kind::Value, encoded.len());
         outgoing.frame.extend_from_slice(encoded);
         self.switch.ports[self.switch.port_of(peer)].send(outgoing);
-    }
-
-    /// Notes whose values this step waits for next.
-    pub(crate) fn need_values(&self, step: u32, peers: impl IntoIterator<Item = usize>) {
-        peers.into_iter().for_each(|peer| self.switch.ports[self.switch.port_of(peer)].last_frame.need(step));
-    }
-
-    pub(crate) fn receive_answer(&self, step: u32, parent: usize) -> Result<Vec<u8>> {
-        self.need_values(step, [parent]);
-        self.receive_value(parent)
     }
 
     pub(crate) fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::frame::{self, Envelope, Kind};
+use crate::frame::{self, Envelope, Kind, Stamp};
 use crate::outgoing::{Credit, Outgoing};
 
 pub(crate) struct Writer {
@@ -40,7 +40,7 @@ impl Writer {
     }
 
     /// Finishes the last frame, and writes this one.
-    pub async fn write(&mut self, outgoing: &mut Outgoing) -> io::Result<()> {
+    pub async fn write(&mut self, outgoing: &mut Outgoing, stamp: Stamp) -> io::Result<()> {
         // If this fails or is cancelled, the writer stays broken.
         match std::mem::replace(&mut self.progress, Progress::Broken(ErrorKind::Interrupted.into())) {
             Progress::Flushed => {}
@@ -48,7 +48,7 @@ impl Writer {
             Progress::Broken(error) => return Err(error),
         }
         let len = outgoing.frame.len();
-        frame::seal(&mut outgoing.frame, len, self.take_number(), outgoing.step, outgoing.kind);
+        frame::seal(&mut outgoing.frame, len, self.take_number(), outgoing.step, outgoing.kind, stamp);
         self.stream.write_all(&outgoing.frame).await?;
         self.stream.flush().await?;
         self.progress = Progress::Flushed;
@@ -56,11 +56,11 @@ impl Writer {
     }
 
     /// Writes a frame that holds one message, as far as that is possible without waiting.
-    pub fn begin(&mut self, step: u32, message: Envelope, credit: Credit) {
+    pub fn begin(&mut self, step: u32, message: Envelope, credit: Credit, stamp: Stamp) {
         assert!(self.is_flushed(), "frames are written one after another");
         let mut head = frame::begin(frame::MESSAGE_OVERHEAD);
         message.write_head(&mut head);
-        frame::seal(&mut head, frame::OVERHEAD + message.size(), self.take_number(), step, Kind::Messages);
+        frame::seal(&mut head, frame::OVERHEAD + message.size(), self.take_number(), step, Kind::Messages, stamp);
         let mut unwritten = &mut [IoSlice::new(&head), IoSlice::new(message.bytes)][..];
         let written = pin!(self.write_parts(&mut unwritten)).poll(&mut Context::from_waker(Waker::noop()));
         self.progress = match written {
@@ -112,10 +112,10 @@ mod tests {
             let (mut writer, mut bytes) = (Writer::new(near), [0; SIZE + frame::OVERHEAD]);
             // Yielding renews the task's share of the runtime, which would otherwise make the writer wait.
             tokio::task::yield_now().await;
-            writer.begin(5, MESSAGE, credit(&room));
+            writer.begin(5, MESSAGE, credit(&room), Stamp::default());
             assert_eq!([writer.is_flushed(), room.available_permits() == 1], [pipe_bytes == SIZE; 2]);
             let mut end = Outgoing::new(5, Kind::End, 0);
-            tokio::try_join!(writer.write(&mut end), far.read_exact(&mut bytes)).unwrap();
+            tokio::try_join!(writer.write(&mut end, Stamp::default()), far.read_exact(&mut bytes)).unwrap();
             let [mut first, second] = [&bytes[..SIZE], &bytes[SIZE..]].map(|it| Frame::parse(&it[4..]).unwrap());
             assert_eq!((first.number, first.step, second.number, second.kind), (0, 5, 1, Kind::End));
             assert_eq!(Envelope::read(&mut first.body).unwrap().bytes, MESSAGE.bytes);
@@ -127,8 +127,10 @@ mod tests {
     async fn nothing_follows_a_frame_that_was_given_up() {
         let (near, mut far) = tokio::io::duplex(5);
         let (mut writer, mut ping) = (Writer::new(near), Outgoing::new(0, Kind::Ping, 0));
-        assert!(pin!(writer.write(&mut ping)).poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(
+            pin!(writer.write(&mut ping, Stamp::default())).poll(&mut Context::from_waker(Waker::noop())).is_pending()
+        );
         far.read_exact(&mut [0; 5]).await.unwrap();
-        assert!(!writer.is_flushed() && writer.write(&mut ping).await.is_err());
+        assert!(!writer.is_flushed() && writer.write(&mut ping, Stamp::default()).await.is_err());
     }
 }

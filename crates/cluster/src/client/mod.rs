@@ -17,7 +17,6 @@ pub use submit::Submission;
 use tokio::time::{Instant, sleep};
 
 use self::routes::Routes;
-use crate::open_calls::OpenCalls;
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
@@ -50,8 +49,6 @@ pub struct Client {
     timeout: Duration,
     /// The node to ask next, which is the leader if that is known.
     contact: AtomicUsize,
-    /// The batches that have been sent and not yet acknowledged.
-    submissions: OpenCalls,
     /// The latest answers to the two questions that say where other requests must go.
     job_update: Mutex<Option<Arc<JobUpdate>>>,
     directory: Mutex<Option<Arc<Directory>>>,
@@ -93,16 +90,8 @@ impl Retries {
 impl Client {
     /// `peers` is the list that the job's nodes were given. Connections are made when they are first needed.
     pub fn new(network: Arc<dyn Network>, peers: &[String], timeout: Duration) -> Self {
-        let (contact, submissions, job_update, directory) = Default::default();
-        Self {
-            routes: Routes::new(network, peers),
-            nodes: peers.len(),
-            timeout,
-            contact,
-            submissions,
-            job_update,
-            directory,
-        }
+        let (contact, job_update, directory) = Default::default();
+        Self { routes: Routes::new(network, peers), nodes: peers.len(), timeout, contact, job_update, directory }
     }
 
     /// Asks the leader how the job stands.

@@ -26,11 +26,11 @@ pub struct Submission<'a> {
 
 impl Client {
     /// Tells the leader again and again that a client is still there, so that the job waits for its open streams
-    /// however long the reads take to come. It also says which node's acknowledgement it is waiting for.
+    /// however long the reads take to come.
     pub async fn keep_job_waiting(self: Arc<Self>) -> Infallible {
         loop {
             // If the job is gone, the next batch will show it.
-            let _ = self.tell(&Request::StillSubmitting(self.submissions.awaited())).await;
+            let _ = self.tell(&Request::StillSubmitting).await;
             tokio::time::sleep(heartbeat_interval(self.nodes)).await;
         }
     }
@@ -64,7 +64,6 @@ impl Submission<'_> {
             let members = job_update.view.members(client.nodes);
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
             let node = members[primary(id, members.len())];
-            let _open = client.submissions.open(node, members.len());
             match client.routes.call(retries.limit(SAVING_LIMIT), node, &request).await {
                 Ok(Response::Done) => return Ok(()),
                 answer => retries.after(answer).await?,

@@ -1,52 +1,102 @@
-//! Measures how hard this node is working, so that the leader does not blame it for work that any node would have to do.
+//! Measures how this node has spent the last two seconds, so that the leader can tell who holds the team up.
+//!
+//! Every figure is the difference of two running totals over the same stretch of time. So it does not matter when a
+//! heartbeat is sent, and delays that are far shorter than the time between two heartbeats add up.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::protocol::messages::{Effort, heartbeat_interval};
+use crate::config::host_part;
+use crate::protocol::messages::{Effort, LinkUse, heartbeat_interval};
+use crate::protocol::view::LEAST_LINK_TIMEOUT;
 
-/// A node's running totals at one moment.
-#[derive(Clone, Copy)]
+const SECONDS_AVERAGED: f32 = LEAST_LINK_TIMEOUT.as_secs_f32() / 2.0;
+
+/// A node's running totals at one moment, and what it is doing then.
 pub(super) struct Reading {
     pub at: Instant,
+    pub epoch: u64,
     /// Whether it is doing work that a new epoch might repeat.
     pub is_assembling: bool,
+    /// See [`Effort::running`].
+    pub is_running: bool,
+    pub is_writing: bool,
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// By node: the time for which its frames or its answers were on their way, and the bytes of those.
+    pub links: BTreeMap<usize, (Duration, u64)>,
 }
 
-/// Data comes in bursts, so a speed is an average over about this many seconds.
-const SECONDS_AVERAGED: f32 = 1.0;
-
-/// Turns running totals into rates.
-#[derive(Default)]
 pub(super) struct EffortMeter {
-    last: Option<Reading>,
-    sending: f32,
-    receiving: f32,
-    effort: Effort,
+    /// For each node, the first node of its host.
+    hosts: Vec<usize>,
+    node: usize,
+    /// The readings of the present epoch that cover the time that is averaged over.
+    readings: VecDeque<Reading>,
+    pub effort: Effort,
 }
 
 impl EffortMeter {
-    /// Gives the effort since the last reading, or that before it if too little time has passed to tell.
-    pub fn read(&mut self, now: Reading) -> Effort {
-        let (last, effort) = (*self.last.get_or_insert(now), &mut self.effort);
-        if now.at - last.at >= heartbeat_interval(0) / 2 {
-            let seconds = (now.at - last.at).as_secs_f32();
-            let weight = (seconds / SECONDS_AVERAGED).min(1.0);
-            self.sending += weight * ((now.bytes_sent - last.bytes_sent) as f32 / seconds - self.sending);
-            self.receiving += weight * ((now.bytes_received - last.bytes_received) as f32 / seconds - self.receiving);
-            effort.cores = now.processor_time.saturating_sub(last.processor_time).as_secs_f32() / seconds;
-            effort.speed = self.sending.max(self.receiving);
-            // What is sent may only have reached a buffer, so it says nothing of what the network can carry.
-            effort.best_speed = effort.best_speed.max(self.receiving);
-            effort.worked += seconds
-                * effort.cores.max(self.receiving / effort.best_speed.max(1.0)).min(1.0)
-                * f32::from(now.is_assembling);
-            self.last = Some(now);
+    pub fn new(node: usize, peers: &[String]) -> Self {
+        let mut firsts = BTreeMap::new();
+        let hosts = peers.iter().enumerate().map(|(node, peer)| *firsts.entry(host_part(peer)).or_insert(node));
+        Self { hosts: hosts.collect(), node, readings: VecDeque::new(), effort: Effort::default() }
+    }
+
+    /// The time between readings. One that comes much later shows that the process was stopped.
+    pub fn interval(&self) -> Duration {
+        heartbeat_interval(self.hosts.len()) / 2
+    }
+
+    pub fn take(&mut self, now: Reading) {
+        let age = |reading: &Reading| (now.at - reading.at).as_secs_f32();
+        self.readings.retain(|reading| reading.epoch == now.epoch);
+        while self.readings.get(1).is_some_and(|second| age(second) >= SECONDS_AVERAGED) {
+            self.readings.pop_front();
         }
-        *effort
+        let (first, passed) = (self.readings.front().unwrap_or(&now), self.readings.back().map_or(0.0, age));
+        let (seconds, interval) = (age(first).max(SECONDS_AVERAGED), self.interval().as_secs_f32());
+        let rate = |total: fn(&Reading) -> u64| (total(&now) - total(first)) as f32 / seconds;
+        let (receiving, sending) = (rate(|it| it.bytes_received), rate(|it| it.bytes_sent));
+        let (slowest_link, other_links) = self.links(first, &now, seconds);
+        let mut effort = Effort {
+            cores: now.processor_time.saturating_sub(first.processor_time).as_secs_f32() / seconds,
+            speed: receiving.max(sending),
+            // What is sent may only have reached a buffer, so it says nothing of what the network can carry.
+            best_speed: receiving.max(self.effort.best_speed),
+            slowest_link,
+            other_links,
+            ..Effort::default()
+        };
+        let part_used = effort.cores.max(receiving / effort.capacity()).min(1.0);
+        effort.worked = self.effort.worked + passed * part_used * f32::from(now.is_assembling);
+        self.readings.push_back(now);
+        for (before, after) in self.readings.iter().zip(self.readings.iter().skip(1)) {
+            let gap = (after.at - before.at).as_secs_f32();
+            let awake = if gap > 2.0 * interval { interval } else { gap };
+            effort.stopped += (gap - awake) / seconds;
+            effort.running += awake / seconds * f32::from(after.is_running);
+            effort.writing += awake / seconds * f32::from(after.is_writing);
+        }
+        self.effort = effort;
+    }
+
+    /// The busiest link to another host, and the sum over the rest. The nodes of a host share its network, so of the
+    /// links to one host only the busiest counts.
+    fn links(&self, first: &Reading, now: &Reading, seconds: f32) -> (Option<(usize, LinkUse)>, LinkUse) {
+        let mut by_host = BTreeMap::<_, (usize, LinkUse)>::new();
+        for (&node, (busy, bytes)) in now.links.iter().filter(|(it, _)| self.hosts[**it] != self.hosts[self.node]) {
+            let before = first.links.get(&node).copied().unwrap_or_default();
+            let (_, link) = by_host.entry(self.hosts[node]).or_insert((node, LinkUse::default()));
+            link.busy = link.busy.max(busy.saturating_sub(before.0).as_secs_f32() / seconds);
+            link.speed += bytes.saturating_sub(before.1) as f32 / seconds;
+        }
+        let mut links = Vec::from_iter(by_host.into_values());
+        links.sort_by(|a, b| a.1.busy.total_cmp(&b.1.busy));
+        let (slowest, sum) = (links.pop(), |figure: fn(&LinkUse) -> f32| links.iter().map(|(_, it)| figure(it)).sum());
+        (slowest, LinkUse { busy: sum(|it| it.busy), speed: sum(|it| it.speed) })
     }
 }

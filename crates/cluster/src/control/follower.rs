@@ -57,6 +57,8 @@ pub(crate) struct Contact {
     asked: Option<Instant>,
     /// The version of that answer.
     version: u64,
+    /// See [`JobUpdate::debtor`].
+    pub debtor: Option<(usize, f32)>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether the job is over for this node.
@@ -203,7 +205,7 @@ impl Follower {
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, debtor: latest.debtor, ..Contact::default() });
                             return Ok(latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -298,9 +300,7 @@ impl Follower {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
                 || !known.admitted && self.progress.is_program_running(),
             synced_manifest: self.manifest.synced_version(),
-            ..self
-                .progress
-                .report_with_waiting(self.store.is_writing().then_some(*node), self.scheduler.processor_time())
+            ..self.progress.report_with_effort(known.view.link_timeout / 2)
         };
         let heartbeat = Heartbeat {
             node: *node,

@@ -93,8 +93,14 @@ impl Leader {
     }
 
     async fn lead(&self, group: &Arc<Group>, term: u64) {
-        let (mut state, former) = (group.state.clone(), self.contact.borrow().last_leader());
-        let coordinator = Coordinator::new(self.now(), self.config.clone(), state.borrow_and_update().clone(), former);
+        let (mut state, former) = (group.state.clone(), *self.contact.borrow());
+        let coordinator = Coordinator::new(
+            self.now(),
+            self.config.clone(),
+            state.borrow_and_update().clone(),
+            former.last_leader(),
+            former.debtor,
+        );
         let (effects, mut queue) = mpsc::unbounded_channel();
         *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
         let (mut tasks, mut upkeep) = (JoinSet::new(), JoinSet::new());
@@ -207,7 +213,7 @@ impl Leader {
                 return Some(Response::Introduce);
             };
             let mut latest = job_update.borrow().clone()?;
-            latest.admitted = admitted;
+            (latest.admitted, latest.debtor) = (admitted, term.coordinator.debtor());
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);
             }
@@ -240,9 +246,7 @@ impl Leader {
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
     pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
-        if !matches!(self.tell(Event::ClientSeen(None)), Response::Done)
-            || !self.commit(Command::Close(id, checksum)).await
-        {
+        if !matches!(self.tell(Event::ClientSeen), Response::Done) || !self.commit(Command::Close(id, checksum)).await {
             return self.not_leader();
         }
         let verdict = |term: &mut Term| match term.coordinator.state().manifest.source(id) {

@@ -1,20 +1,23 @@
 //! What a node has to report, which its program writes and each heartbeat reads.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::Course;
-use thresh_exchange::{Gauges, Team};
+use thresh_exchange::{Gauges, Inflow, Scheduler, Team};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::effort::{EffortMeter, Reading};
+use crate::config::Config;
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Awaited, Phase, Report, State};
+use crate::protocol::messages::{Phase, Report, State};
 use crate::protocol::view::epoch_counter;
+use crate::store::Store;
 use crate::store::replicator::Traffic;
 
 /// More than the phases of any stage.
@@ -42,7 +45,7 @@ pub(crate) struct Reporter {
 }
 
 impl Progress {
-    pub fn new(gauges: Arc<Gauges>, traffic: Arc<Traffic>, observer: Arc<dyn Observer>) -> Self {
+    pub fn new(config: &Config, gauges: Arc<Gauges>, traffic: Arc<Traffic>, observer: Arc<dyn Observer>) -> Self {
         Self {
             report: watch::Sender::default(),
             is_program_running: false.into(),
@@ -50,7 +53,7 @@ impl Progress {
             gauges,
             traffic,
             team: Mutex::default(),
-            effort: Mutex::default(),
+            effort: Mutex::new(EffortMeter::new(config.node, &config.spec.peers)),
             observer,
         }
     }
@@ -67,27 +70,41 @@ impl Progress {
         Report { waiting: self.gauges.is_waiting(), activity: self.gauges.activity(), ..self.report.borrow().clone() }
     }
 
-    /// Adds to the report whom the node is waiting for, and how hard it works. `writer` is this node, if a batch is
-    /// waiting for its disk.
-    pub fn report_with_waiting(&self, writer: Option<usize>, processor_time: Duration) -> Report {
-        let (report, (sent, received)) = (self.report(), self.traffic.bytes());
-        let in_team = || {
-            let (team, members) = &*self.team.lock();
-            let awaited = team.upgrade()?.awaited()?;
-            Some(Awaited { node: members[awaited.peer], is_behind: awaited.is_behind, step: awaited.step })
-        };
-        let own_disk = writer.map(|node| Awaited { node, is_behind: true, step: 0 });
-        let awaited = own_disk.or_else(|| self.traffic.calls.awaited()).or_else(in_team).filter(|_| report.waiting);
-        let (bytes_sent, bytes_received) = (sent + self.gauges.sent().1, received + self.gauges.received());
-        let is_assembling = report.state == State::Working && report.phase != Phase::INGEST;
-        let effort = self.effort.lock().read(Reading {
-            at: Instant::now(),
-            is_assembling,
-            processor_time,
-            bytes_sent,
-            bytes_received,
-        });
-        Report { awaited, effort, ..report }
+    /// Adds to the report how the node has spent its time, and which peers it has not heard for longer than `limit`.
+    pub fn report_with_effort(&self, limit: Duration) -> Report {
+        let unheard = self.inflows().into_iter().filter(|(_, inflow)| inflow.silence > limit).map(|(node, _)| node);
+        Report { unheard: unheard.collect(), effort: self.effort.lock().effort, ..self.report() }
+    }
+
+    pub async fn keep_measuring(self: Arc<Self>, store: Arc<Store>, scheduler: Arc<dyn Scheduler>) {
+        let interval = self.effort.lock().interval();
+        loop {
+            let (report, (sent, received)) = (self.report(), self.traffic.bytes());
+            let mut links = BTreeMap::from_iter(self.inflows().iter().map(|(node, it)| (*node, (it.busy, it.bytes))));
+            let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
+            for (node, owed, taken) in self.traffic.calls.totals() {
+                let (busy, bytes) = links.entry(node).or_default();
+                (*busy, *bytes) = (*busy + owed, *bytes + taken);
+            }
+            self.effort.lock().take(Reading {
+                at: Instant::now(),
+                epoch: report.epoch,
+                is_assembling: is_at_work && report.phase != Phase::INGEST,
+                is_running: is_at_work && !report.waiting,
+                is_writing: store.is_writing(),
+                processor_time: scheduler.processor_time(),
+                bytes_sent: sent + self.gauges.sent().1,
+                bytes_received: received + self.gauges.received(),
+                links,
+            });
+            sleep(interval).await;
+        }
+    }
+
+    /// By node.
+    fn inflows(&self) -> Vec<(usize, Inflow)> {
+        let (team, members) = &*self.team.lock();
+        team.upgrade().iter().flat_map(|team| team.inflows()).map(|(rank, inflow)| (members[rank], inflow)).collect()
     }
 
     /// Notes that the program is running, so that one that never ends can be reported. A node runs one at a time.

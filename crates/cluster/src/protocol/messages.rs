@@ -38,19 +38,28 @@ pub(crate) struct Hello {
     pub is_stopping: bool,
 }
 
-/// A member that another is waiting for. A node that waits for its own disk names itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Awaited {
-    pub node: usize,
-    /// Whether it is behind the rest. If not, the node that waits is waiting for most of its peers.
-    pub is_behind: bool,
-    /// The team's step in which it is awaited, or 0 if it owes the answer to a call.
-    pub step: u32,
+/// The use of one or more links.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LinkUse {
+    /// The parts of the time for which frames or calls were on their way, added up over the links.
+    pub busy: f32,
+    /// The bytes that these have carried in a second.
+    pub speed: f32,
 }
 
-/// How hard a node has worked since its last heartbeat.
+/// How a node has spent the last few seconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effort {
+    /// The part of the time for which its process did not run at all.
+    pub stopped: f32,
+    /// The part for which its program had work to do, and was waiting for no other node.
+    pub running: f32,
+    /// The part for which a batch was waiting for its disk.
+    pub writing: f32,
+    /// A node of the other host whose link to this node was busy for the longest time, and that link.
+    pub slowest_link: Option<(usize, LinkUse)>,
+    /// Its links to the remaining hosts.
+    pub other_links: LinkUse,
     /// The processor time that it has used, for each second.
     pub cores: f32,
     /// The bytes that it has sent in a second, or those that it has received if they are more.
@@ -62,6 +71,13 @@ pub(crate) struct Effort {
 }
 
 impl Effort {
+    /// The bytes that it could move in a second. A sick host may have held it back from the start, but the speed of its
+    /// links while they are busy still tells. Links that have hardly been used tell little.
+    pub fn capacity(&self) -> f32 {
+        let links = self.slowest_link.map(|(_, link)| link).into_iter().chain([self.other_links]);
+        links.map(|link| link.speed / (link.busy + 0.05)).fold(self.best_speed.max(1.0), f32::max)
+    }
+
     /// From 0 for a program that hangs to 1 for one that computes. On a crowded machine, that gets it only a part of a
     /// core.
     pub fn computing(&self) -> f32 {
@@ -108,8 +124,8 @@ pub(crate) struct Report {
     pub activity: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
-    /// By which, if it can name one.
-    pub awaited: Option<Awaited>,
+    /// The members from which not even a ping has come for half of the time that a link may be silent.
+    pub unheard: Vec<usize>,
     pub effort: Effort,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
@@ -140,8 +156,10 @@ pub(crate) struct Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does.
+    /// Differs whenever the rest does, apart from `debtor`.
     pub version: u64,
+    /// The member to which the team is losing the most time, and its debt in seconds, for whoever leads next.
+    pub debtor: Option<(usize, f32)>,
     pub job: u64,
     pub leader: usize,
     /// Where to look if the leader is lost.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
-use self::messages::{Awaited, Heartbeat, JobUpdate};
+use self::messages::{Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
@@ -66,7 +66,7 @@ pub(crate) enum Request {
     /// To the leader.
     Status,
     /// To the leader, from a client that has more reads to come, and may be waiting for an acknowledgement.
-    StillSubmitting(Option<Awaited>),
+    StillSubmitting,
     /// To the leader: a stream has no more batches.
     Close { source: SourceId, checksum: SourceChecksum },
     /// To the leader: end the job.

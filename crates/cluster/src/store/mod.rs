@@ -20,6 +20,7 @@
 //!   acknowledged in one epoch is in the lists with which both of its holders begin the next.
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
+mod open_calls;
 pub mod replicator;
 mod segment;
 pub mod submit;

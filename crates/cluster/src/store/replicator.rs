@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 
+use super::open_calls::OpenCalls;
 use crate::config::Location;
-use crate::open_calls::OpenCalls;
 use crate::protocol::{Durability, Request, Response};
 use crate::rpc::RpcClient;
 use crate::source::{BatchVersion, SourceId};
@@ -61,7 +61,6 @@ impl Turns {
 /// The bytes of batches that a node has sent and received, and the calls to members that have not been answered.
 #[derive(Default)]
 pub(crate) struct Traffic {
-    sent: AtomicU64,
     received: AtomicU64,
     pub calls: OpenCalls,
 }
@@ -73,7 +72,7 @@ impl Traffic {
 
     /// Those sent, and those received.
     pub fn bytes(&self) -> (u64, u64) {
-        (self.sent.load(Relaxed), self.received.load(Relaxed))
+        (self.calls.totals().iter().map(|&(.., bytes)| bytes).sum(), self.received.load(Relaxed))
     }
 }
 
@@ -114,7 +113,7 @@ impl Replicator {
         let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
         let cause = match self.call(self.members[peer], &request).await {
             Ok(Response::Done) => {
-                self.traffic.sent.fetch_add(batch.bytes().len() as u64, Relaxed);
+                self.traffic.calls.count_taken(self.members[peer], batch.bytes().len());
                 return Ok(());
             }
             Ok(Response::Later(cause)) => cause,
@@ -127,7 +126,7 @@ impl Replicator {
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
     /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let _open = self.traffic.calls.open(node, self.partners.len());
+        let _open = self.traffic.calls.open(node);
         let pings = async {
             loop {
                 tokio::time::sleep(self.link_timeout / 4).await;

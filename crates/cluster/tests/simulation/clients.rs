@@ -18,6 +18,8 @@ use crate::workload::{Input, Workload};
 
 /// What a client is told whose batch differs from the one that has its name.
 pub const OTHER_READS: &str = "before with other reads";
+/// The entry in the tally that counts what [`submit_for_ever`] has had acknowledged.
+pub const BATCHES_OF_LOAD: &str = "batches of the load";
 const FORGERS_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Submits a stream from its start, several batches at a time and some of them twice, and closes it.
@@ -48,8 +50,10 @@ pub async fn submit_for_ever(
     tokio::spawn(client.clone().keep_job_waiting());
     let Input { declared, batches, .. } = &judge.workload.inputs[0];
     let stream = client.stream(&declared.name).await?;
-    let submit = |ordinal: usize| stream.submit(ordinal as u64, &batches[ordinal]);
-    stream::iter(ordinals.cycle()).map(submit).buffer_unordered(8).try_collect().await
+    let submit = async |ordinal: usize| {
+        stream.submit(ordinal as u64, &batches[ordinal]).await.inspect(|()| judge.count(BATCHES_OF_LOAD, 1))
+    };
+    stream::iter(ordinals.cycle()).map(&submit).buffer_unordered(8).try_collect().await
 }
 
 pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {

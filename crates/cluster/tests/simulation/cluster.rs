@@ -93,10 +93,6 @@ impl Cluster {
         (self.busy_turn, self.idle_turn) = (turn, turn);
     }
 
-    pub fn hurry_busy_turns(&mut self) {
-        self.busy_turn = Duration::from_millis(1);
-    }
-
     pub fn is_running(&self, port: Port) -> bool {
         self.running.contains_key(&port)
     }

@@ -13,7 +13,7 @@ use crate::campaign;
 use crate::clients;
 use crate::cluster::Cluster;
 use crate::disk::{Ailment, Disk};
-use crate::entropy::{one_in, pick};
+use crate::entropy::pick;
 use crate::judge::Judge;
 use crate::network::{Network, Port, Trouble};
 use crate::workload::Workload;
@@ -47,7 +47,7 @@ impl Script {
     pub fn large(hosts: usize) -> Self {
         let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
         workload.enlarge(100);
-        workload.spec.routing = if hosts >= 8 && one_in(2) { Routing::TwoHop } else { Routing::Direct };
+        workload.spec.routing = pick(&[Routing::Direct, Routing::TwoHop]);
         workload.send_budget = pick(&[64 << 10, 4 << 20]);
         let mut job = Self::of(workload);
         job.start_all();
@@ -199,8 +199,13 @@ impl Script {
     pub fn load(&mut self) {
         let (port, saved) = (self.nodes().end, self.saved);
         self.cluster.start_client(port, |client, judge| clients::submit_for_ever(client, judge, 0..saved));
-        // Messages must be as quick as on a real network, or a sick host would hardly be slower than a sound one.
-        self.cluster.hurry_busy_turns();
+    }
+
+    /// Gives the time in which the load gets so many more batches acknowledged.
+    pub fn time_for_batches(&mut self, count: u64) -> Duration {
+        let acknowledged = |job: &Self| job.judge().tally().get(clients::BATCHES_OF_LOAD).copied().unwrap_or(0);
+        let goal = acknowledged(self) + count;
+        self.wait_until("the batches are acknowledged", |job| acknowledged(job) >= goal)
     }
 
     pub fn end_load(&mut self) {

@@ -213,12 +213,7 @@ impl World {
         if let Some(status) = self.cluster.status() {
             for fault in &status.faults {
                 let is_sound = fault.node.is_some_and(|node| !self.struck.contains(&self.judge.workload.hosts[node]));
-                // A new Raft group says that of a member that has missed an epoch, and takes it back at once.
-                assert!(
-                    !is_sound || fault.what.ends_with("it was restarted"),
-                    "a host that was given no fault is left out: {}",
-                    fault.what
-                );
+                assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
             }
             self.voters.insert(status.voters);
         }

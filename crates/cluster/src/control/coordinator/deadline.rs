@@ -53,6 +53,10 @@ impl Deadline {
         }
     }
 
+    pub fn stillness(&self) -> Duration {
+        self.stillness
+    }
+
     pub fn stands_still(&self) -> bool {
         self.stillness > FIRST_DEADLINE
     }

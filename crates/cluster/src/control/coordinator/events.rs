@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::protocol::job_state::{Command, JobState};
-use crate::protocol::messages::Awaited;
 
 pub(crate) enum Event {
     Tick,
@@ -23,8 +22,8 @@ pub(crate) enum Event {
     Committed(Arc<JobState>),
     /// The last proposal has been committed or refused.
     Answered,
-    /// A client has more reads to come, and may be waiting for this member.
-    ClientSeen(Option<Awaited>),
+    /// A client has more reads to come.
+    ClientSeen,
     /// A client wants the job to end without its contigs.
     Stop,
 }

@@ -1,48 +1,44 @@
 //! Leaves a host out once the team has lost more time to it than a new epoch would cost.
 //!
-//! Waiting counts against the node that is [blamed](super::blame) only as far as leaving that node out would remove it.
-//! So it does not count while the node computes, or moves data as fast as a usual member can. A hot shard would be as hot
-//! elsewhere, and a host at half speed is given less work instead. Nor does it count while the node reads a source or
-//! gathers the contigs.
-//!
-//! A node's *debt* grows while the team loses more than a tolerated part of its time to it, and shrinks otherwise.
-//! Trouble that all hosts share raises all debts alike, and is taken off. Two hosts that have cost the same time show only that
-//! the connection between them is slow, so they first get a new one.
+//! A node's *debt* grows while it is [blamed](super::blame) for more than a tolerated part of the team's time, and shrinks
+//! otherwise. A debt that comes from the links to a single host shows only that the connection between the two is slow.
+//! It may then grow twice as high, which gives the other links time to tell the two apart, and they first get a new connection.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::blame::{self, Cause, Member, Team};
+use super::blame::{Cause, Suspicion, blame, median};
 use super::deadline::Deadline;
 use super::events::{Effect, Order};
-use super::liveness::Liveness;
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::Link;
-use crate::protocol::messages::{Awaited, Effort, Phase, Report, State};
+use crate::protocol::messages::{Phase, Report, State, heartbeat_interval};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
-const PART_REPEATED: f64 = 0.25;
-/// Two losses of time count as equal if the lesser is at least this part of the greater.
-const ABOUT_THE_SAME: f64 = 0.85;
+const PART_REPEATED: f32 = 0.25;
+/// The team may lose this part of its time to any host, and more to one that has a greater part of its nodes.
+const TOLERATED: f32 = 1.0 / 3.0;
 
+/// All times here are in seconds.
 #[derive(Default)]
 struct Account {
-    /// The time that the team has lost to this node beyond what is tolerated. All times here are in seconds.
-    debt: f64,
+    /// The time that the team has lost to this node beyond what is tolerated.
+    debt: f32,
     /// For how long most others have been waiting for it, even if that is excused.
-    lag: f64,
+    lag: f32,
     /// The time lost to each cause since the debt was last zero.
-    lost: BTreeMap<Cause, f64>,
+    lost: BTreeMap<Cause, f32>,
     /// All the time that has ever been lost to it.
-    total: f64,
+    total: f32,
 }
 
 #[derive(Default)]
 pub(super) struct Holdups {
     accounts: BTreeMap<usize, Account>,
-    /// The member whose acknowledgement a client was waiting for, and when it said so.
-    by_client: Option<(usize, Duration)>,
+    /// Debts from before this leader, of members that it has yet to hear from.
+    inherited: BTreeMap<usize, f32>,
+    suspicion: Suspicion,
     /// The pairs of nodes that have been given a new connection.
     reconnected: BTreeSet<Link>,
     /// The nodes that the user has been told are sick.
@@ -52,65 +48,66 @@ pub(super) struct Holdups {
 }
 
 impl Holdups {
-    pub fn note_client(&mut self, now: Duration, awaited: Option<Awaited>) {
-        self.by_client = awaited.filter(|awaited| awaited.is_behind).map(|awaited| (awaited.node, now));
+    /// Takes over from an earlier leader, which a sick network may have cost its office.
+    pub fn resume(debtor: Option<(usize, f32)>) -> Self {
+        Self { inherited: debtor.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn debtor(&self) -> Option<(usize, f32)> {
+        self.accounts.iter().map(|(&node, account)| (node, account.debt)).min_by(|a, b| b.1.total_cmp(&a.1))
     }
 
     /// Accounts for the time that has `passed`, during which the team stood as it does now.
-    pub fn tick(&mut self, roster: &Roster, liveness: &Liveness, now: Duration, passed: Duration) {
-        let (passed, usual_gap) = (passed.as_secs_f64(), liveness.usual_gap(now));
-        let member = |&node| {
-            let (host, silence) = (&*roster.followers.get(&node)?.hello.location.host, liveness.silence(node, now));
-            Some((node, Member { host, report: roster.report_of(node), silence: silence.div_duration_f64(usual_gap) }))
-        };
-        let team: Team = roster.members.iter().filter_map(member).collect();
-        let shares = blame::shares(&team, self.by_client.filter(|it| now < it.1 + 4 * usual_gap).map(|it| it.0));
-        let (usual_speed, publisher) =
-            (median(roster, |it| it.best_speed), roster.members.first().filter(|_| !roster.config.spec.parts));
-        let mut nodes_on = BTreeMap::<&str, f64>::new();
-        team.values().for_each(|member| *nodes_on.entry(member.host).or_default() += 1.0);
-        self.accounts.retain(|node, _| team.contains_key(node));
-        for (&node, member) in &team {
-            let (account, mut waited, mut lost) = (self.accounts.entry(node).or_default(), 0.0, 0.0);
-            for (&(_, cause), share) in shares.range((node, Cause::Silence)..=(node, Cause::Network)) {
-                let removable = share * (1.0 - excuse(member, cause, usual_speed, publisher == Some(&node)));
-                *account.lost.entry(cause).or_default() += removable * passed;
-                (waited, lost) = (waited + share, lost + removable);
+    pub fn tick(&mut self, roster: &Roster, deadline: &Deadline, passed: Duration) {
+        let (passed, mut parts_of_team) = (passed.as_secs_f32(), BTreeMap::<&str, f32>::new());
+        for (node, _) in roster.reports() {
+            *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
+        }
+        self.accounts.retain(|node, _| roster.members.contains(node) && roster.followers.contains_key(node));
+        for (node, blame) in blame(roster, &mut self.suspicion, passed) {
+            let (account, lost) =
+                (self.accounts.entry(node).or_default(), blame.lost.iter().map(|it| it.1).sum::<f32>());
+            let tolerated =
+                if parts_of_team.len() < 3 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
+            if let Some(it) = roster.report_of(node) {
+                tracing::trace!(
+                    "node {node} in {}: {:.1} s, {:.2?}, {:.2?}",
+                    it.phase,
+                    account.debt,
+                    blame.lost,
+                    it.effort
+                );
             }
-            let part_of_team = if nodes_on.len() < 3 { 1.0 / 4.0 } else { nodes_on[member.host] / team.len() as f64 };
-            let (before, tolerated) = (account.debt, tolerated(part_of_team));
-            account.debt = (before + (lost.min(1.0) - tolerated) / (1.0 - tolerated) * passed).max(0.0);
+            let before = account.debt;
+            // Excused waiting pays off no debt. Nor does a standstill, since a late frame is known only once it has come.
+            let is_still = deadline.stillness() > 2 * heartbeat_interval(roster.nodes());
+            let repaid =
+                (tolerated - lost).max(0.0) * (1.0 - blame.waited + lost).clamp(0.0, 1.0) * f32::from(!is_still);
+            let growth = ((lost - tolerated).max(0.0) - repaid) / (1.0 - tolerated);
+            account.debt = (before + self.inherited.remove(&node).unwrap_or(0.0) + growth * passed).max(0.0);
+            blame.lost.iter().for_each(|&(cause, part)| *account.lost.entry(cause).or_default() += part * passed);
             if account.debt.floor() > before.floor() {
-                let effort = member.report.map(|report| (report.phase, report.effort));
+                let effort = roster.report_of(node).map(|report| (report.phase, report.effort));
                 tracing::debug!("node {node} has a debt of {:.0} s: {:.1?}, {effort:.2?}", account.debt, account.lost);
             }
-            account.total += lost.min(1.0) * passed;
+            account.total += lost * passed;
             account.lost.retain(|_, _| account.debt > 0.0);
-            account.lag = if waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };
+            account.lag = if blame.waited > 0.5 { account.lag + passed } else { account.lag.min(account.debt) };
         }
-    }
-
-    pub fn debt(&self, node: usize) -> Duration {
-        Duration::from_secs_f64(self.accounts.get(&node).map_or(0.0, |account| account.debt))
     }
 
     /// The members that most others have been waiting for long enough to tell the user, whatever the reason.
     pub fn awaited(&self, link_timeout: Duration) -> Vec<usize> {
-        self.accounts
-            .iter()
-            .filter(|(_, it)| it.lag > link_timeout.as_secs_f64() / 2.0)
-            .map(|(&node, _)| node)
-            .collect()
+        let lagging = self.accounts.iter().filter(|(_, account)| account.lag > link_timeout.as_secs_f32() / 2.0);
+        lagging.map(|(&node, _)| node).collect()
     }
 
     /// Tells the user of a host that has cost far more time than the others, even if too seldom to be left out.
     pub fn mention(&mut self, roster: &Roster) -> Option<Effect> {
-        let mut totals = Vec::from_iter(self.accounts.iter().map(|(&node, account)| (node, account.total)));
-        totals.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let (&(node, total), &(_, usual)) = totals.first().zip(totals.get(totals.len() / 2))?;
-        let least = roster.manifest().view.link_timeout.as_secs_f64() / 2.0;
-        let limit = least.max(PART_REPEATED * f64::from(median(roster, |it| it.worked))) + 2.0 * usual;
-        let host = &roster.followers[&node].hello.location.host;
+        let (&node, &Account { total, .. }) = self.accounts.iter().max_by(|a, b| a.1.total.total_cmp(&b.1.total))?;
+        let least = roster.manifest().view.link_timeout.as_secs_f32() / 2.0;
+        let limit = least.max(repeated(roster)) + 2.0 * median(self.accounts.values().map(|account| account.total));
+        let host = roster.host_of(node);
         (total > limit && self.mentioned.insert(node)).then(|| {
             Effect::Warn(format!(
                 "the others have waited {total:.1} s for node {node}; check the disk and network of {host}"
@@ -120,36 +117,28 @@ impl Holdups {
 
     /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if it can be spared.
     pub fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, deadline: &Deadline) -> Vec<Order> {
-        let (view, host_of) = (&roster.manifest().view, |node: usize| &roster.followers[&node].hello.location.host);
+        let view = &roster.manifest().view;
         // A link's time-out grows with the team and with the load on its machines, as the time to form a team does.
-        let repeated = Duration::from_secs_f64(PART_REPEATED * f64::from(median(roster, |it| it.worked)));
-        let cost = deadline.stretch(view.link_timeout + repeated);
-        let mut debts = Vec::from_iter(self.accounts.iter().map(|(&node, account)| (node, account.debt)));
-        debts.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let limit = cost.as_secs_f64() + 2.0 * debts.get(debts.len() * 2 / 3).map_or(0.0, |&(_, usual)| usual);
-        // A debt follows the last few links that were slow. All the time that was lost tells their ends apart better.
-        let debtors = debts.iter().filter(|&&(_, debt)| debt > limit / 2.0);
-        let mut debtors = Vec::from_iter(debtors.map(|&(node, _)| (node, self.accounts[&node].seconds_lost())));
-        debtors.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let worst = debtors.first().copied().filter(|(node, _)| self.accounts[node].debt > limit);
-        if let Some((worst, most)) = worst
-            && let Some(&(second, lost)) = debtors.iter().find(|&&(node, _)| host_of(node) != host_of(worst))
-            && lost > ABOUT_THE_SAME * most
-            && self.reconnected.insert((worst.min(second), worst.max(second)))
+        let cost = deadline.stretch(view.link_timeout + Duration::from_secs_f32(repeated(roster)));
+        let debtors = || self.accounts.iter().filter(|(_, account)| account.debt > cost.as_secs_f32());
+        let worst = self.debtor().filter(|&(_, debt)| debt > cost.as_secs_f32());
+        if let Some((worst, debt)) = worst
+            && let Some(partner) = self.accounts[&worst].sole_partner(cost.as_secs_f32() / 4.0)
+            && let link = (worst.min(partner), worst.max(partner))
+            && !self.reconnected.contains(&link)
         {
-            // If one of the two is at fault after all, its debt will now outgrow the other's.
-            self.accounts.values_mut().for_each(|account| account.debt /= 2.0);
-            return vec![Order::Rebuild(format!(
-                "the connection between {} and {} is slow",
-                host_of(worst),
-                host_of(second)
-            ))];
+            if debt < 2.0 * cost.as_secs_f32() || !self.accounts.contains_key(&partner) {
+                return Vec::new();
+            }
+            self.reconnected.insert(link);
+            self.accounts.values_mut().for_each(|account| account.debt = 0.0);
+            let [one, other] = [worst, partner].map(|node| roster.host_of(node));
+            return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];
         }
-        let sick = debts
-            .iter()
-            .filter(|&&(node, debt)| debt > limit && worst.is_some_and(|(it, _)| host_of(it) == host_of(node)));
+        let sick =
+            debtors().filter(|(node, _)| worst.is_some_and(|(it, _)| roster.host_of(it) == roster.host_of(**node)));
         let mut sick =
-            BTreeMap::from_iter(sick.map(|&(node, _)| (node, self.accounts[&node].complaint(host_of(node)))));
+            BTreeMap::from_iter(sick.map(|(&node, account)| (node, account.complaint(roster.host_of(node)))));
         let unnamed = sick.iter().filter(|(node, _)| self.named.insert(**node));
         let mut orders =
             Vec::from_iter(unnamed.map(|(node, it)| Order::Do(Effect::Warn(format!("node {node} is sick: {it}")))));
@@ -162,7 +151,7 @@ impl Holdups {
             sick.extend(view.suppliers.iter().filter_map(|&node| Some((node, quarantine.sickness(node)?.to_owned()))));
         }
         let rest =
-            Vec::from_iter(debts.iter().filter(|(node, _)| !sick.contains_key(node)).map(|&(node, _)| host_of(node)));
+            Vec::from_iter(self.accounts.keys().filter(|it| !sick.contains_key(it)).map(|&it| roster.host_of(it)));
         if !sick.is_empty() && rest.len() >= 2 && (!view.spans_hosts || rest.iter().any(|&it| it != rest[0])) {
             // Their partners may have run up debts with them.
             self.accounts.clear();
@@ -173,42 +162,31 @@ impl Holdups {
 }
 
 impl Account {
-    fn seconds_lost(&self) -> f64 {
-        self.lost.values().sum()
+    fn seconds_lost(&self, is_counted: impl Fn(Cause) -> bool) -> f32 {
+        self.lost.iter().filter(|(cause, _)| is_counted(**cause)).map(|(_, seconds)| seconds).sum()
+    }
+
+    /// The other end of the link that has cost the most, if all else has cost less than `little`.
+    fn sole_partner(&self, little: f32) -> Option<usize> {
+        let (&most, _) = self.lost.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
+        let Cause::Network(partner) = most else { return None };
+        partner.filter(|_| self.seconds_lost(|cause| cause != most) < little)
     }
 
     fn complaint(&self, host: &str) -> String {
-        let what = match self.lost.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(&cause, _)| cause) {
-            Some(Cause::Network) => format!("the network of {host} is slow"),
-            Some(Cause::Disk) => format!("the disk of {host} is slow"),
-            Some(Cause::Silence) => format!("its process or the network of {host} keeps stopping"),
-            Some(Cause::Program) | None => format!("its work stands still, perhaps on the disk of {host}"),
+        let [all, stops, program, disk] = [None, Some(Cause::Stops), Some(Cause::Program), Some(Cause::Disk)]
+            .map(|one| self.seconds_lost(|it| one.is_none_or(|one| one == it)));
+        let what = match () {
+            () if 3.0 * stops > all => format!("its process on {host} keeps stopping"),
+            () if 3.0 * disk > all => format!("the disk of {host} is slow"),
+            () if 3.0 * program > all => format!("its work stands still, perhaps on the disk of {host}"),
+            () => format!("the network of {host} is slow"),
         };
-        format!("{what}, which has kept the others waiting for {:.1} s", self.seconds_lost())
+        format!("{what}, which has kept the others waiting for {:.1} s", all.max(self.debt))
     }
 }
 
-/// The part of its time that the team may lose to a host with this part of its nodes. In a small team, even a sound
-/// host is at one end of many links.
-fn tolerated(part_of_team: f64) -> f64 {
-    part_of_team.sqrt().clamp(1.0 / 3.0, 0.9)
-}
-
-/// The part of the waiting for a member that leaving it out would not remove.
-fn excuse(member: &Member, cause: Cause, usual_speed: f32, is_publisher: bool) -> f64 {
-    let Some(report) = member.report.filter(|_| cause != Cause::Silence) else { return 0.0 };
-    if report.phase == Phase::INGEST && cause == Cause::Program || is_publisher && report.phase == Phase::PUBLISH {
-        return 1.0;
-    }
-    // A report speaks only for the time until the next is due. The node may have been stopped since.
-    let effort = if member.silence > 1.5 { Effort::default() } else { report.effort };
-    let computing = if cause == Cause::Program { effort.computing() } else { effort.cores };
-    // Half of the full effort excuses enough to keep the debt from growing. Less excuses little.
-    (3.0 * f64::from(computing.max(effort.speed / usual_speed.max(1.0))).powi(2)).min(1.0)
-}
-
-fn median(roster: &Roster, figure: impl Fn(&Effort) -> f32) -> f32 {
-    let mut values = Vec::from_iter(roster.reports().map(|(_, report)| figure(&report.effort)));
-    values.sort_unstable_by(f32::total_cmp);
-    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+/// The seconds of work that a new epoch would repeat.
+fn repeated(roster: &Roster) -> f32 {
+    PART_REPEATED * median(roster.reports().map(|(_, report)| report.effort.worked))
 }

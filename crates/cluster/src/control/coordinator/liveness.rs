@@ -3,8 +3,7 @@
 //! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be
 //! alive, so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against
 //! anyone. And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get
-//! longer. So does a node that nobody is waiting for, since its silence costs nothing yet. A node that the team is
-//! waiting for is given up sooner.
+//! longer. So does a member that the others still hear over their links. One that they miss too is given up sooner.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,32 +84,24 @@ impl Liveness {
         Duration::ZERO
     }
 
-    pub fn silence(&self, node: usize, now: Duration) -> Duration {
-        self.heard.get(&node).map_or(Duration::ZERO, |&heard| now.saturating_sub(heard))
-    }
-
-    /// The time between a node's heartbeats, which is longer than planned if the network or the leader is busy.
-    pub fn usual_gap(&self, now: Duration) -> Duration {
-        let silences: Duration = self.heard.keys().map(|&node| self.silence(node, now)).sum();
-        let longest = self.heard.keys().map(|&node| self.silence(node, now)).max().unwrap_or_default();
-        self.heartbeat_interval.max(2 * (silences - longest) / self.heard.len().max(1) as u32)
-    }
-
-    /// The nodes that have been silent for too long, each with that time. `debt` gives the time that a node has cost
-    /// the team, if it is a member and the team is at work.
-    pub fn silent(&self, now: Duration, debt: impl Fn(usize) -> Option<Duration>) -> Vec<(usize, Duration)> {
-        let (silences, timeout) = (|| self.heard.keys().map(|&node| (node, self.silence(node, now))), self.timeout());
-        let are_many = silences().filter(|&(_, silence)| silence > timeout / 2).count() > (self.heard.len() / 4).max(1);
-        let limit = |node| match debt(node) {
-            None if !are_many => timeout,
-            Some(debt) if !are_many && debt > timeout / 4 => self.least_timeout.max(timeout * 2 / 3),
-            // Its heartbeats may be lost in a crowded network while it does its part.
-            _ => timeout * TIMEOUTS_IN_DOUBT,
+    /// The nodes that have been silent for too long, each with that time. `is_missed` says whether the other members do
+    /// not hear a node either, if they can tell.
+    pub fn silent(&self, now: Duration, is_missed: impl Fn(usize) -> Option<bool>) -> Vec<(usize, Duration)> {
+        let silences = || self.heard.iter().map(|(&node, &heard)| (node, now.saturating_sub(heard)));
+        let (timeout, longest) = (self.timeout(), self.timeout() * TIMEOUTS_IN_DOUBT);
+        if silences().filter(|&(_, silence)| silence > timeout / 2).count() > (self.heard.len() / 4).max(1) {
+            // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
+            let is_any_due = silences().any(|(_, silence)| silence > longest);
+            let slack = (2 * self.heartbeat_interval).min(timeout / 2);
+            return silences().filter(|&(_, silence)| is_any_due && silence + slack > longest).collect();
+        }
+        let limit = |node| match is_missed(node) {
+            None => timeout,
+            Some(true) => self.least_timeout,
+            // Its heartbeats may be lost in a crowded network, or on the leader's own link, while it does its part.
+            Some(false) => longest,
         };
-        // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
-        let is_any_due = are_many && silences().any(|(node, silence)| silence > limit(node));
-        let slack = if is_any_due { (2 * self.heartbeat_interval).min(timeout / 2) } else { Duration::ZERO };
-        silences().filter(|&(node, silence)| silence + slack > limit(node)).collect()
+        silences().filter(|&(node, silence)| silence > self.least_timeout && silence > limit(node)).collect()
     }
 }
 

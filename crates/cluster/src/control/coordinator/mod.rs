@@ -12,7 +12,7 @@
 //! | `quarantine` | When a node that was left out alive may come back |
 //! | `ending` | When the job pauses, and when it ends |
 //!
-//! The other modules only read: `admission` says which processes belong to the job, `blame` who is holding up whom,
+//! The other modules only read: `admission` says which processes belong to the job, `blame` what time the team loses to whom,
 //! `view_change` who is in the next team, and `status` what nodes, clients and Raft are told.
 
 mod admission;
@@ -46,7 +46,7 @@ use self::quarantine::Quarantine;
 use self::roster::Roster;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobState, Outcome};
-use crate::protocol::messages::{Heartbeat, State};
+use crate::protocol::messages::Heartbeat;
 
 pub(crate) struct Coordinator {
     roster: Roster,
@@ -65,13 +65,20 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    /// Takes over a job. `former` is the node that led before, which has already been silent for a while.
-    pub fn new(now: Duration, config: Arc<Config>, state: Arc<JobState>, former: Option<usize>) -> Self {
+    /// Takes over a job. `former` is the node that led before, which has already been silent for a while, and
+    /// `debtor` is what it last said of the debts.
+    pub fn new(
+        now: Duration,
+        config: Arc<Config>,
+        state: Arc<JobState>,
+        former: Option<usize>,
+        debtor: Option<(usize, f32)>,
+    ) -> Self {
         let former = former.filter(|&node| node != config.node);
         let mut coordinator = Self {
             adoption: Adoption::new(now),
             liveness: Liveness::new(now, config.spec.peers.len()),
-            holdups: Holdups::default(),
+            holdups: Holdups::resume(debtor),
             links: Links::new(state.broken_links.clone()),
             deadline: Deadline::default(),
             quarantine: Quarantine::resume(now, &state.quarantine),
@@ -101,10 +108,7 @@ impl Coordinator {
             Event::LinkChecked { from, to, works } => self.links.take_check(self.roster.config.node, from, to, works),
             Event::Committed(state) => self.take_state(now, state),
             Event::Answered => self.is_proposing = false,
-            Event::ClientSeen(awaited) => {
-                self.ending.note_client(now);
-                self.holdups.note_client(now, awaited);
-            }
+            Event::ClientSeen => self.ending.note_client(now),
             Event::Stop => self.ending.fail(Outcome::Refused("stopped by a client".to_owned())),
         }
         self.decide(now);
@@ -143,11 +147,8 @@ impl Coordinator {
     }
 
     fn tick(&mut self, now: Duration) {
-        let (passed, roster) = (self.liveness.tick(now), &self.roster);
-        let is_at_work =
-            roster.lost.is_empty() && roster.reports().map(|(_, it)| it.state == State::Working).min() == Some(true);
-        let debt = |node| (is_at_work && roster.members.contains(&node)).then(|| self.holdups.debt(node));
-        for (node, silence) in self.liveness.silent(now, debt) {
+        let passed = self.liveness.tick(now);
+        for (node, silence) in self.liveness.silent(now, |node| self.roster.is_missed(node)) {
             self.lose(node, &format!("it was silent for {silence:.1?}"));
         }
         if self.roster.state.outcome.is_some() {
@@ -165,7 +166,7 @@ impl Coordinator {
             if self.ending.watch(&self.roster, now, self.deadline.stands_still()) {
                 self.deadline.note_job_has_advanced();
             }
-            self.holdups.tick(&self.roster, &self.liveness, now, passed);
+            self.holdups.tick(&self.roster, &self.deadline, passed);
             self.effects.extend(self.holdups.mention(&self.roster));
             let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
             self.carry_out(now, orders);

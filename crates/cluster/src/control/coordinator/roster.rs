@@ -136,6 +136,24 @@ impl Roster {
         self.members.iter().filter_map(|&node| Some((node, self.report_of(node)?)))
     }
 
+    /// That of a follower.
+    pub fn host_of(&self, node: usize) -> &str {
+        &self.followers[&node].hello.location.host
+    }
+
+    /// Whether other members do not hear this one either. It is `None` if they cannot tell, since it has no links to them.
+    ///
+    /// A node has links to at least about the square root of the team, and one lossy link should not be enough.
+    pub fn is_missed(&self, node: usize) -> Option<bool> {
+        let misses = |(_, report): &(usize, &Report)| {
+            report.unheard.contains(&node)
+                || matches!(&report.state, State::Broken { accused, .. } if accused.contains(&node))
+        };
+        let others = self.members.len().saturating_sub(self.lost.len() + 1);
+        (self.members.contains(&node) && !self.lost.contains(&node) && others > 0)
+            .then(|| self.reports().filter(misses).count() >= others.isqrt().max(2).min(others))
+    }
+
     /// Whether this process has introduced itself, and has not been given up since.
     pub fn knows(&self, node: usize, incarnation: u64) -> bool {
         self.followers.get(&node).is_some_and(|known| known.incarnation == incarnation)

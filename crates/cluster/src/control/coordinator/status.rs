@@ -18,6 +18,10 @@ impl Coordinator {
         &self.roster.state
     }
 
+    pub fn debtor(&self) -> Option<(usize, f32)> {
+        self.holdups.debtor()
+    }
+
     pub fn unheard_nodes(&self) -> Vec<usize> {
         self.roster.unheard_nodes()
     }
@@ -109,6 +113,7 @@ impl Coordinator {
             voters,
             view: manifest.view.clone(),
             admitted: false,
+            debtor: None,
             sources_version,
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),

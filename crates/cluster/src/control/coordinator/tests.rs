@@ -6,7 +6,7 @@ use thresh_rules::Options;
 use super::*;
 use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::JobManifest;
-use crate::protocol::messages::{Awaited, Effort, GATHERING, Hello, Phase, Report};
+use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 
 const NODES: usize = 4;
@@ -63,7 +63,7 @@ struct Leader {
 
 impl Leader {
     fn new() -> Self {
-        let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None);
+        let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None, None);
         Self { coordinator, now: Duration::ZERO, warnings: Vec::new() }
     }
 
@@ -320,53 +320,57 @@ fn finding_hung_nodes_one_after_another_does_not_count_against_the_pause_limit()
     assert_eq!((leader.team().1, leader.failure()), (vec![2, 3], ""));
 }
 
-/// Gives the team after a minute in which all others wait for node 1, which reports this.
-fn team_that_waits_for(awaited: Report) -> Vec<usize> {
+/// Gives the team after a minute in which node 1 makes this effort, while the others wait and have this link to it.
+fn team_that_waits_for(effort: Effort, slowest_link: Option<(usize, LinkUse)>) -> Vec<usize> {
     let mut leader = Leader::in_first_epoch();
-    leader.run(60, |leader, node| match node {
-        1 => awaited.clone(),
-        _ => Report {
-            waiting: true,
-            awaited: Some(Awaited { node: 1, is_behind: true, step: 1 }),
-            effort: Effort { best_speed: 100e6, ..Effort::default() },
-            phase: awaited.phase,
-            // They show progress, unless the node that they wait for has to.
-            activity: if awaited.effort.cores < 1.0 { leader.now.as_secs() } else { 0 },
-            ..Report::default()
-        },
+    leader.run(60, |leader, node| Report {
+        waiting: node != 1,
+        effort: if node == 1 { effort } else { Effort { best_speed: 100e6, slowest_link, ..Effort::default() } },
+        phase: Phase::COUNT,
+        // The others show progress, unless the node that they wait for has to.
+        activity: if node != 1 && effort.cores < 1.0 { leader.now.as_secs() } else { 0 },
+        ..Report::default()
     });
     leader.team().1
 }
 
 #[test]
 fn a_giant_shard_costs_no_host_though_it_finishes_no_task() {
-    let counting =
-        |cores| Report { phase: Phase::COUNT, effort: Effort { cores, ..Effort::default() }, ..Report::default() };
-    assert_eq!(team_that_waits_for(counting(1.0)), [0, 1, 2, 3]);
-    assert_eq!(team_that_waits_for(counting(0.2)), [0, 1, 2, 3]);
-    assert_eq!(team_that_waits_for(counting(0.01)), [0, 2, 3]);
+    let team_at = |cores| team_that_waits_for(Effort { running: 1.0, cores, ..Effort::default() }, None);
+    assert_eq!(team_at(1.0), [0, 1, 2, 3]);
+    assert_eq!(team_at(0.2), [0, 1, 2, 3]);
+    assert_eq!(team_at(0.01), [0, 2, 3]);
 }
 
 #[test]
 fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_not() {
-    let receiving = |speed| Report {
-        waiting: true,
-        awaited: Some(Awaited { node: 0, is_behind: false, step: 1 }),
-        effort: Effort { speed, ..Effort::default() },
-        phase: Phase::SCATTER,
-        ..Report::default()
+    let busy = |node, speed| Some((node, LinkUse { busy: 1.0, speed }));
+    let receiving = |speed| {
+        (
+            Effort {
+                speed,
+                slowest_link: busy(0, 0.0),
+                other_links: LinkUse { busy: 2.0, speed },
+                ..Effort::default()
+            },
+            None,
+        )
     };
-    assert_eq!(team_that_waits_for(receiving(50e6)), [0, 1, 2, 3]);
-    assert_eq!(team_that_waits_for(receiving(10e6)), [0, 2, 3]);
+    let sending = |speed| (Effort::default(), busy(1, speed / 3.0));
+    for (speed, team) in [(50e6, &[0, 1, 2, 3][..]), (10e6, &[0, 2, 3])] {
+        for (effort, link) in [receiving(speed), sending(speed)] {
+            assert_eq!(team_that_waits_for(effort, link), team);
+        }
+    }
 }
 
 #[test]
 fn a_host_that_holds_the_others_up_now_and_then_is_named_but_stays() {
     let mut leader = Leader::in_first_epoch();
     leader.run(60, |leader, node| {
-        let waiting = node != 1 && leader.now.as_secs().is_multiple_of(4);
-        let awaited = waiting.then_some(Awaited { node: 1, is_behind: true, step: 1 });
-        Report { waiting, awaited, phase: Phase::COUNT, activity: leader.now.as_secs(), ..Report::default() }
+        let running = f32::from(node == 1 || !leader.now.as_secs().is_multiple_of(4));
+        let effort = Effort { running, ..Effort::default() };
+        Report { effort, phase: Phase::COUNT, activity: leader.now.as_secs(), ..Report::default() }
     });
     assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]));
     assert!(matches!(&leader.warnings[..], [it] if it.contains("network of host1")), "{:?}", leader.warnings);
@@ -377,10 +381,15 @@ fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
     let mut leader = Leader::in_first_epoch();
     for team in [(2, vec![0, 1, 2, 3]), (3, vec![0, 2, 3])] {
         let epoch = leader.team().0;
-        leader.run(8, |leader, node| {
-            let awaited = Awaited { node: if node == 1 { 2 } else { 1 }, is_behind: true, step: 1 };
-            let awaited = Some(awaited).filter(|_| leader.team().0 == epoch);
-            Report { waiting: true, awaited, activity: leader.now.as_secs(), ..Report::default() }
+        leader.run(10, |leader, node| {
+            let is_slow = node == 2 && leader.team().0 == epoch;
+            let slowest_link = is_slow.then_some((1, LinkUse { busy: 1.0, speed: 0.0 }));
+            let effort = Effort {
+                slowest_link,
+                other_links: LinkUse { busy: if node == 1 { 0.01 } else { 0.0 }, speed: 0.0 },
+                ..Effort::default()
+            };
+            Report { waiting: true, effort, activity: leader.now.as_secs(), ..Report::default() }
         });
         assert_eq!(leader.team(), team);
     }

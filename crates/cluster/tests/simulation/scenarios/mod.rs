@@ -66,6 +66,7 @@ scenarios! {
     restarts::a_closing_is_not_acknowledged_until_full_disks_recover: 3,
     restarts::the_first_of_two_hosts_may_come_back_empty: 20,
     sick_hosts::a_sick_host_is_named_and_left_out_until_it_recovers: 18,
+    sick_hosts::a_sick_host_costs_at_most_twice_the_time_and_ten_seconds: 18,
     sick_hosts::a_sick_host_that_holds_nobody_up_stays: 6,
     sick_hosts::a_host_that_falls_sick_during_the_assembly_is_left_out_once: 24,
     sick_hosts::links_that_the_job_itself_fills_cost_no_host: 40,

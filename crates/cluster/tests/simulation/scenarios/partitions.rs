@@ -168,9 +168,7 @@ pub fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
     far.sort_by_key(|node| status.voters.contains(node));
     far.truncate(4);
     job.partition(&far);
-    job.wait(seconds(12));
-    job.end_load();
-    job.wait(seconds(18));
+    job.wait(seconds(30));
     let faults = job.status().faults;
     assert!(faults.iter().all(|fault| fault.node.is_some_and(|node| far.contains(&node))), "{faults:?}");
     assert_eq!(job.status().epoch, 2, "all four go at once");

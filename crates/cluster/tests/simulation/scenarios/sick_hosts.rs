@@ -5,25 +5,44 @@ use crate::entropy::{one_in, pick};
 use crate::network::Trouble;
 use crate::script::{Script, seconds};
 
-fn sicken(job: &mut Script, nodes: Vec<usize>) {
+/// In bytes a second.
+const THIN: u64 = 20_000_000 / 8;
+
+fn sicken(job: &mut Script, nodes: Vec<usize>, thin: u64) {
     match fastrand::u8(..3) {
         0 => job.afflict(nodes, Some(Ailment::Slow(400))),
         1 => job.trouble(vec![Trouble::Lossy(nodes, 20)]),
-        // A large script's batches are under a fortieth of the usual size.
-        _ => job.trouble(vec![Trouble::Thin(nodes, 20_000_000 / 8 / 40)]),
+        _ => job.trouble(vec![Trouble::Thin(nodes, thin)]),
     }
 }
 
-pub fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
+/// A job under load, and the node that is to fall sick.
+fn loaded() -> (Script, usize) {
     let mut job = Script::large(8);
     job.save_half();
     job.load();
     job.wait(seconds(1));
     let sick = pick(&[job.status().leader, 7]);
-    sicken(&mut job, vec![sick]);
+    (job, sick)
+}
+
+/// This load cannot fill a link of 20 Mbit/s, so such a host may stay. The reads must take little longer all the same.
+pub fn a_sick_host_costs_at_most_twice_the_time_and_ten_seconds() -> Script {
+    let (mut job, sick) = loaded();
+    let undisturbed = job.time_for_batches(1000) * 10;
+    sicken(&mut job, vec![sick], THIN);
+    let took = job.time_for_batches(10_000);
+    assert!(took < 2 * undisturbed + seconds(10), "it took {took:?}, against {undisturbed:?}");
+    assert!(job.status().faults.iter().all(|fault| fault.node == Some(sick)), "{:?}", job.status().faults);
+    job
+}
+
+/// The batches are under a fortieth of the usual size, and so is the thin link.
+pub fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
+    let (mut job, sick) = loaded();
+    sicken(&mut job, vec![sick], THIN / 40);
     let took = job.await_status("it is left out", |status| status.faults.iter().any(|fault| fault.node == Some(sick)));
     assert!(took < seconds(10), "it took {took:?}");
-    job.end_load();
     job.wait(seconds(30));
     let status = job.status();
     assert!(status.faults.iter().all(|fault| fault.node == Some(sick)) && status.leader != sick, "{status:?}");
@@ -35,7 +54,7 @@ pub fn a_sick_host_is_named_and_left_out_until_it_recovers() -> Script {
 
 pub fn a_sick_host_that_holds_nobody_up_stays() -> Script {
     let mut job = Script::half_saved(&Vec::from_iter(0..8));
-    sicken(&mut job, vec![7]);
+    sicken(&mut job, vec![7], THIN);
     job.wait(seconds(30));
     assert_eq!(job.status().epoch, 1);
     job
@@ -46,15 +65,10 @@ pub fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
     let mut job = Script::large(pick(&[4, 8, 9]));
     let sick = pick(&[job.status().leader, 3]);
     job.save_rest();
-    job.load();
-    job.wait(seconds(1));
-    job.end_load();
     job.close();
     job.trouble(vec![Trouble::Lossy(vec![sick], 20)]);
     let (status, took) = job.assemble();
-    // One epoch may go to a new connection, if only one partner has had to wait for it.
-    let left_out = Vec::from_iter(status.faults.iter().filter_map(|fault| fault.node));
-    assert!(status.faults.len() <= 2 && (left_out.is_empty() || left_out == [sick]), "{:?}", status.faults);
+    assert!(status.faults.len() <= 1 && status.faults.iter().all(|it| it.node == Some(sick)), "{:?}", status.faults);
     assert!(took < seconds(20), "it took {took:?}");
     job
 }
@@ -63,7 +77,7 @@ pub fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
 pub fn links_that_the_job_itself_fills_cost_no_host() -> Script {
     let hosts = pick(&[3, 4, 8, 16]);
     let mut job = Script::large(hosts);
-    let slowest = 1_600_000 / hosts as u64;
+    let slowest = 400_000 / hosts as u64;
     job.trouble(vec![Trouble::Congestible(Vec::from_iter((0..hosts).map(|_| fastrand::u64(slowest..=2 * slowest))))]);
     let (status, took) = job.assemble();
     assert!(status.faults.is_empty(), "{:?}", status.faults);
@@ -82,7 +96,7 @@ pub fn a_sick_host_stays_if_it_is_the_second_of_two() -> Script {
 /// The link is never mended, so the job is slow. It must finish all the same.
 pub fn a_job_on_two_hosts_finishes_over_a_bad_link() -> Script {
     let mut job = Script::half_saved(&[0, 0, 0, 1]);
-    job.trouble(vec![pick(&[Trouble::Lossy(vec![3], 20), Trouble::Thin(vec![3], 20_000_000 / 8)])]);
+    job.trouble(vec![pick(&[Trouble::Lossy(vec![3], 20), Trouble::Thin(vec![3], THIN)])]);
     job.wait(seconds(30));
     job
 }

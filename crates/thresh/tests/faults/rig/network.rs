@@ -24,10 +24,10 @@ const FRAMES_IN_FLIGHT: usize = 16;
 const ODDS: u32 = 4;
 const LONGEST_DELAY_MILLIS: u64 = 8;
 
-/// The tests' send buffers are a 64th of the usual size. So is this, which stands for packets of 60,000 bytes.
+/// The tests' send buffers are a 64th of the usual size. So are these two, which
+/// stand for packets of 60,000 bytes and a link of 20 Mbit/s.
 const PACKET_BYTES: usize = 60_000 / 64;
-/// Their batches are a 512th of the usual size. So is this, which stands for a link of 20 Mbit/s.
-const THIN_BYTES_PER_SECOND: f64 = 20e6 / 8.0 / 512.0;
+const THIN_BYTES_PER_SECOND: f64 = 20e6 / 8.0 / 64.0;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct Unreliable {

@@ -1,0 +1,117 @@
+//! Measures for how long the frames of one link are on their way, so that the caller can find a host with a slow network.
+//!
+//! The nodes' clocks differ by an unknown offset. Each frame therefore carries the time at which it was written, by the
+//! sender's clock, and the least *apparent* delay that the sender has seen in the other direction. The offset adds to
+//! one direction's apparent delay what it takes from the other's, so half of their difference is the offset, as in NTP.
+//!
+//! A frame counts only while the reader is ready for it. So a link is not busy because its sender is late, or has run
+//! ahead, and frames that travel together count once.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::frame::Stamp;
+
+/// Clocks drift apart by less than one part in this many, so the least delay is allowed to grow at that rate.
+const DRIFT: u32 = 1000;
+
+/// What has come over the link from one peer since the team was formed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Inflow {
+    /// The time for which frames other than pings were on their way.
+    pub busy: Duration,
+    /// The bytes that have arrived.
+    pub bytes: u64,
+    /// For how long the reader has now been waiting without getting a byte.
+    pub silence: Duration,
+}
+
+pub(crate) struct Transit {
+    began: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    inflow: Inflow,
+    listening_since: Option<Instant>,
+    /// The least apparent delay in microseconds, and when it was seen.
+    least: Option<(i32, Instant)>,
+}
+
+impl State {
+    fn least(&self, now: Instant) -> Option<i32> {
+        self.least.map(|(delay, seen)| delay.wrapping_add(((now - seen) / DRIFT).as_micros() as i32))
+    }
+}
+
+impl Default for Transit {
+    fn default() -> Self {
+        Self { began: Instant::now(), state: Mutex::default() }
+    }
+}
+
+impl Transit {
+    /// The clock wraps round after an hour, which no difference of two readings notices.
+    fn clock(&self, now: Instant) -> i32 {
+        (now - self.began).as_micros() as i32
+    }
+
+    /// For a frame that is written now.
+    pub fn stamp(&self) -> Stamp {
+        let now = Instant::now();
+        Stamp { written: self.clock(now), least_delay: self.state.lock().least(now) }
+    }
+
+    pub fn inflow(&self) -> Inflow {
+        let state = self.state.lock();
+        Inflow { silence: state.listening_since.map_or(Duration::ZERO, |since| since.elapsed()), ..state.inflow }
+    }
+
+    pub fn listen(&self) {
+        self.state.lock().listening_since = Some(Instant::now());
+    }
+
+    /// Ends the listening. If these bytes continue a frame, they have been on their way all that time.
+    pub fn hear(&self, bytes: usize, is_within_frame: bool) {
+        let mut state = self.state.lock();
+        let since = state.listening_since.take().filter(|_| is_within_frame);
+        state.inflow.busy += since.map_or(Duration::ZERO, |since| since.elapsed());
+        state.inflow.bytes += bytes as u64;
+    }
+
+    /// Counts the way of a frame whose first bytes have `arrived`, but no more of it than the reader was `ready` for.
+    pub fn arrive(&self, stamp: Stamp, arrived: Instant, ready: Duration) {
+        let (mut state, apparent) = (self.state.lock(), self.clock(arrived).wrapping_sub(stamp.written));
+        let least = state.least(arrived).map_or(apparent, |least| least.min(apparent));
+        state.least = Some((least, arrived));
+        let offset = stamp.least_delay.map_or(least.into(), |back| (i64::from(least) - i64::from(back)) / 2);
+        state.inflow.busy += Duration::from_micros((i64::from(apparent) - offset).max(0) as u64).min(ready);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_counts_for_its_true_delay_whatever_the_clocks_show_and_only_while_it_is_awaited() {
+        let near = Transit::default();
+        advance(Duration::from_secs(3000)).await;
+        let far = Transit::default();
+        let send = async |from: &Transit, to: &Transit, delay, ready| {
+            let (stamp, before) = (from.stamp(), to.inflow().busy);
+            advance(Duration::from_millis(delay)).await;
+            to.arrive(stamp, Instant::now(), Duration::from_millis(ready));
+            ((to.inflow().busy - before).as_secs_f64() * 1e3).round()
+        };
+        send(&far, &near, 30, 1000).await;
+        assert_eq!(send(&near, &far, 30, 1000).await, 30.0);
+        assert_eq!(send(&far, &near, 230, 1000).await, 230.0);
+        assert_eq!(send(&far, &near, 230, 5).await, 5.0);
+    }
+}
