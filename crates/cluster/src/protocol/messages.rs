@@ -75,7 +75,7 @@ impl Effort {
     /// links while they are busy still tells. Links that have hardly been used tell little.
     pub fn capacity(&self) -> f32 {
         let links = self.slowest_link.map(|(_, link)| link).into_iter().chain([self.other_links]);
-        links.map(|link| link.speed / (link.busy + 0.05)).fold(self.best_speed.max(1.0), f32::max)
+        links.map(|link| link.speed / (link.busy + 0.02)).fold(self.best_speed.max(1.0), f32::max)
     }
 
     /// From 0 for a program that hangs to 1 for one that computes. On a crowded machine, that gets it only a part of a

@@ -13,7 +13,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::Link;
-use crate::protocol::messages::{Phase, Report, State, heartbeat_interval};
+use crate::protocol::messages::{Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f32 = 0.25;
@@ -80,7 +80,7 @@ impl Holdups {
             }
             let before = account.debt;
             // Excused waiting pays off no debt. Nor does a standstill, since a late frame is known only once it has come.
-            let is_still = deadline.stillness() > 2 * heartbeat_interval(roster.nodes());
+            let is_still = deadline.stillness() > roster.manifest().view.link_timeout / 4;
             let repaid =
                 (tolerated - lost).max(0.0) * (1.0 - blame.waited + lost).clamp(0.0, 1.0) * f32::from(!is_still);
             let growth = ((lost - tolerated).max(0.0) - repaid) / (1.0 - tolerated);
