@@ -210,7 +210,10 @@ impl Node {
             Request::Raft { group, to, request } => {
                 Response::Raft(Box::new(self.raft.answer(group, to, *request).await))
             }
-            Request::Heartbeat(heartbeat) => self.leader.heartbeat(*heartbeat).await,
+            Request::Heartbeat(heartbeat) => match self.leader.heartbeat(*heartbeat).await {
+                Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,
+                answer => answer,
+            },
             Request::Status => self.leader.status(),
             Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
             Request::Stop => self.leader.stop().await,

@@ -68,8 +68,7 @@ impl Link {
                 (u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes")), Instant::now());
             let bytes = self.receive(&mut stream, len as usize, true).await?;
             let Frame { number, kind, stamp, .. } = self.parse(&bytes)?;
-            let ready = if kind == Kind::Ping { Duration::ZERO } else { arrived - ready_since };
-            self.switch.ports[self.port].transit.arrive(stamp, arrived, ready);
+            self.switch.ports[self.port].transit.arrive(stamp, arrived, arrived - ready_since, kind == Kind::Ping);
             match sequence.arrive(number, &bytes) {
                 Arrival::Due => {
                     // A slow sink is this host's doing, so it counts against the link. Waiting for another node does not.

@@ -22,6 +22,8 @@ const DRIFT: u32 = 1000;
 pub struct Inflow {
     /// The time for which frames other than pings were on their way.
     pub busy: Duration,
+    /// The same for pings.
+    pub pinging: Duration,
     /// The bytes that have arrived.
     pub bytes: u64,
     /// For how long the reader has now been waiting without getting a byte.
@@ -83,12 +85,13 @@ impl Transit {
     }
 
     /// Counts the way of a frame whose first bytes have `arrived`, but no more of it than the reader was `ready` for.
-    pub fn arrive(&self, stamp: Stamp, arrived: Instant, ready: Duration) {
+    pub fn arrive(&self, stamp: Stamp, arrived: Instant, ready: Duration, is_ping: bool) {
         let (mut state, apparent) = (self.state.lock(), self.clock(arrived).wrapping_sub(stamp.written));
         let least = state.least(arrived).map_or(apparent, |least| least.min(apparent));
         state.least = Some((least, arrived));
         let offset = stamp.least_delay.map_or(least.into(), |back| (i64::from(least) - i64::from(back)) / 2);
-        state.inflow.busy += Duration::from_micros((i64::from(apparent) - offset).max(0) as u64).min(ready);
+        let total = if is_ping { &mut state.inflow.pinging } else { &mut state.inflow.busy };
+        *total += Duration::from_micros((i64::from(apparent) - offset).max(0) as u64).min(ready);
     }
 }
 
@@ -106,7 +109,7 @@ mod tests {
         let send = async |from: &Transit, to: &Transit, delay, ready| {
             let (stamp, before) = (from.stamp(), to.inflow().busy);
             advance(Duration::from_millis(delay)).await;
-            to.arrive(stamp, Instant::now(), Duration::from_millis(ready));
+            to.arrive(stamp, Instant::now(), Duration::from_millis(ready), false);
             ((to.inflow().busy - before).as_secs_f64() * 1e3).round()
         };
         send(&far, &near, 30, 1000).await;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use thresh_exchange::Inflow;
 use tokio::time::Instant;
 
 use crate::config::host_part;
@@ -18,6 +19,8 @@ const SECONDS_AVERAGED: f32 = LEAST_LINK_TIMEOUT.as_secs_f32() / 2.0;
 pub(super) struct Reading {
     pub at: Instant,
     pub epoch: u64,
+    /// Whether it is in a team that has work to do.
+    pub is_at_work: bool,
     /// Whether it is doing work that a new epoch might repeat.
     pub is_assembling: bool,
     /// See [`Effort::running`].
@@ -26,8 +29,8 @@ pub(super) struct Reading {
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
-    /// By node: the time for which its frames or its answers were on their way, and the bytes of those.
-    pub links: BTreeMap<usize, (Duration, u64)>,
+    /// By node. Calls to that node are counted with its frames.
+    pub links: BTreeMap<usize, Inflow>,
 }
 
 pub(super) struct EffortMeter {
@@ -88,11 +91,13 @@ impl EffortMeter {
     /// links to one host only the busiest counts.
     fn links(&self, first: &Reading, now: &Reading, seconds: f32) -> (Option<(usize, LinkUse)>, LinkUse) {
         let mut by_host = BTreeMap::<_, (usize, LinkUse)>::new();
-        for (&node, (busy, bytes)) in now.links.iter().filter(|(it, _)| self.hosts[**it] != self.hosts[self.node]) {
+        for (&node, after) in now.links.iter().filter(|(it, _)| self.hosts[**it] != self.hosts[self.node]) {
             let before = first.links.get(&node).copied().unwrap_or_default();
             let (_, link) = by_host.entry(self.hosts[node]).or_insert((node, LinkUse::default()));
-            link.busy = link.busy.max(busy.saturating_sub(before.0).as_secs_f32() / seconds);
-            link.speed += bytes.saturating_sub(before.1) as f32 / seconds;
+            // Nobody waits for a ping. But pings on the links that a step leaves idle show which end of a slow one is sick.
+            let busy = |it: &Inflow| it.busy + it.pinging * u32::from(now.is_at_work);
+            link.busy = link.busy.max(busy(after).saturating_sub(busy(&before)).as_secs_f32() / seconds);
+            link.speed += after.bytes.saturating_sub(before.bytes) as f32 / seconds;
         }
         let mut links = Vec::from_iter(by_host.into_values());
         links.sort_by(|a, b| a.1.busy.total_cmp(&b.1.busy));

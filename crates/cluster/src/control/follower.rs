@@ -36,6 +36,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 /// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
 /// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
+/// Voters that have gone unseen get this long to be started again, before the job is taken to have ended.
+const TIME_TO_RESTART: Duration = Duration::from_secs(12);
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,
@@ -61,6 +63,9 @@ pub(crate) struct Contact {
     pub debtor: Option<(usize, f32)>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
+    /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
+    /// job ended.
+    pub knows_of_crash: bool,
     /// Whether the job is over for this node.
     pub has_ended: bool,
 }
@@ -110,14 +115,14 @@ struct Search {
 }
 
 impl Search {
-    /// Whether the job seems to have ended while this node was out of touch, which it has been since `asked`: most voters
-    /// have gone unseen, and have not been started again. Had they crashed, it would most likely have seen that at once.
-    fn has_missed_the_end(&self, asked: Instant) -> bool {
-        let went_unseen =
-            |since: &Instant| *since > asked + 2 * OVERDUE && since.elapsed().as_secs() >= REMINDER_SECONDS;
-        2 * self.voters.iter().filter(|voter| self.ended.get(voter).is_some_and(went_unseen)).count()
-            > self.voters.len()
-            && self.ended.values().all(|&since| since > asked + 2 * OVERDUE)
+    /// Whether the job seems to have ended while this node was out of touch: most voters are gone, nobody has seen them
+    /// die, and they have not been started again.
+    fn has_missed_the_end(&self, contact: &Contact) -> bool {
+        let gone = Vec::from_iter(self.voters.iter().filter_map(|voter| self.ended.get(voter)));
+        contact.asked.is_some()
+            && !contact.knows_of_crash
+            && 2 * gone.len() > self.voters.len()
+            && gone.iter().any(|since| since.elapsed() >= TIME_TO_RESTART)
     }
 
     /// Takes the word of `from` that `leader` leads.
@@ -202,6 +207,10 @@ impl Follower {
                         let since = search.ended.remove(&route.to).unwrap_or_else(Instant::now);
                         search.ended.extend(is_refused.then_some((route.to, since)));
                     }
+                    let is_in_touch = self.contact.borrow().asked.is_some_and(|asked| asked.elapsed() <= 2 * OVERDUE);
+                    if is_refused && is_in_touch || matches!(answer, Ok(Response::LeaderCrashed)) {
+                        self.contact.send_modify(|contact| contact.knows_of_crash = true);
+                    }
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
@@ -263,9 +272,8 @@ impl Follower {
         if let Some(place) = self.progress.report().published {
             return Err(Outcome::Published(place));
         }
-        let asked = self.contact.borrow().asked;
-        let gives_up =
-            seconds >= self.leaderless_limit() || asked.is_some_and(|asked| search.has_missed_the_end(asked));
+        let has_missed_the_end = search.has_missed_the_end(&self.contact.borrow());
+        let gives_up = seconds >= self.leaderless_limit() || has_missed_the_end;
         if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
             && let Some(place) = self.find_success_in_out().await
         {
@@ -342,14 +350,16 @@ impl Follower {
         } else {
             format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
         };
+        let giving_up = match search.has_missed_the_end(&self.contact.borrow()) {
+            true => "since most voters have exited while it was out of touch".to_owned(),
+            false => format!("after {} s", self.leaderless_limit()),
+        };
         format!(
-            "node {} has found no leader for {seconds} s, and gives up after {} s; {knowledge}. If another host's log ends \
+            "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}. If another host's log ends \
              by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \
              reach, and so must most of the team; start them, with empty state folders if theirs are lost, or run \
              the same command again on all",
-            self.config.node,
-            self.leaderless_limit(),
-            search.voters,
+            self.config.node, search.voters,
         )
     }
 

@@ -80,15 +80,16 @@ impl Progress {
         let interval = self.effort.lock().interval();
         loop {
             let (report, (sent, received)) = (self.report(), self.traffic.bytes());
-            let mut links = BTreeMap::from_iter(self.inflows().iter().map(|(node, it)| (*node, (it.busy, it.bytes))));
+            let mut links = BTreeMap::from_iter(self.inflows());
             let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
             for (node, owed, taken) in self.traffic.calls.totals() {
-                let (busy, bytes) = links.entry(node).or_default();
-                (*busy, *bytes) = (*busy + owed, *bytes + taken);
+                let link = links.entry(node).or_default();
+                (link.busy, link.bytes) = (link.busy + owed, link.bytes + taken);
             }
             self.effort.lock().take(Reading {
                 at: Instant::now(),
                 epoch: report.epoch,
+                is_at_work,
                 is_assembling: is_at_work && report.phase != Phase::INGEST,
                 is_running: is_at_work && !report.waiting,
                 is_writing: store.is_writing(),

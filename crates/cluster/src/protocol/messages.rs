@@ -54,7 +54,7 @@ pub(crate) struct Effort {
     pub stopped: f32,
     /// The part for which its program had work to do, and was waiting for no other node.
     pub running: f32,
-    /// The part for which a batch was waiting for its disk.
+    /// The part for which a batch or a result was waiting for its disk.
     pub writing: f32,
     /// A node of the other host whose link to this node was busy for the longest time, and that link.
     pub slowest_link: Option<(usize, LinkUse)>,

@@ -106,6 +106,8 @@ pub(crate) enum Response {
     Refused(String),
     /// This node does not lead, and thinks that the given one does.
     NotLeader(Option<usize>),
+    /// To a heartbeat: this node has no leader either, and knows that this is not because the job has ended.
+    LeaderCrashed,
     /// The leader does not know this process, which should send its heartbeat again with a hello.
     Introduce,
     JobUpdate(JobUpdate),

@@ -303,9 +303,14 @@ impl Store {
         self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Whether a client or another node is waiting for this disk.
+    /// Whether a client or another node is waiting for this node's disk.
     pub fn is_writing(&self) -> bool {
         Arc::strong_count(&self.writes) > 1
+    }
+
+    /// Counts as writing until it is dropped.
+    pub fn begin_writing(&self) -> Arc<()> {
+        self.writes.clone()
     }
 
     /// Runs `write` on a thread that may block, and then syncs if `durability` asks for it. `write` returns `false` if
@@ -319,7 +324,7 @@ impl Store {
         durability: Durability,
         limit: Duration,
     ) -> io::Result<bool> {
-        let (sync, _running) = (durability == Durability::Sync, self.writes.clone());
+        let (sync, _running) = (durability == Durability::Sync, self.begin_writing());
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
         let written = async {

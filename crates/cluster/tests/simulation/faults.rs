@@ -50,14 +50,20 @@ impl Blow {
         matches!(self.kind, Kind::LostForGood | Kind::ClientsDieForGood)
     }
 
-    /// The ports that may be left out for it. A cut touches both of its sides.
-    pub fn touched(&self, nodes: usize) -> Vec<Port> {
-        use Kind::*;
-        match self.kind {
-            BrokenLink => [&self.ports[..], &[self.other]].concat(),
-            Partition | Deafness | Muteness | PartialPartition | ScatteredCuts | JumbledFrames => (0..nodes).collect(),
-            _ => self.ports.clone(),
-        }
+    /// The ports that it has given a fault, once it has struck. Both ends of a broken link have one. So have the nodes
+    /// beyond a partition, but only if its victims are enough to carry on without them.
+    pub fn touched(&self, cluster: &Cluster, can_victims_carry_on: bool) -> Vec<Port> {
+        let is_partition = matches!(self.kind, Kind::Partition | Kind::Deafness | Kind::Muteness);
+        let network = cluster.network.lock();
+        let troubles = network.troubles.iter().filter(|(key, _)| *key / TROUBLES_PER_FAULT == self.number);
+        let ends = troubles.flat_map(|(_, trouble)| match trouble {
+            Trouble::Cut(near, far) if !far.is_empty() && (!is_partition || can_victims_carry_on) => {
+                [&near[..], far].concat()
+            }
+            Trouble::Jumbled => (0..cluster.roles.len()).collect(),
+            _ => Vec::new(),
+        });
+        ends.chain(self.ports.iter().copied()).collect()
     }
 
     /// `backups` has an old copy of each node's disk.

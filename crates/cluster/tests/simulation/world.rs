@@ -36,6 +36,8 @@ pub struct World {
     forsaken: BTreeSet<Port>,
     /// The hosts that a fault has struck. No other host's nodes may be left out.
     struck: BTreeSet<usize>,
+    /// Processes that have exited with an error. Whether they may is judged then, and no team can keep them.
+    exited: BTreeSet<Port>,
     /// Clients that have closed their streams.
     done: BTreeSet<Port>,
     /// Processes that have given up, or been lost, for good.
@@ -61,6 +63,7 @@ impl World {
             in_force: Vec::new(),
             forsaken: BTreeSet::new(),
             struck: BTreeSet::new(),
+            exited: BTreeSet::new(),
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
             voters: BTreeSet::new(),
@@ -156,9 +159,10 @@ impl World {
                 self.judge.grant_excuse("most voters are gone for good");
             }
         }
-        let hosts = &self.judge.workload.hosts;
-        self.struck.extend(blow.touched(hosts.len()).into_iter().filter_map(|port| hosts.get(port)));
         blow.strike(&mut self.cluster, &self.backups);
+        let (hosts, victims) = (&self.judge.workload.hosts, blow.ports.iter().copied().collect());
+        let touched = blow.touched(&self.cluster, !self.is_minority(&victims));
+        self.struck.extend(touched.into_iter().filter_map(|port| hosts.get(port)));
         self.last_disturbed = self.judge.now();
         self.in_force.extend(blow.until.map(|_| blow));
     }
@@ -185,10 +189,14 @@ impl World {
 
     /// Whether the nodes that are left can found a Raft group, if these stay silent.
     fn can_voters_spare(&self, silent: &BTreeSet<Port>) -> bool {
-        let silent = Vec::from_iter(silent.iter().filter(|port| self.nodes().contains(port)));
+        self.is_minority(silent) && silent.range(self.nodes()).count() <= 2
+    }
+
+    /// Whether these are under half of the nodes, and at most half of any set of voters.
+    fn is_minority(&self, ports: &BTreeSet<Port>) -> bool {
         let is_minority_of =
-            |voters: &Vec<Port>| 2 * silent.iter().filter(|it| voters.contains(it)).count() <= voters.len();
-        2 * silent.len() < self.nodes().len() && silent.len() <= 2 && self.voters.iter().all(is_minority_of)
+            |voters: &Vec<Port>| 2 * voters.iter().filter(|it| ports.contains(it)).count() <= voters.len();
+        2 * ports.range(self.nodes()).count() < self.nodes().len() && self.voters.iter().all(is_minority_of)
     }
 
     /// That of the foremost node.
@@ -212,7 +220,9 @@ impl World {
         }
         if let Some(status) = self.cluster.status() {
             for fault in &status.faults {
-                let is_sound = fault.node.is_some_and(|node| !self.struck.contains(&self.judge.workload.hosts[node]));
+                let is_sound = fault.node.is_some_and(|node| {
+                    !self.struck.contains(&self.judge.workload.hosts[node]) && !self.exited.contains(&node)
+                });
                 assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
             }
             self.voters.insert(status.voters);
@@ -237,8 +247,7 @@ impl World {
             self.done.insert(port);
             return is_node;
         };
-        // A node that has given up has to be left out, though the fault was elsewhere.
-        self.struck.extend(self.judge.workload.hosts.get(port));
+        self.exited.insert(port);
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));

@@ -63,10 +63,10 @@ pub(super) fn blame(roster: &Roster, suspicion: &mut Suspicion, passed: f32) -> 
     for (node, report) in roster.reports() {
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
-        // The nodes of a host share its disk and its network, and so their excuses.
+        // The nodes of a host share its disk and its network, and so their excuses. A whole core is a full one.
         let speed = mean(host, |it| it.speed).max(network.delivered / host.len() as f32) / usual_speed.max(1.0);
         let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
-        let host_excuse = excuse(mean(host, |it| it.cores).max(speed).max(is_publishing.into()));
+        let host_excuse = excuse((mean(host, |it| it.cores) / 2.0).max(speed).max(is_publishing.into()));
         let own_excuse = excuse(effort.computing().max((report.phase == Phase::INGEST).into())).max(host_excuse);
         let own = [
             (Cause::Stops, beyond(effort.stopped, usual_stops), 0.0),

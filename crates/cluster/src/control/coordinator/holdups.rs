@@ -119,21 +119,22 @@ impl Holdups {
     pub fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, deadline: &Deadline) -> Vec<Order> {
         let view = &roster.manifest().view;
         // A link's time-out grows with the team and with the load on its machines, as the time to form a team does.
-        let cost = deadline.stretch(view.link_timeout + Duration::from_secs_f32(repeated(roster)));
+        let cost = deadline.stretch(view.link_timeout * 3 / 4 + Duration::from_secs_f32(repeated(roster)));
         let debtors = || self.accounts.iter().filter(|(_, account)| account.debt > cost.as_secs_f32());
         let worst = self.debtor().filter(|&(_, debt)| debt > cost.as_secs_f32());
         if let Some((worst, debt)) = worst
-            && let Some(partner) = self.accounts[&worst].sole_partner(cost.as_secs_f32() / 4.0)
-            && let link = (worst.min(partner), worst.max(partner))
-            && !self.reconnected.contains(&link)
+            && let (partner, rest) = self.accounts[&worst].apart_from_worst_link()
+            && rest < cost.as_secs_f32() / 4.0
         {
-            if debt < 2.0 * cost.as_secs_f32() || !self.accounts.contains_key(&partner) {
+            let Some(partner) = partner.filter(|it| debt > 2.0 * cost.as_secs_f32() && self.accounts.contains_key(it))
+            else {
                 return Vec::new();
+            };
+            if self.reconnected.insert((worst.min(partner), worst.max(partner))) {
+                self.accounts.clear();
+                let [one, other] = [worst, partner].map(|node| roster.host_of(node));
+                return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];
             }
-            self.reconnected.insert(link);
-            self.accounts.values_mut().for_each(|account| account.debt = 0.0);
-            let [one, other] = [worst, partner].map(|node| roster.host_of(node));
-            return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];
         }
         let sick =
             debtors().filter(|(node, _)| worst.is_some_and(|(it, _)| roster.host_of(it) == roster.host_of(**node)));
@@ -166,11 +167,14 @@ impl Account {
         self.lost.iter().filter(|(cause, _)| is_counted(**cause)).map(|(_, seconds)| seconds).sum()
     }
 
-    /// The other end of the link that has cost the most, if all else has cost less than `little`.
-    fn sole_partner(&self, little: f32) -> Option<usize> {
-        let (&most, _) = self.lost.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
-        let Cause::Network(partner) = most else { return None };
-        partner.filter(|_| self.seconds_lost(|cause| cause != most) < little)
+    /// The other end of the link that has cost the most time, and what all else has cost.
+    fn apart_from_worst_link(&self) -> (Option<usize>, f32) {
+        let links = self.lost.iter().filter_map(|(&cause, seconds)| match cause {
+            Cause::Network(partner) => Some((partner?, seconds)),
+            _ => None,
+        });
+        let partner = links.max_by(|a, b| a.1.total_cmp(b.1)).map(|(partner, _)| partner);
+        (partner, self.seconds_lost(|cause| partner.is_none() || cause != Cause::Network(partner)))
     }
 
     fn complaint(&self, host: &str) -> String {

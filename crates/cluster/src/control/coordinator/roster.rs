@@ -143,15 +143,15 @@ impl Roster {
 
     /// Whether other members do not hear this one either. It is `None` if they cannot tell, since it has no links to them.
     ///
-    /// A node has links to at least about the square root of the team, and one lossy link should not be enough.
+    /// A node has links to at least about the square root of the team, and one witness is not enough.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
         let misses = |(_, report): &(usize, &Report)| {
             report.unheard.contains(&node)
                 || matches!(&report.state, State::Broken { accused, .. } if accused.contains(&node))
         };
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
-        (self.members.contains(&node) && !self.lost.contains(&node) && others > 0)
-            .then(|| self.reports().filter(misses).count() >= others.isqrt().max(2).min(others))
+        (self.members.contains(&node) && !self.lost.contains(&node))
+            .then(|| self.reports().filter(misses).count() >= others.isqrt().max(2))
     }
 
     /// Whether this process has introduced itself, and has not been given up since.

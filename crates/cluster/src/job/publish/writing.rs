@@ -156,6 +156,7 @@ fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
 fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
     let limit = 2 * context.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
+    let _writing = context.node.store.begin_writing();
     // Files that are synced together can share the commits of the filesystem's journal.
     let syncs: Vec<_> =
         files.into_iter().map(|file| context.node.scheduler.offload(move || file.sync_data())).collect();
