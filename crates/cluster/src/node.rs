@@ -29,7 +29,7 @@ use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::GATHERING;
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
-use crate::protocol::{Durability, Purpose, Request, Response};
+use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
 use crate::rpc::{self, CALL_LIMIT, RpcClient};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
@@ -80,7 +80,7 @@ impl Node {
             pool: config.workload(0).pool(config.memory, &config.spill_dir),
             observer: platform.observer.clone(),
             submit_handler: watch::Sender::new(None),
-            backlog: Mutex::default(),
+            backlog: watch::Sender::new(None),
             query_index: Mutex::default(),
             publication: Mutex::default(),
             run_stats: Mutex::new(RunStats::new()),
@@ -223,10 +223,7 @@ impl Node {
             Request::Replicate { epoch, version, batch, durability } => {
                 self.store_replica(epoch, version, batch, durability).await
             }
-            Request::Steal { scan, batch, rank } => match &*context.backlog.lock() {
-                Some(backlog) if backlog.grant(scan, batch, rank) => Response::Done,
-                _ => Response::Refused("the batch is taken".to_owned()),
-            },
+            Request::Steal { scan, batch, rank } => self.give_away(scan, batch, rank).await,
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
@@ -236,6 +233,17 @@ impl Node {
             Request::Lookup { plan, keys } => {
                 self.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
             }
+        }
+    }
+
+    /// A node that is late for the pass needs help the most, so it begins the pass before it answers.
+    async fn give_away(&self, scan: ScanId, batch: usize, rank: usize) -> Response {
+        let (mut backlogs, limit) =
+            (self.context.backlog.subscribe(), self.context.job_update.borrow().view.link_timeout);
+        let begun = backlogs.wait_for(|backlog| backlog.as_ref().is_some_and(|backlog| backlog.id >= scan));
+        match timeout(limit, async { begun.await.ok()?.clone() }).await {
+            Ok(Some(backlog)) if backlog.grant(scan, batch, rank) => Response::Done,
+            _ => Response::Refused("the batch is taken".to_owned()),
         }
     }
 

@@ -62,7 +62,7 @@ impl BatchStore for SavedReads<'_> {
         let (context, reads) = (self.context, self.reads);
         let id = (context.view.epoch, self.scans.fetch_add(1, Relaxed));
         let backlog = Backlog::new(id, reads.to_scan.iter().map(|&(number, _)| number).filter(|&it| is_wanted(it)));
-        *context.node.backlog.lock() = Some(backlog.clone());
+        context.node.backlog.send_replace(Some(backlog.clone()));
 
         let mut replicas = BTreeMap::<usize, Vec<usize>>::new();
         if context.config().spec.work_stealing_from.is_some_and(|least| reads.batches >= least * context.team.size()) {

@@ -58,22 +58,30 @@ pub(super) fn blame(roster: &Roster, suspicion: &mut Suspicion, passed: f32) -> 
     let usual_writing = median(hosts.values().map(|host| mean(host, |it| it.writing)));
     let (networks, all_running) =
         (networks(&hosts, &host_of, suspicion, passed), hosts.values().flatten().map(|it| it.running).sum::<f32>());
+    let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.writing + 0.06)));
+    let speed_of = |host| mean(&hosts[&host], |it| it.speed).max(networks[&host].delivered / hosts[&host].len() as f32);
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
     let mut blames = BTreeMap::new();
     for (node, report) in roster.reports() {
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
-        // The nodes of a host share its disk and its network, and so their excuses. A whole core is a full one.
-        let speed = mean(host, |it| it.speed).max(network.delivered / host.len() as f32) / usual_speed.max(1.0);
         let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
-        let host_excuse = excuse((mean(host, |it| it.cores) / 2.0).max(speed).max(is_publishing.into()));
+        // The nodes of a host share its disk and its network, and so their excuses. A whole core is a full one.
+        let speed = speed_of(host_of[&node]);
+        let excuse_at =
+            |usual: f32| excuse((mean(host, |it| it.cores) / 2.0).max(speed / usual).max(is_publishing.into()));
+        let host_excuse = excuse_at(usual_speed);
         let own_excuse = excuse(effort.computing().max((report.phase == Phase::INGEST).into())).max(host_excuse);
         let own = [
             (Cause::Stops, beyond(effort.stopped, usual_stops), 0.0),
-            (Cause::Disk, beyond(mean(host, |it| it.writing), usual_writing), host_excuse),
+            (Cause::Disk, beyond(mean(host, |it| it.writing), usual_writing), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_excuse),
         ];
-        let links = network.parts.iter().map(|&(partner, part)| (Cause::Network(partner), part, host_excuse));
+        // A link is no faster than its share of a partner that has many to serve.
+        let serves_many = |&partner: &usize| speed_of(partner) > 2.0 * speed;
+        let excuse_by =
+            |partner: Option<usize>| partner.filter(serves_many).map_or(0.0, |it| excuse(speed_of(it) / usual_speed));
+        let links = network.parts.iter().map(|&(to, part)| (Cause::Network(to), part, host_excuse.max(excuse_by(to))));
         // Links are also busy while their host is stopped or writes, so they get only the time that is left.
         let (mut blame, mut left) = (Blame::default(), others_waiting);
         for (cause, part, excuse) in own.into_iter().chain(links) {

@@ -16,7 +16,7 @@ use crate::protocol::job_state::Link;
 use crate::protocol::messages::{Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
-const PART_REPEATED: f32 = 0.25;
+const PART_REPEATED: f32 = 0.125;
 /// The team may lose this part of its time to any host, and more to one that has a greater part of its nodes.
 const TOLERATED: f32 = 1.0 / 3.0;
 
@@ -68,7 +68,7 @@ impl Holdups {
             let (account, lost) =
                 (self.accounts.entry(node).or_default(), blame.lost.iter().map(|it| it.1).sum::<f32>());
             let tolerated =
-                if parts_of_team.len() < 3 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
+                if parts_of_team.len() < 2 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
             if let Some(it) = roster.report_of(node) {
                 tracing::trace!(
                     "node {node} in {}: {:.1} s, {:.2?}, {:.2?}",

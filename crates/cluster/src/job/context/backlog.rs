@@ -9,7 +9,7 @@ use crate::protocol::ScanId;
 
 /// The batches that this member is to read in one pass over the reads.
 pub(crate) struct Backlog {
-    id: ScanId,
+    pub id: ScanId,
     /// By the batch's number: the rank that has taken it, if one has.
     takers: Mutex<BTreeMap<usize, Option<usize>>>,
 }

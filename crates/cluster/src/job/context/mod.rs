@@ -46,7 +46,7 @@ pub(crate) struct NodeContext {
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to cut, which others may ask to take over.
-    pub backlog: Mutex<Option<Arc<Backlog>>>,
+    pub backlog: watch::Sender<Option<Arc<Backlog>>>,
     /// Answers lookups, once counting is over.
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,
     /// The result files, once this node has taken part in publishing them.
