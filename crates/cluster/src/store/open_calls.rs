@@ -1,4 +1,4 @@
-//! Adds up the time for which each member has owed this node the answer to a call.
+//! Adds up the time for which each member has owed this node the acknowledgement of a second copy.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

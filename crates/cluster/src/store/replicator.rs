@@ -58,7 +58,7 @@ impl Turns {
     }
 }
 
-/// The bytes of batches that a node has sent and received, and the calls to members that have not been answered.
+/// The bytes of batches that a node has sent and received, and the time for which members have owed it acknowledgements.
 #[derive(Default)]
 pub(crate) struct Traffic {
     received: AtomicU64,
@@ -111,6 +111,7 @@ impl Replicator {
         }
         let peer = self.partners[self.turns.take(version.id.source) % self.partners.len()];
         let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
+        let _open = self.traffic.calls.open(self.members[peer]);
         let cause = match self.call(self.members[peer], &request).await {
             Ok(Response::Done) => {
                 self.traffic.calls.count_taken(self.members[peer], batch.bytes().len());
@@ -126,7 +127,6 @@ impl Replicator {
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
     /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let _open = self.traffic.calls.open(node);
         let pings = async {
             loop {
                 tokio::time::sleep(self.link_timeout / 4).await;

@@ -77,11 +77,11 @@ pub(super) fn blame(roster: &Roster, suspicion: &mut Suspicion, passed: f32) -> 
             (Cause::Disk, beyond(mean(host, |it| it.writing), usual_writing), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_excuse),
         ];
-        // A link is no faster than its share of a partner that has many to serve.
-        let serves_many = |&partner: &usize| speed_of(partner) > 2.0 * speed;
-        let excuse_by =
-            |partner: Option<usize>| partner.filter(serves_many).map_or(0.0, |it| excuse(speed_of(it) / usual_speed));
-        let links = network.parts.iter().map(|&(to, part)| (Cause::Network(to), part, host_excuse.max(excuse_by(to))));
+        // A host gets no more than its share from a partner that has many to serve.
+        let partner = effort.slowest_link.and_then(|(partner, _)| host_of.get(&partner));
+        let partner_speed = partner.map(|&partner| speed_of(partner)).filter(|&it| it > 2.0 * speed);
+        let link_excuse = host_excuse.max(excuse(partner_speed.unwrap_or(0.0) / usual_speed));
+        let links = network.parts.iter().map(|&(partner, part)| (Cause::Network(partner), part, link_excuse));
         // Links are also busy while their host is stopped or writes, so they get only the time that is left.
         let (mut blame, mut left) = (Blame::default(), others_waiting);
         for (cause, part, excuse) in own.into_iter().chain(links) {
