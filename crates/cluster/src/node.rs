@@ -268,7 +268,7 @@ impl Node {
         let latest = self.context.job_update.borrow().clone();
         let is_current =
             latest.outcome.is_some() || self.follower.contact.borrow().leader(&self.context.config).is_some();
-        if is_current { Response::JobUpdate(latest) } else { Response::NotLeader(None) }
+        if is_current { Response::JobUpdate(Box::new(latest)) } else { Response::NotLeader(None) }
     }
 
     /// It makes a new connection, because an old one may lead to a process that has since been replaced.

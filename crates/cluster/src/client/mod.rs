@@ -194,7 +194,7 @@ impl Client {
         let has_team =
             |it: &JobUpdate| it.view.epoch > 0 && is_recent(it.view.epoch) && it.view.absent.len() < self.nodes;
         let accept = |answer: &Response| match answer {
-            Response::JobUpdate(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(it.clone())),
+            Response::JobUpdate(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(JobUpdate::clone(it))),
             _ => None,
         };
         let latest = self.ask(&Request::JobUpdate, accept).await?;

@@ -215,7 +215,7 @@ impl Follower {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
                             self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, debtor: latest.debtor, ..Contact::default() });
-                            return Ok(latest);
+                            return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {
                             return Err(self.progress.report().published.map_or(Outcome::Refused(reason), Outcome::Published));

@@ -217,7 +217,7 @@ impl Leader {
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);
             }
-            Some(Response::JobUpdate(latest))
+            Some(Response::JobUpdate(Box::new(latest)))
         });
         answer.flatten().unwrap_or_else(|| self.not_leader())
     }

@@ -110,7 +110,7 @@ pub(crate) enum Response {
     LeaderCrashed,
     /// The leader does not know this process, which should send its heartbeat again with a hello.
     Introduce,
-    JobUpdate(JobUpdate),
+    JobUpdate(Box<JobUpdate>),
     Presence(Box<Presence>),
     Raft(Box<RaftResponse>),
     Status(Box<Status>),
