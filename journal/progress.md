@@ -35,3 +35,13 @@ The first forecast came during the scatter, and was two to four times too long. 
 phase that a fault had interrupted was taken for the job's pace, and "50 s left" stood 13 s before the end; such a phase is no longer timed.
 In the tests' build the scatter takes twice its usual share, and forecasts are still about twice too long. So the shares need to be
 measured again whenever a phase gets much faster.
+
+## The test's tolerance
+
+When that test was first written it failed, and its bound on the time left was widened to a tenth of the whole job or half of what is left,
+whichever is more. That was before its first commit (`53f7766`), so the earlier bound is not on record. The test passes without the second term, which is gone.
+The first has to stay. A bound relative to what is left cannot hold at the end: extending counts no units, so when it is quicker than usual,
+the forecast is 7 s too long until it ends, even with 6 s left.
+
+The shares were then set anew from twelve runs on 64 hosts, after the pairs had become faster. Replayed, the greatest error of a run fell from 20% of the whole job
+to 15% in the median, and from 35% to 33% at worst. That of the older run of 16 Gb rose from 7.8% to 9.7%. The worst run wrote one file, which took a third of its time.

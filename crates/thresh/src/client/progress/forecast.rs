@@ -12,11 +12,11 @@ use thresh_cluster::{Course, Phase};
 
 /// Each phase's usual percentage of the time, as measured with pairs on 1 to 240 hosts. A phase that is not listed
 /// counts as a part of the one before it.
-const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 11.0), ("trim", 2.0), ("sample", 2.0)];
-const COUNTING: [(&str, f64); 4] = [("scatter", 12.0), ("count", 13.0), ("link", 1.0), ("join", 3.0)];
-const CLEANING: [(&str, f64); 1] = [("clean", 12.0)];
-const PAIRING: [(&str, f64); 4] = [("anchor", 14.0), ("recruit", 9.0), ("extend", 17.0), ("spell", 2.0)];
-const PUBLISHING: [(&str, f64); 1] = [("publish", 2.0)];
+const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 13.0), ("trim", 1.0), ("sample", 1.0)];
+const COUNTING: [(&str, f64); 4] = [("scatter", 15.0), ("count", 12.0), ("link", 1.0), ("join", 2.0)];
+const CLEANING: [(&str, f64); 1] = [("clean", 13.0)];
+const PAIRING: [(&str, f64); 4] = [("anchor", 13.0), ("recruit", 8.0), ("extend", 14.0), ("spell", 4.0)];
+const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
 
 /// No time is forecast until the pace rests on this much of the job. The scatter alone is a poor guide to the rest.
 const LEAST_TIMED: f64 = 0.2;
@@ -196,12 +196,7 @@ mod tests {
                 }
                 assert!(now - moved < 8.0 && (percent as f64 - 100.0 * now / whole).abs() < 8.0, "{percent}% at {now}");
                 match forecast.time_left().map(|left| left.as_secs_f64()) {
-                    Some(left) => {
-                        assert!(
-                            (left - (whole - now)).abs() < f64::max(0.1 * whole, 0.5 * (whole - now)),
-                            "{left} s at {now}"
-                        )
-                    }
+                    Some(left) => assert!((left - (whole - now)).abs() < 0.1 * whole, "{left} s at {now}"),
                     None => assert!(now < 55.0, "no forecast at {now}"),
                 }
             }
