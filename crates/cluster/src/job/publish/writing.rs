@@ -11,6 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::fs::{SeekFrom, seek};
@@ -29,6 +30,8 @@ use crate::job::context::EpochContext;
 
 /// A sync that is slower than this is taken to hang.
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
+/// A host that is sent all of the text keeps about this much of it in its page cache.
+const CACHED_BYTES: u64 = 128 << 20;
 /// The tag of a message holds the number of a result above these bits, and an offset in them.
 const OFFSET_BITS: u32 = 56;
 
@@ -39,6 +42,22 @@ const IS_PACKED: u64 = 1 << 63;
 struct Files {
     by_result: Vec<BTreeMap<usize, Arc<File>>>,
     scheduler: Arc<dyn Scheduler>,
+    /// The bytes that have come, unless the drafts are parts, which are read back whole.
+    received: Option<AtomicU64>,
+}
+
+impl Files {
+    /// Takes what has reached the disk out of the page cache now and then, so that the same pages are used again. In a
+    /// virtual machine, fresh ones can take six times as long as the writing.
+    fn note_received(&self, bytes: u64) {
+        let Some(before) = self.received.as_ref().map(|received| received.fetch_add(bytes, Relaxed)) else { return };
+        if before / CACHED_BYTES != (before + bytes) / CACHED_BYTES {
+            self.by_result
+                .iter()
+                .filter_map(|files| files.get(&0))
+                .for_each(|draft| crate::platform::File::uncache(&**draft));
+        }
+    }
 }
 
 impl Sink for Files {
@@ -48,7 +67,11 @@ impl Sink for Files {
         let text = || if tag & IS_PACKED == 0 { Cow::Borrowed(bytes) } else { Cow::Owned(unpack(bytes)) };
         // OUT may be on a slow file server, and the threads that serve links also send this node's heartbeats.
         let mut written = Ok(());
-        self.scheduler.step_aside(&mut || written = write_out(file, &text(), offset));
+        self.scheduler.step_aside(&mut || {
+            let text = text();
+            written = write_out(file, &text, offset);
+            self.note_received(text.len() as u64);
+        });
         written
     }
 }
@@ -201,7 +224,8 @@ fn deliver(context: &EpochContext, texts: &[(&'static str, Text)], routes: &[Rou
     }
     context.reporter.expect(pieces.len());
     let by_result = routes.iter().map(|route| route.made.clone()).collect();
-    let files = Arc::new(Files { by_result, scheduler: context.node.scheduler.clone() });
+    let received = (!context.config().spec.parts).then(AtomicU64::default);
+    let files = Arc::new(Files { by_result, received, scheduler: context.node.scheduler.clone() });
     let delivered = context.team.exchange_into(files, |post| {
         context.team.for_each(pieces.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, checksums), task| {
             let ((number, piece, offset), route) = (pieces[task], &routes[pieces[task].0]);
