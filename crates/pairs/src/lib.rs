@@ -11,6 +11,7 @@
 //! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
+//! | | `Layout::close_loops` | The owner of each repeat | The open ends that run into one of two copies |
 //! | | `Layout::spell` | The owner of each chain | Each anchor once |
 //! | `scaffolds` | `PlacedMatePairs::place` | The owner of each seed's fingerprint | Only if there are mate pairs: every third seed of the contigs, and two seeds of each read |
 //! | | `scaffolds::add` | The owner of each anchor, and then of each contig | The pairs that lie in two anchors, without their bases; then each contig |

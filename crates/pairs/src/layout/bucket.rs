@@ -123,6 +123,13 @@ impl LayoutBucket {
         self.end(end).offer.filter(|_| self.end(end).is_joined).map(|at| &self.offers[at as usize].1)
     }
 
+    /// Joins an open end without an offer from the other. No further layout can follow.
+    pub fn add_join(&mut self, end: UnitigEnd, join: Join) {
+        let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
+        (laid.offer, laid.is_joined) = (Some(self.offers.len() as u32), true);
+        self.offers.push((end, join));
+    }
+
     /// Whether an end has another role or another join than in the layout before.
     pub fn is_changed(&self, end: UnitigEnd) -> bool {
         self.end(end).is_changed

@@ -6,6 +6,7 @@
 mod bucket;
 mod history;
 mod join;
+mod loops;
 mod open_ends;
 mod spell;
 

@@ -112,9 +112,10 @@ impl Layout<'_> {
         })
     }
 
-    /// Spells the chains, and the unitigs that are written alone. Also gives the figures of all nodes together.
-    pub fn spell(self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
-        let (evidence, labels) = (&self.evidence, self.label_chains(team)?);
+    /// Closes the loops, and spells the chains and the unitigs that are written alone. Also gives the figures of all nodes together.
+    pub fn spell(mut self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
+        let labels = self.label_chains(team)?;
+        let (merged, evidence) = (self.close_loops(team, &labels)?, &self.evidence);
         let Setting { graph, rules, totals, .. } = evidence.setting;
         let layout =
             BucketLayout::for_words(team, total(team, 6 * labels.iter().map(RecordList::words).sum::<usize>())?);
@@ -123,12 +124,12 @@ impl Layout<'_> {
             all_to_all(team, layout.with_volume(team, 16 * graph.ids().total()), tasks, |task, outbox| {
                 let (bucket, (laid, labels)) = task;
                 let (anchors, laid, labels) = (evidence.buckets[bucket].read()?, laid.into_inner()?, labels.read()?);
-                let (mut labels, mut figures) = (Labelled::read_all(&labels), Figures::default());
+                let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
                 for unitig in graph.bucket(bucket)?.iter() {
                     let (ends, role, is_joined) =
                         (UnitigEnd::both(unitig.id), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
                     figures = figures + figures_of(unitig, &laid);
-                    let label = if is_joined { labels.next().expect("it was labelled").label } else { unitig.id };
+                    let label = merged.of(labels.next_if(|it| it.id == unitig.id).map_or(unitig.id, |it| it.label));
                     // The extensions of a circle would only go round it again.
                     let is_circle = !is_joined && unitig.is_circle(rules.k);
                     let beyond =
@@ -211,13 +212,13 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
     while let Some(entry) = next {
         let (is_reversed, start) = (entry.is_last(), contig.sequence().len() - overlap);
         let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry.opposite()));
-        // Where two alleles overlap, only the first is written, so the second cannot be read back there.
-        let hidden = if rules.collapses { overlap } else { 0 };
+        // Where two anchors differ in their overlap, only the first is written, so the second cannot be read back there.
+        let mismatches = contig.sequence().part(start..start + overlap).sequence().mismatches(sequence);
+        let hidden = if mismatches > 0 && rules.may_overlap(mismatches) { overlap } else { 0 };
         places.push((sequence.part(0..hidden), start + hidden..start + sequence.len(), is_reversed));
         contig.append(sequence, overlap..sequence.len());
-        // An anchor whose first bases have given way to the other allele is not a step of the path.
-        let is_whole = || (0..hidden).all(|at| contig.sequence().base(start + at) == sequence.base(at));
-        if is_whole() {
+        // An anchor whose first bases have given way to another's is not a step of the path.
+        if mismatches == 0 {
             visits.push(Visit { start, len: sequence.len(), unitig: entry.unitig(), is_reversed });
         }
         contig.append(after.bases, 0..after.bases.len());

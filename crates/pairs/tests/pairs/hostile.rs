@@ -149,3 +149,27 @@ fn any_team_gives_the_contigs_of_the_reference() {
     assert!(2 * with_longer > seeds, "only {with_longer} samples had a contig longer than any unitig");
     assert!(2 * with_joins > seeds, "only {with_joins} samples had a contig that holds two long unitigs");
 }
+
+#[test]
+fn any_team_closes_the_loops_that_the_reference_closes() {
+    for seed in 0..6 {
+        let (rng, mut genome, options) = (&mut Rng::with_seed(seed), Vec::new(), options(41));
+        for _ in 0..6 {
+            let (len, short) = (rng.usize(500..1500), random(rng, 150));
+            let repeat = random(rng, len);
+            // The short repeat makes the loop a chain of several anchors.
+            let parts = [random(rng, 2500), repeat.clone(), random(rng, 900), short.clone(), random(rng, 900), short];
+            genome.extend([parts.concat(), random(rng, 900), repeat].concat());
+        }
+        genome.extend(random(rng, 2500));
+        let batches = [Batch::from_pairs(Sequencer::USUAL.pairs(rng, &genome), false)];
+        let reads = Reads::from_batches(batches.to_vec());
+        let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, 41);
+        let expected = thresh_reference::join_by_pairs(&mut graph.clone(), &reads, &options).unwrap();
+        assert!(expected.contigs[0].bases.len() > genome.len() / 2, "seed {seed}");
+        for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
+            let [contigs, ..] = crate::team::join(team, &graph, &batches, &options).unwrap();
+            assert!(contigs == expected.contigs_fasta(&options), "seed {seed}, {team:?}");
+        }
+    }
+}

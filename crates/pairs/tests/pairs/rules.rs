@@ -57,6 +57,29 @@ fn a_repeat_longer_than_the_inserts_is_not_crossed() {
 }
 
 #[test]
+fn two_long_copies_are_crossed_if_what_lies_between_them_has_only_one_place() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (repeat, other) = (random(&mut rng, 900), random(&mut rng, 700));
+        let direct = around(&mut rng, &[&repeat, &repeat, &other, &other]);
+        assert_eq!(long_true_contigs(&mut rng, &direct), 1);
+        let inverted = around(&mut rng, &[&repeat, &reverse_complement(&repeat)]);
+        assert_eq!(long_true_contigs(&mut rng, &inverted), 3);
+        let interleaved = around(&mut rng, &[&repeat, &other, &repeat, &other]);
+        assert_eq!(long_true_contigs(&mut rng, &interleaved), 5);
+    }
+}
+
+#[test]
+fn a_loop_that_is_passed_twice_is_not_closed() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (repeat, between) = (random(&mut rng, 900), random(&mut rng, 1000));
+        let genome = around(&mut rng, &[&[&repeat[..], &between, &repeat, &between, &repeat].concat()]);
+        let contigs = contigs(&Sequencer::USUAL.pairs(&mut rng, &genome), &options(K));
+        assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)) && contigs[0].len() < 3000);
+    }
+}
+
+#[test]
 fn the_length_of_a_tandem_repeat_is_not_guessed() {
     for mut rng in (0..40).map(Rng::with_seed) {
         let unit_len = rng.usize(3..70);

@@ -26,7 +26,7 @@ pub(super) struct Join {
     /// The number of bases between the two anchors, which is negative if they overlap.
     pub gap: i32,
     /// Those bases, on the strand that runs towards the neighbour.
-    between: Vec<u8>,
+    pub between: Vec<u8>,
 }
 
 /// A connection, and whether its extension runs away from the end that has it.

@@ -3,6 +3,7 @@
 mod bubbles;
 mod consensus;
 mod joins;
+mod loops;
 mod mate_pairs;
 mod recruit;
 mod scaffolds;
@@ -85,6 +86,7 @@ fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Scaffolded,
             break;
         }
     }
+    loops::close_loops(&mut layout, anchors, &ends);
     let (k, contigs, alternates) = (anchors.rules.k, layout.spell(anchors, &ends), layout.alternates(anchors));
     let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
 

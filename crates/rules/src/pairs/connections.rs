@@ -191,8 +191,9 @@ impl PairRules {
     }
 
     /// Whether two anchors are joined that differ at so many bases of their overlap. The contig then gets the bases of
-    /// the one that is spelt first.
+    /// the one that is spelt first. Even without alleles one may differ, since the last k-mers of a unitig are often the
+    /// ones with an error.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
-        mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 0 }
+        mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 1 }
     }
 }

@@ -32,13 +32,14 @@
 //!    This extension may cross a dip in the coverage, so an end that ran out of reads is extended again even if it has
 //!    no anchor behind it. The step is repeated [while it joins many ends](is_worth_extending_again), at most
 //!    [`MOST_LATER_EXTENSIONS`] times in all.
-//! 8. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
+//! 8. **Close loops.** Chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
+//! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
 //!    [`PairRules::is_written_alone`] for the unitigs that are in no chain, and [`PairRules::is_alternate`] for those
 //!    that were set aside as the other allele.
-//! 9. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
-//!    [`scaffolds`]. [`mate_pairs`] take part only in this step.
+//! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
+//!     [`scaffolds`]. [`mate_pairs`] take part only in this step.
 //!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
@@ -52,6 +53,7 @@ mod gap_size;
 mod gc_bias;
 mod index;
 mod library;
+pub mod loops;
 pub mod mate_pairs;
 mod paths;
 mod recruit;

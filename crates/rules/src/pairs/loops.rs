@@ -1,0 +1,61 @@
+//! Joins chains through a repeat of two copies that no pair spans, if there is only one way to pass through both.
+//!
+//! The two terminal repeats of a young retrotransposon are the usual case, and a tandem duplication is another. The genome
+//! reads A R B R C. Two open ends run into each side of the repeat R, and one on each side belongs to the chain B. The
+//! only other reading is A R C with a separate circle of B and R, which would have to be as deep as the chromosome.
+//!
+//! Inverted copies are left alone, since B could then lie either way round.
+
+use super::{Depth, Hit, PairRules};
+use crate::{Coverage, UnitigEnd};
+
+/// A deeper repeat may well have a third copy, whose neighbours have not been seen.
+const DEEPEST_REPEAT: Depth = Depth::percent(250);
+
+/// An open end whose extension runs into a repeat of two copies. Those of one repeat are ordered by the side that they enter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Approach {
+    /// The end by which the repeat is entered.
+    pub repeat: UnitigEnd,
+    /// The open end.
+    pub from: UnitigEnd,
+    /// A number that all anchors of its chain have, and no others.
+    pub chain: u64,
+    /// The number of bases between the open end and the repeat. It is negative if they overlap.
+    pub gap: i32,
+    /// Whether the anchor of the open end is deep too.
+    pub is_deep: bool,
+}
+
+impl PairRules {
+    /// The approach of an open end to the longest deep anchor on its path, if that seems to have two copies.
+    pub fn approach(&self, from: UnitigEnd, anchor: Coverage, chain: u64, path: &[Hit]) -> Option<Approach> {
+        let deep = path.iter().filter(|hit| Depth(hit.depth).is_deep());
+        let hit = deep.max_by_key(|hit| (hit.kmers, hit.exit.unitig()))?;
+        let is_entered_once = path.iter().filter(|it| it.exit.unitig() == hit.exit.unitig()).count() == 1;
+        (Depth(hit.depth) <= DEEPEST_REPEAT && hit.is_exact[0] && is_entered_once).then(|| Approach {
+            repeat: hit.exit.opposite(),
+            from,
+            chain,
+            gap: hit.start,
+            is_deep: self.depth(anchor).is_deep(),
+        })
+    }
+}
+
+/// Decides from all approaches to a repeat of `len` bases, which are in order. Gives the two joins through it, each as the
+/// positions of an approach to its first end and of one to its last.
+pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usize; 2]; 2]> {
+    if !approaches.iter().map(|it| it.repeat.side()).eq([0, 0, 1, 1]) {
+        return None;
+    }
+    let is_loop = |&[first, last]: &[usize; 2]| approaches[first].chain == approaches[last].chain;
+    let [[first, last]] = Vec::from_iter([[0, 2], [0, 3], [1, 2], [1, 3]].into_iter().filter(is_loop))[..] else {
+        return None;
+    };
+    // A deep loop is passed more than once.
+    let is_passed_once = !approaches[first].is_deep && !approaches[last].is_deep;
+    let joins = [[first, last ^ 1], [first ^ 1, last]];
+    let overlap = |join: [usize; 2]| join.iter().map(|&at| (-approaches[at].gap).max(0) as usize).sum::<usize>();
+    (is_passed_once && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
+}
