@@ -3,6 +3,12 @@
 //! Several threads may ask one [`Cutter`] for the next batch. They take turns at each text, in the order of the
 //! batches. With two texts, one thread can parse the first mates of a batch while another is still parsing the second
 //! mates of the batch before.
+//!
+//! Each turn has to wake the next thread, and no text can then run ahead of the other. Where decompression is the limit and
+//! there are cores to spare, each text therefore [gets a thread of its own](Cutter::pipeline).
+
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::Scope;
 
 use parking_lot::Mutex;
 
@@ -13,6 +19,9 @@ use crate::lane::Lane;
 use crate::names::{name_in, template_name};
 use crate::parse::{Limit, Parser};
 use crate::window::Text;
+
+/// A thread of a pipeline may be this many batches ahead of the next.
+const BATCHES_AHEAD: usize = 4;
 
 /// The texts of a lane, and how far they have been cut.
 pub(crate) struct Cutter<'a, T> {
@@ -35,6 +44,14 @@ pub(crate) struct CutBuffers {
     builder: BatchBuilder,
     /// The names of the reads in the first text, each followed by a line feed.
     names: Vec<u8>,
+}
+
+/// The first and the second mates of one batch, each packed as a batch of single reads.
+pub(crate) struct Mates {
+    ordinal: u64,
+    is_last: bool,
+    firsts: Batch,
+    seconds: Batch,
 }
 
 impl<'a, T: Text> Cutter<'a, T> {
@@ -73,19 +90,58 @@ impl<'a, T: Text> Cutter<'a, T> {
             return Ok(None);
         }
         let firsts = buffers.builder.finish(false);
-        self.pack_second(&mut second, &firsts, is_last, buffers)?;
+        let seconds = self.pack_second(&mut second, &firsts, &buffers.names, is_last, &mut buffers.builder)?;
         second.next = Some(ordinal + 1);
         drop(second);
+        self.interleave(Mates { ordinal, is_last, firsts, seconds }, buffers).map(Some)
+    }
 
-        let seconds = buffers.builder.finish(false);
-        for (first, second) in firsts.packed_reads().zip(seconds.packed_reads()) {
+    /// Starts a thread for each of two texts, and gives the mates of the batches in order, up to the first failure.
+    /// [`Cutter::next`] must not be called. The threads end when the receiver is dropped.
+    pub fn pipeline<'s>(&'s self, scope: &'s Scope<'s, '_>) -> Receiver<Result<Mates, InputError>>
+    where
+        T: Send,
+    {
+        let ((to_second, from_first), (to_caller, mates)) = (sync_channel(BATCHES_AHEAD), sync_channel(BATCHES_AHEAD));
+        scope.spawn(move || {
+            let (mut first, mut buffers) = (self.first.lock(), CutBuffers::default());
+            for ordinal in 0.. {
+                let packed = self.pack_first(&mut first, ordinal, &mut buffers);
+                let goes_on = matches!(packed, Ok(false));
+                let packed =
+                    packed.map(|is_last| (ordinal, is_last, buffers.builder.finish(false), buffers.names.clone()));
+                if to_second.send(packed.map_err(|cause| cause.in_file(self.names.first()))).is_err() || !goes_on {
+                    break;
+                }
+            }
+        });
+        scope.spawn(move || {
+            let mut second = self.second.as_ref().expect("there is a second text").lock();
+            let mut builder = BatchBuilder::default();
+            for packed in from_first {
+                let mates = packed.and_then(|(ordinal, is_last, firsts, names)| {
+                    let seconds = self.pack_second(&mut second, &firsts, &names, is_last, &mut builder)?;
+                    Ok(Mates { ordinal, is_last, firsts, seconds })
+                });
+                let has_failed = mates.is_err();
+                if to_caller.send(mates).is_err() || has_failed {
+                    break;
+                }
+            }
+        });
+        mates
+    }
+
+    /// Makes the batch in which each first mate is followed by its second, and returns it with its ordinal.
+    pub fn interleave(&self, mates: Mates, buffers: &mut CutBuffers) -> Result<(u64, Batch), InputError> {
+        for (first, second) in mates.firsts.packed_reads().zip(mates.seconds.packed_reads()) {
             buffers.builder.push_read(first);
             buffers.builder.push_read(second);
         }
         if buffers.builder.bases() > BatchBuilder::MAX_BASES {
             return Err(self.refuse(MateError::TooLong));
         }
-        Ok(Some((ordinal, buffers.builder.finish_pairs(is_last))))
+        Ok((mates.ordinal, buffers.builder.finish_pairs(mates.is_last)))
     }
 
     /// Packs a batch's records from the first text, and returns whether the text ends with them.
@@ -109,16 +165,17 @@ impl<'a, T: Text> Cutter<'a, T> {
         Ok(parser.offset() <= end && parser.is_at_end()?)
     }
 
-    /// Packs the mates of `firsts` from the second text.
+    /// Packs the mates of `firsts`, which have these names, from the second text.
     fn pack_second(
         &self,
         cursor: &mut Cursor<T>,
         firsts: &Batch,
+        names: &[u8],
         is_last: bool,
-        buffers: &mut CutBuffers,
-    ) -> Result<(), InputError> {
+        builder: &mut BatchBuilder,
+    ) -> Result<Batch, InputError> {
         let in_second = |cause: Cause| cause.in_file(self.names.second().expect("there is a second text"));
-        let (mut names, mut mismatch, records) = (lines(&buffers.names), None, &mut cursor.records);
+        let (mut names, mut mismatch, records) = (lines(names), None, &mut cursor.records);
         let mut compare = |header: &[u8]| {
             *records += 1;
             let pair = [names.next().expect("there is a name for each first mate"), name_in(header)];
@@ -127,13 +184,13 @@ impl<'a, T: Text> Cutter<'a, T> {
                     .get_or_insert_with(|| MateError::OutOfStep { record: *records, names: Some(pair.map(quoted)) });
             }
         };
-        let packed = cursor.parser.pack(Limit::reads(firsts.read_count()), &mut buffers.builder, &mut compare);
+        let packed = cursor.parser.pack(Limit::reads(firsts.read_count()), builder, &mut compare);
         packed.map_err(in_second)?;
-        let is_short = buffers.builder.reads() < firsts.read_count();
+        let is_short = builder.reads() < firsts.read_count();
         if mismatch.is_none() && (is_short || is_last && !cursor.parser.is_at_end().map_err(in_second)?) {
             mismatch = Some(MateError::Unequal { records: cursor.records, is_first_shorter: !is_short });
         }
-        mismatch.map_or(Ok(()), |error| Err(self.refuse(error)))
+        mismatch.map_or_else(|| Ok(builder.finish(false)), |error| Err(self.refuse(error)))
     }
 
     fn refuse(&self, error: MateError) -> InputError {

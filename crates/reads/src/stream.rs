@@ -3,6 +3,7 @@
 //! Threads share a plain file of single reads batch by batch. Anything else is parsed in order, straight out of the
 //! decompressor while the text is still in the processor's cache. Threads take turns at parsing, and each delivers the
 //! batch that it has made while the next thread parses. There is no queue, so a thread holds one batch at most.
+//! Only two files of mates that have several threads go through short queues.
 
 use std::fs::File;
 use std::io::{BufReader, Read};
@@ -23,6 +24,8 @@ use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
 /// Inflating a file in parallel takes twice the work, so it gains too little with fewer threads than this.
 pub const PARALLEL_GZIP_THREADS: usize = 4;
+/// With this many threads, each of two files of mates is parsed by a thread of its own.
+const PIPELINE_THREADS: usize = 4;
 /// One thread parses all the text, and cannot keep up with more inflating threads than this.
 const MAX_GZIP_WORKERS: usize = 8;
 
@@ -137,6 +140,7 @@ fn cut_texts<E: From<InputError> + Send>(
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
     assert!(batch_bytes > 0, "a batch spans at least one byte");
+    let has_two_texts = texts.second().is_some();
     let mut storage: [(String, Vec<u8>); 2] = Default::default();
     let mut storage = storage.iter_mut();
     let parsers = texts.try_map(|(given_name, text)| {
@@ -146,7 +150,18 @@ fn cut_texts<E: From<InputError> + Send>(
         Ok((name.as_str(), parser.map_err(|cause| cause.in_file(name))?))
     })?;
     let cutter = Cutter::new(parsers, batch_bytes);
-    share(threads, |buffers| cutter.next(buffers), deliver)
+    if !has_two_texts || threads < PIPELINE_THREADS {
+        return share(threads, |buffers| cutter.next(buffers), deliver);
+    }
+    std::thread::scope(|scope| {
+        let mates = Mutex::new(cutter.pipeline(scope));
+        let make = |buffers: &mut _| {
+            let next = mates.lock().recv().ok();
+            next.map(|mates| cutter.interleave(mates?, buffers)).transpose()
+        };
+        // Delivering often waits, so it has more threads than the texts leave cores.
+        share(threads - 1, make, deliver)
+    })
 }
 
 /// Calls `visit` with the name (the header's first word) and the letters of each record of a file, in order.
