@@ -34,7 +34,7 @@ impl StandaloneNode {
     /// Works until the job ends, and clears away its state unless that is of further use.
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
         let Self { config, node_id, state, cleanup, listener, secret_file, shows_progress } = self;
-        let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
+        let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
             let working =

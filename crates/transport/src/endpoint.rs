@@ -35,6 +35,10 @@ const WELCOME: u8 = 1;
 /// The most encrypted bytes that a stream buffers for one system call. This is also the most that it holds while its
 /// peer is slow to read.
 const WRITE_BYTES_MAX: usize = 128 << 10;
+/// A node with more links than this divides so many bytes among their send buffers. Linux grants twice what is asked.
+const UNBOUNDED_LINKS_MAX: usize = 32;
+const SEND_BUFFERS_BYTES: usize = 32 << 20;
+const SEND_BUFFER_BYTES_MIN: usize = 128 << 10;
 /// The length of the queue of connections that wait to be accepted. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(2);
@@ -53,13 +57,37 @@ pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     sent: Arc<AtomicU64>,
+    /// The size of each socket's send buffer in the kernel, unless that is left to the kernel.
+    send_buffer: Option<usize>,
 }
 
 impl Endpoint {
     /// An endpoint that admits exactly those who hold `secret`.
     pub fn new(secret: &Secret) -> Self {
         let (client, server) = tls::configure(secret).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), sent: Arc::default() }
+        Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            sent: Arc::default(),
+            send_buffer: None,
+        }
+    }
+
+    /// Bounds what the kernel holds for all connections together, if this node sends to many others at once.
+    ///
+    /// The kernel lets each connection have megabytes on their way. With hundreds of senders, a host that receives slowly
+    /// then has a queue of many seconds, in which its heartbeats wait too.
+    pub fn for_links(self, links: usize) -> Self {
+        let bytes = (SEND_BUFFERS_BYTES / links.max(1)).max(SEND_BUFFER_BYTES_MIN);
+        Self { send_buffer: (links > UNBOUNDED_LINKS_MAX).then_some(bytes), ..self }
+    }
+
+    fn socket(&self, tcp: TcpStream) -> io::Result<Socket> {
+        if let Some(bytes) = self.send_buffer {
+            // If the system refuses, the buffer only stays as it is.
+            let _ = socket2::SockRef::from(&tcp).set_send_buffer_size(bytes);
+        }
+        Socket::new(tcp, self.sent.clone())
     }
 
     /// The bytes that this endpoint and its clones have sent over all their connections, with those that TLS adds.
@@ -85,7 +113,7 @@ impl Endpoint {
     }
 
     async fn dial_once(&self, address: &str) -> io::Result<Stream> {
-        let socket = Socket::new(TcpStream::connect(address).await?, self.sent.clone())?;
+        let socket = self.socket(TcpStream::connect(address).await?)?;
         let unused_name = ServerName::try_from("thresh").expect("a valid host name");
         let mut stream = self.connector.connect(unused_name, socket).await?;
         let (socket, session) = stream.get_mut();
@@ -126,7 +154,7 @@ fn was_dropped(error: &io::Error) -> bool {
 async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
     // TLS state is allocated only once the peer has sent something, so idle connections cost little.
     tcp.readable().await?;
-    let mut stream = Box::pin(endpoint.acceptor.accept(Socket::new(tcp, endpoint.sent)?)).await?;
+    let mut stream = Box::pin(endpoint.acceptor.accept(endpoint.socket(tcp)?)).await?;
     let (socket, session) = stream.get_mut();
     socket.trust();
     session.set_buffer_limit(Some(WRITE_BYTES_MAX));
