@@ -3,13 +3,17 @@
 //! A junction is a (k-1)-mer, and a *seed* is a substring that is seven bases shorter. Every junction thus contains
 //! eight seeds. The index holds every eighth seed of each record, so whichever junction of a record is sought, exactly
 //! one of its seeds is in the index. An index by minimizer would be smaller, but all copies of a repeat share their
-//! minimizers, while few share a seed.
+//! minimizers, while few share a seed. K-mers of three words or more can spare fifteen bases, which halves the index.
+//!
+//! A walk looks up one junction after another, and each has only one seed that the one before had not. So a
+//! [`JunctionFinder`] remembers what the index has given for the others.
 //!
 //! In a satellite, however, thousands of records differ only by errors elsewhere and do share a seed. Such a seed is
 //! *crowded*. Its records are scanned only once for all the lookups of a [`JunctionFinder`], and are reduced to a few
 //! [`Variant`]s. The lookups therefore never cost more than counting the partition's k-mers would.
 
 use std::io;
+use std::ops::Range;
 
 use thresh_dna::Kmer;
 use thresh_rules::JunctionCounts;
@@ -17,9 +21,14 @@ use thresh_rules::JunctionCounts;
 use crate::hash_table::hash;
 use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
 use thresh_dna::Instructions;
-use thresh_dna::prefetch;
 
-const STRIDE: usize = 8;
+/// The number of seeds in a junction, of which the index holds one.
+const fn stride<const W: usize>() -> usize {
+    if W > 2 { 16 } else { 8 }
+}
+
+/// No record has more indexed seeds than this.
+const SEEDS_PER_RECORD: usize = 8;
 /// A seed is crowded if its bucket of the index has at least this many entries.
 const CROWD: usize = 64;
 
@@ -67,14 +76,6 @@ impl HashIndex {
 
     pub fn bytes(&self) -> usize {
         4 * self.starts.len() + 5 * self.values.len()
-    }
-
-    /// Prefetches what [`HashIndex::candidates`] will read for these hashes, so that the cache misses overlap.
-    pub fn prefetch(&self, hashes: &[u64]) {
-        hashes.iter().for_each(|&hash| prefetch(&self.starts[self.bucket(hash)]));
-        for &hash in hashes {
-            prefetch(self.tags.as_ptr().wrapping_add(self.starts[self.bucket(hash)] as usize));
-        }
     }
 
     /// Gives every value that was entered with this hash, and possibly a few others.
@@ -128,26 +129,26 @@ fn bytes_equal_to(byte: u8, word: u64) -> u64 {
 
 #[inline(always)]
 fn seed_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
-    hash(&bases_at::<W>(packed, first, k - STRIDE))
+    hash(&bases_at::<W>(packed, first, k - stride::<W>()))
 }
 
-/// Indexes every eighth seed of each record. The value of an entry is eight times the record's offset, plus the number
+/// Indexes one seed in every [`stride`] of each record. The value of an entry is eight times the record's offset, plus the number
 /// of the seed among the indexed ones of that record.
 pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
-    if records.len() > u32::MAX as usize / STRIDE {
+    if records.len() > u32::MAX as usize / SEEDS_PER_RECORD {
         return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
     }
     // This capacity is enough for nearly any partition. Growing the list would need half as much memory again.
-    let mut entries = Vec::with_capacity(records.len() / 4);
+    let mut entries = Vec::with_capacity(2 * records.len() / stride::<W>());
     Instructions::best().run(
         #[inline(always)]
         || {
             for (offset, entry) in records.entries() {
-                for number in 0..=entry.header.kmers() / STRIDE {
-                    let first = 4 * entry.start + HEADER_BASES + number * STRIDE + STRIDE - 1;
+                for number in 0..=entry.header.kmers() / stride::<W>() {
+                    let first = 4 * entry.start + HEADER_BASES + (number + 1) * stride::<W>() - 1;
                     entries.push(IndexEntry::new(
                         seed_hash::<W>(records.padded, first, records.k),
-                        (offset * STRIDE + number) as u32,
+                        (offset * SEEDS_PER_RECORD + number) as u32,
                     ));
                 }
             }
@@ -160,15 +161,25 @@ pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
 pub struct JunctionFinder<'a, const W: usize> {
     records: RecordSlice<'a>,
     index: &'a HashIndex,
-    /// The variants of each crowded seed that has been met, by the hash of the seed.
-    variants: HashMap<u64, Vec<Variant>>,
-    /// The junctions found at each crowded seed, by the hash of the seed and its offset within the junction.
-    crowds: HashMap<(u64, usize), HashMap<Kmer<W>, JunctionCounts>>,
+    /// The junction that was looked up last.
+    last: Option<Kmer<W>>,
+    /// For each of its strands, what the index has for its seeds, each with the offset of the seed in the junction.
+    hits: [Vec<(Hit, usize)>; 2],
+    crowds: Crowds<W>,
+}
+
+/// Where the junctions that contain a seed may be.
+#[derive(Clone, Copy)]
+enum Hit {
+    /// In the record of this entry of the index.
+    Filed(usize),
+    /// Among the variants of the crowded seed with this hash.
+    Crowded(u64),
 }
 
 impl<'a, const W: usize> JunctionFinder<'a, W> {
     pub fn new(records: RecordSlice<'a>, index: &'a HashIndex) -> Self {
-        Self { records, index, variants: HashMap::default(), crowds: HashMap::default() }
+        Self { records, index, last: None, hits: Default::default(), crowds: Crowds::default() }
     }
 
     /// The counts of the eight k-mers that touch a junction, on the strand given.
@@ -182,9 +193,20 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     #[inline(always)]
     fn around_both_strands(&mut self, junction: Kmer<W>) -> JunctionCounts {
         let (k, other) = (self.records.k, junction.reverse_complement(self.records.k - 1));
-        let hashes = [seed_hashes(junction, k), seed_hashes(other, k)];
-        self.index.prefetch(hashes.as_flattened());
-        let [forward, reverse] = [self.around_strand(junction, hashes[0]), self.around_strand(other, hashes[1])];
+        let (seeds, is_next) = (stride::<W>(), self.last.is_some_and(|last| last.suffix() == junction.prefix(k - 2)));
+        self.last = Some(junction);
+        // One step on, the seeds have moved back on this strand and forward on the other.
+        for (hits, step) in self.hits.iter_mut().zip([-1, 1]) {
+            hits.retain_mut(|(_, skipped)| {
+                *skipped = skipped.wrapping_add_signed(step);
+                is_next && *skipped < seeds
+            });
+        }
+        let new_seeds = if is_next { [seeds - 1..seeds, 0..1] } else { [0..seeds, 0..seeds] };
+        self.find_hits(0, junction, new_seeds[0].clone());
+        self.find_hits(1, other, new_seeds[1].clone());
+
+        let [forward, reverse] = [self.around_strand(0, junction), self.around_strand(1, other)];
         // A k-mer that enters the junction on one strand leaves it on the other, with the complementary base.
         JunctionCounts {
             counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
@@ -192,34 +214,71 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
         }
     }
 
+    /// Looks up the seeds at some offsets of one strand.
     #[inline(always)]
-    fn around_strand(&mut self, junction: Kmer<W>, hashes: [u64; STRIDE]) -> JunctionCounts {
-        let (records, index) = (self.records, self.index);
+    fn find_hits(&mut self, strand: usize, junction: Kmer<W>, offsets: Range<usize>) {
+        let mut packed = [0; SLACK];
+        packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
+        for skipped in offsets {
+            let seed = seed_hash::<W>(&packed, skipped, self.records.k);
+            if self.index.bucket_len(seed) >= CROWD {
+                self.hits[strand].push((Hit::Crowded(seed), skipped));
+                continue;
+            }
+            for filed in self.index.candidates(seed) {
+                self.hits[strand].push((Hit::Filed(filed), skipped));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn around_strand(&mut self, strand: usize, junction: Kmer<W>) -> JunctionCounts {
         let mut around = JunctionCounts::default();
-        for (skipped, seed) in hashes.into_iter().enumerate() {
-            if index.bucket_len(seed) < CROWD {
-                for filed in index.candidates(seed) {
-                    if let Some(seen) = Occurrence::at(records, filed, skipped).filter(|seen| seen.junction == junction)
+        for &(hit, skipped) in &self.hits[strand] {
+            match hit {
+                Hit::Filed(filed) => {
+                    if let Some(seen) =
+                        Occurrence::at(self.records, filed, skipped).filter(|seen| seen.junction == junction)
                     {
                         seen.add_to(&mut around);
                     }
                 }
-            } else if let Some(found) = self.crowd(seed, skipped).get(&junction) {
-                around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
-                around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
+                Hit::Crowded(seed) => {
+                    if let Some(found) = self.crowds.at(self.records, self.index, seed, skipped).get(&junction) {
+                        around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
+                        around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
+                    }
+                }
             }
         }
         around
     }
+}
 
-    fn crowd(&mut self, seed: u64, skipped: usize) -> &HashMap<Kmer<W>, JunctionCounts> {
-        let Self { records, index, variants, crowds } = self;
-        crowds.entry((seed, skipped)).or_insert_with(|| {
+/// What is known of the crowded seeds that have been met.
+#[derive(Default)]
+struct Crowds<const W: usize> {
+    /// The variants of each, by the hash of the seed.
+    variants: HashMap<u64, Vec<Variant>>,
+    /// The junctions found at each, by the hash of the seed and its offset within the junction.
+    junctions: HashMap<(u64, usize), HashMap<Kmer<W>, JunctionCounts>>,
+}
+
+impl<const W: usize> Crowds<W> {
+    fn at(
+        &mut self,
+        records: RecordSlice,
+        index: &HashIndex,
+        seed: u64,
+        skipped: usize,
+    ) -> &HashMap<Kmer<W>, JunctionCounts> {
+        let Self { variants, junctions } = self;
+        junctions.entry((seed, skipped)).or_insert_with(|| {
             let mut crowd = HashMap::<_, JunctionCounts>::default();
             for &Variant { filed, weight } in
-                &*variants.entry(seed).or_insert_with(|| Variant::all::<W>(*records, index, seed))
+                &*variants.entry(seed).or_insert_with(|| Variant::all::<W>(records, index, seed))
             {
-                if let Some(seen) = Occurrence::at(*records, filed, skipped) {
+                if let Some(seen) = Occurrence::at(records, filed, skipped) {
                     Occurrence { weight, ..seen }.add_to(crowd.entry(seen.junction).or_default());
                 }
             }
@@ -228,7 +287,7 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     }
 }
 
-/// A group of records that share a seed, and also agree in all eight junctions that contain it and in the k-mers that
+/// A group of records that share a seed, and also agree in all the junctions that contain it and in the k-mers that
 /// touch those.
 struct Variant {
     /// The index value of the seed in one record of the group.
@@ -241,25 +300,16 @@ impl Variant {
     fn all<const W: usize>(records: RecordSlice, index: &HashIndex, seed: u64) -> Vec<Self> {
         let mut variants = HashMap::default();
         for filed in index.candidates(seed) {
-            let first = Occurrence::<W>::at(records, filed, STRIDE - 1).expect("an indexed seed has a first junction");
-            let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE);
-            let further = (entry.header.kmers() - at).min(STRIDE);
+            let first =
+                Occurrence::<W>::at(records, filed, stride::<W>() - 1).expect("an indexed seed has a first junction");
+            let (entry, at) = (records.entry(filed / SEEDS_PER_RECORD), filed % SEEDS_PER_RECORD * stride::<W>());
+            let further = (entry.header.kmers() - at).min(stride::<W>());
             let after = bases_at::<1>(records.padded, 4 * entry.start + HEADER_BASES + at + records.k - 1, further);
             let key = (first.touching[0], first.junction, after, further, entry.weight == CARRIED);
             variants.entry(key).or_insert(Self { filed, weight: 0 }).weight += entry.weight;
         }
         variants.into_values().collect()
     }
-}
-
-#[inline(always)]
-fn seed_hashes<const W: usize>(junction: Kmer<W>, k: usize) -> [u64; STRIDE] {
-    let mut packed = [0; SLACK];
-    packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
-    std::array::from_fn(
-        #[inline(always)]
-        |skipped| seed_hash::<W>(&packed, skipped, k),
-    )
 }
 
 /// One occurrence of a junction in a record.
@@ -276,7 +326,10 @@ impl<const W: usize> Occurrence<W> {
     #[inline(always)]
     fn at(records: RecordSlice, filed: usize, skipped: usize) -> Option<Self> {
         let base = |at: usize| usize::from(records.padded[at / 4] >> (at % 4 * 2) & 3);
-        let (entry, at) = (records.entry(filed / STRIDE), filed % STRIDE * STRIDE + STRIDE - 1 - skipped);
+        let (entry, at) = (
+            records.entry(filed / SEEDS_PER_RECORD),
+            filed % SEEDS_PER_RECORD * stride::<W>() + stride::<W>() - 1 - skipped,
+        );
         let (first, kmers) = (4 * entry.start + HEADER_BASES + at, entry.header.kmers());
         (at <= kmers).then(
             #[inline(always)]
