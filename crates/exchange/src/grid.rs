@@ -6,6 +6,8 @@
 //! The messages of a full exchange go directly, unless they are *relayed*. A relayed message goes along its sender's
 //! row to its receiver's column, and then along that column, so each of n nodes has only about 2√n links. If the last
 //! row is short, its nodes use a full row to reach the columns that theirs lacks.
+//!
+//! A large team that sends directly still relays its *small* exchanges, which would otherwise consist mostly of end marks.
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,13 @@ const LINKS_PER_HOST_MAX: usize = 2000;
 const LIGHT_BYTES_PER_END_MARK: usize = 64;
 /// The same for each end mark of a single node, which is what counts if every node has cores of its own.
 const LIGHT_BYTES_PER_LINK: usize = 8 << 10;
+
+/// A team of more nodes than this relays its small exchanges. It then sends under a quarter as many end marks.
+const ALWAYS_DIRECT_NODES_MAX: usize = 48;
+
+/// An exchange is small if a node sends no more than this for each link. Relaying so many bytes takes less time than an
+/// end mark.
+const SMALL_BYTES_PER_LINK: usize = 8 << 10;
 
 impl Routing {
     /// Settles [`Routing::Auto`] for a job of so many nodes, of which at most `nodes_per_host` share a host. Without
@@ -67,6 +76,24 @@ impl Grid {
         let is_square = routing == Routing::TwoHop || size > LONGEST_ROW;
         let is_relayed = is_square && routing != Routing::Direct;
         Self { size, columns: if is_square { (size - 1).isqrt() + 1 } else { size }, is_relayed, root: 0 }
+    }
+
+    /// The grid along which small exchanges go, unless it is this one. Its links are among this one's.
+    pub(crate) fn for_small_exchanges(self) -> Option<Self> {
+        (!self.is_relayed && self.size > ALWAYS_DIRECT_NODES_MAX).then(|| Self::new(self.size, Routing::TwoHop))
+    }
+
+    /// The most bytes that the whole team sends in a small exchange.
+    pub(crate) fn small_bytes(&self) -> u64 {
+        (SMALL_BYTES_PER_LINK * self.size) as u64 * self.size as u64
+    }
+
+    /// The most bytes that the whole team sends in a light exchange. Each head can then pass on its part in the time that
+    /// a small exchange takes.
+    pub(crate) fn light_bytes_of_team(&self) -> u64 {
+        let most = self.for_small_exchanges().map_or(usize::MAX, |small| LIGHT_BYTES_PER_LINK * 2 * small.columns);
+        let per_head = self.light_bytes().min(most);
+        (per_head * self.heads().len()) as u64
     }
 
     /// The same grid, with the root whose turn it is in this step.

@@ -104,11 +104,56 @@ mod tests {
         for grid in grids().chain([Grid::new(105, Routing::Direct)]) {
             let totals = Team::run_on_grid(grid, 1, 1 << 20, u64::MAX, |team| {
                 let send = |post: &crate::Post| post.send(team.rank() / 2, 0, &vec![0; 1 + team.rank()]);
-                let total = team.exchange_counted(Arc::new(parking_lot::Mutex::new(Vec::new())), send).unwrap().1;
+                let total =
+                    team.exchange_counted(false, Arc::new(parking_lot::Mutex::new(Vec::new())), send).unwrap().1;
                 let light = team.exchange_light(vec![(team.rank() / 2, vec![0; 1 + team.rank()])]).unwrap().1;
                 [total, light, team.all_reduce(1 + team.rank() as u64, |a, b| a + b).unwrap()]
             });
             assert_eq!(totals, vec![[(1..=grid.size() as u64).sum::<u64>(); 3]; grid.size()]);
+        }
+    }
+
+    #[test]
+    fn small_exchanges_of_a_large_team_take_few_frames_and_may_alternate_with_others() {
+        const BUDGET: usize = 64 << 10;
+        for size in [49, 50, 62] {
+            Team::run_on_grid(Grid::new(size, Routing::Direct), 1, BUDGET, u64::MAX, |team| {
+                for (step, is_small, len) in
+                    [(1, true, 1), (2, false, 3000), (3, true, 3000), (4, true, 0), (5, false, 1)]
+                {
+                    let inbox = Arc::new(parking_lot::Mutex::new(Vec::<crate::Message>::new()));
+                    let send =
+                        |post: &crate::Post| (0..size).try_for_each(|to| post.send(to, step, &vec![to as u8; len]));
+                    assert_eq!(
+                        team.exchange_counted(is_small, inbox.clone(), send).unwrap().1,
+                        (size * size * len) as u64
+                    );
+                    let mut got: Vec<_> = inbox.lock().drain(..).map(|it| (it.from, it.tag, it.bytes)).collect();
+                    got.sort();
+                    assert!(got.into_iter().eq((0..size).map(|from| (from, step, vec![team.rank() as u8; len]))));
+                    assert!(step > 1 || team.gauges().sent().0 < size as u64 / 2);
+                }
+                assert!(team.gauges().peak_buffered() <= BUDGET as u64);
+            });
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_ended_holds_up_nobody_while_it_works_on() {
+        for grid in grids() {
+            let finished = AtomicUsize::new(0);
+            Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
+                let end_early = |post: &crate::Post| {
+                    post.send(0, 0, &[1])?;
+                    post.end();
+                    while team.rank() == 0 && finished.load(SeqCst) + 1 < team.size() {
+                        std::thread::sleep(Duration::from_millis(1));
+                    }
+                    Ok(())
+                };
+                assert_eq!(team.exchange(end_early).unwrap().len(), if team.rank() == 0 { team.size() } else { 0 });
+                finished.fetch_add(1, SeqCst);
+            });
         }
     }
 

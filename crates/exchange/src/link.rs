@@ -135,7 +135,8 @@ impl Link {
         }
         if let Some(bytes) = posted {
             *ended = step;
-            self.switch.advance(step, Event::Ended(self.switch.ports[self.port].hop, bytes));
+            let hop = self.switch.hop_of(self.port).ok_or_else(|| self.broken("an end mark on an unused link"))?;
+            self.switch.advance(step, Event::Ended(hop, bytes));
         }
         Ok(())
     }

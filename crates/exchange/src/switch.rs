@@ -25,7 +25,6 @@ const SMALL_FRAME: usize = 4 << 10;
 /// The sending side of the link to one peer.
 pub(crate) struct Port {
     pub peer: usize,
-    pub hop: Hop,
     pub transit: Transit,
     staged: Mutex<Option<Outgoing>>,
     /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
@@ -73,6 +72,41 @@ impl Port {
     }
 }
 
+/// How the messages of a full exchange use this node's links.
+struct Paths {
+    grid: Grid,
+    /// The hop that each port serves, if it is used.
+    hops: Vec<Option<Hop>>,
+    /// The send budget for first hops, and that for second hops.
+    room: [Arc<Semaphore>; 2],
+    /// The most credit that one message takes, which is half of a hop's budget. Staged frames hold at most the other
+    /// half, so such a request is always met in the end.
+    largest_credit: usize,
+    frame_size: usize,
+}
+
+impl Paths {
+    fn new(setup: &Setup, grid: Grid, peers: &[usize]) -> Self {
+        let used = grid.peers(setup.rank);
+        let hops: Vec<_> =
+            peers.iter().map(|&peer| used.binary_search(&peer).ok().map(|_| grid.hop(setup.rank, peer))).collect();
+        let [first, second] = count_hops(&hops);
+        let largest_credit = setup.send_budget.min(u32::MAX as usize) / if first > 0 && second > 0 { 4 } else { 2 };
+        Self {
+            grid,
+            hops,
+            room: [(); 2].map(|()| Arc::new(Semaphore::new(2 * largest_credit))),
+            largest_credit,
+            frame_size: (largest_credit / first.max(second).max(1)).min(LARGEST_FRAME),
+        }
+    }
+}
+
+/// The numbers of ports for first and for second hops.
+fn count_hops(hops: &[Option<Hop>]) -> [usize; 2] {
+    [Hop::First, Hop::Second].map(|hop| hops.iter().filter(|&&served| served == Some(hop)).count())
+}
+
 pub(crate) struct Switch {
     pub rank: usize,
     pub grid: Grid,
@@ -84,12 +118,10 @@ pub(crate) struct Switch {
     /// The latest exchange step that is over.
     pub finished: watch::Sender<u32>,
     pub interrupted: watch::Sender<Option<Interrupted>>,
-    /// The send budget for first hops, and that for second hops.
-    room: [Arc<Semaphore>; 2],
-    /// The most credit that one message takes, which is half of a hop's budget. Staged frames hold at most the other
-    /// half, so such a request is always met in the end.
-    largest_credit: usize,
-    frame_size: usize,
+    /// The paths of most exchanges, and then those of small ones if they differ.
+    paths: Vec<Paths>,
+    /// The position there of the paths of the latest exchange step that the program has entered.
+    present_paths: AtomicUsize,
     termination: Mutex<Termination>,
     sink: RwLock<Option<Arc<dyn Sink>>>,
 }
@@ -103,11 +135,10 @@ impl Switch {
     ) -> (Self, Vec<mpsc::UnboundedReceiver<Outgoing>>) {
         let port = |(&peer, writer)| {
             let (queue, drain) = mpsc::unbounded_channel();
-            let (hop, writer) = (setup.grid.hop(setup.rank, peer), Arc::downgrade(writer));
+            let writer = Arc::downgrade(writer);
             (
                 Port {
                     peer,
-                    hop,
                     transit: Transit::default(),
                     staged: Mutex::default(),
                     queue,
@@ -119,8 +150,6 @@ impl Switch {
             )
         };
         let (ports, drains): (Vec<_>, _) = peers.iter().zip(writers).map(port).unzip();
-        let [first, second] = [Hop::First, Hop::Second].map(|hop| ports.iter().filter(|port| port.hop == hop).count());
-        let hop_budget = setup.send_budget / if first > 0 && second > 0 { 2 } else { 1 };
         let switch = Self {
             rank: setup.rank,
             grid: setup.grid,
@@ -129,9 +158,12 @@ impl Switch {
             opened: watch::Sender::new(0),
             finished: watch::Sender::new(0),
             interrupted: watch::Sender::new(None),
-            room: [(); 2].map(|()| Arc::new(Semaphore::new(hop_budget))),
-            largest_credit: hop_budget / 2,
-            frame_size: (hop_budget / 2 / first.max(second).max(1)).min(LARGEST_FRAME),
+            paths: [setup.grid]
+                .into_iter()
+                .chain(setup.grid.for_small_exchanges())
+                .map(|grid| Paths::new(setup, grid, peers))
+                .collect(),
+            present_paths: AtomicUsize::new(0),
             termination: Mutex::default(),
             sink: RwLock::default(),
         };
@@ -142,9 +174,30 @@ impl Switch {
         self.ports.binary_search_by_key(&peer, |port| port.peer).expect("the grid links this peer")
     }
 
+    fn paths(&self) -> &Paths {
+        &self.paths[self.present_paths.load(SeqCst)]
+    }
+
+    /// The hop that a port serves in the present exchange, if it is used.
+    pub fn hop_of(&self, port: usize) -> Option<Hop> {
+        self.paths().hops[port]
+    }
+
+    /// Chooses the paths of the next exchange. Each kind has the whole budget, so a change waits until the frames of
+    /// the earlier steps have been written. Their receivers have entered those steps, and will take them.
+    pub async fn choose_paths(&self, is_small: bool) {
+        let (before, chosen) = (self.paths(), if is_small { self.paths.len() - 1 } else { 0 });
+        if self.present_paths.load(SeqCst) != chosen {
+            for room in &before.room {
+                drop(room.acquire_many(2 * before.largest_credit as u32).await);
+            }
+            self.present_paths.store(chosen, SeqCst);
+        }
+    }
+
     pub fn open(&self, step: u32, sink: Arc<dyn Sink>) {
-        let first_hops = self.ports.iter().filter(|port| port.hop == Hop::First).count();
-        *self.termination.lock() = Termination::new(first_hops, self.ports.len() - first_hops);
+        let [first_hops, second_hops] = count_hops(&self.paths().hops);
+        *self.termination.lock() = Termination::new(first_hops, second_hops);
         *self.sink.write() = Some(sink);
         self.opened.send_replace(step);
     }
@@ -164,12 +217,13 @@ impl Switch {
                 message.bytes,
             )?);
         }
-        let port = &self.ports[self.port_of(self.grid.next(self.rank, message.to))];
-        let bytes = message.size().min(self.largest_credit);
-        let room = self.room[port.hop as usize].clone();
+        let paths = self.paths();
+        let port = self.port_of(paths.grid.next(self.rank, message.to));
+        let room = paths.room[paths.hops[port].expect("the grid uses this link") as usize].clone();
+        let (port, bytes) = (&self.ports[port], message.size().min(paths.largest_credit));
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
         let credit = Credit::new(permit, &self.gauges);
-        let fills_frame = 2 * message.size() > self.frame_size;
+        let fills_frame = 2 * message.size() > paths.frame_size;
         let unwritten = if fills_frame { port.write(step, message, credit) } else { Some(credit) };
         if let Some(credit) = unwritten {
             self.stage(port, step, message, credit);
@@ -178,7 +232,8 @@ impl Switch {
     }
 
     fn stage(&self, port: &Port, step: u32, message: Envelope, credit: Credit) {
-        let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + message.size() > self.frame_size;
+        let frame_size = self.paths().frame_size;
+        let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + message.size() > frame_size;
         let mut staged = port.staged.lock();
         if let Some(full) = staged.take_if(lacks_room) {
             port.send(full);
@@ -187,7 +242,7 @@ impl Switch {
         if outgoing.frame.len() + message.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
             // Growing the frame step by step would copy it each time, and leave the allocator with blocks of every
             // size.
-            outgoing.frame.reserve_exact(self.frame_size.saturating_sub(outgoing.frame.len()));
+            outgoing.frame.reserve_exact(frame_size.saturating_sub(outgoing.frame.len()));
         }
         message.write(&mut outgoing.frame);
         match &mut outgoing.credit {
@@ -203,13 +258,13 @@ impl Switch {
     pub fn advance(&self, step: u32, event: Event) {
         // The lock is held while the effects are carried out. Otherwise a step could finish before another thread had
         // queued its end marks.
-        let mut termination = self.termination.lock();
+        let (mut termination, paths) = (self.termination.lock(), self.paths());
         for effect in termination.on(event) {
             match effect {
                 Effect::End(hop, bytes) => {
-                    for port in self.ports.iter().filter(|port| port.hop == hop) {
+                    for (port, _) in self.ports.iter().zip(&paths.hops).filter(|&(_, &served)| served == Some(hop)) {
                         // Beside a short last row, some links carry messages in one direction only.
-                        let bytes = if self.grid.next(self.rank, port.peer) == port.peer { bytes } else { 0 };
+                        let bytes = if paths.grid.next(self.rank, port.peer) == port.peer { bytes } else { 0 };
                         let mut last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
                         last.frame.reserve_exact(size_of::<u64>());
                         last.frame.extend_from_slice(&bytes.to_le_bytes());

@@ -61,18 +61,30 @@ pub struct Post<'a> {
     team: &'a Team,
     step: u32,
     bytes: AtomicU64,
+    has_ended: AtomicBool,
 }
 
 impl Post<'_> {
     /// Sends a message to the node of rank `to`. It first waits if the send budget is used up.
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
+        assert!(!self.has_ended.load(Relaxed), "no message follows the end marks");
         self.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        let mut routed = pin!(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }));
-        match routed.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(result) => result,
-            Poll::Pending => self.team.wait(routed)?,
+        self.team
+            .poll_or_wait(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }))?
+    }
+
+    /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
+    /// that calls this can go on with other work, and holds up nobody.
+    pub fn end(&self) {
+        if !self.has_ended.swap(true, Relaxed) {
+            self.team.switch.advance(self.step, Event::Posted(self.bytes.load(Relaxed)));
         }
+    }
+
+    /// Resolves when all nodes have ended, and every message for this node has been delivered.
+    pub async fn finished(&self) {
+        drop(self.team.switch.finished.subscribe().wait_for(|&finished| finished == self.step).await);
     }
 }
 
@@ -183,32 +195,39 @@ impl Team {
     /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`] as the
     /// sink, for any data that grows with the input.
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
-        Ok(self.exchange_counted(sink, produce)?.0)
+        Ok(self.exchange_counted(false, sink, produce)?.0)
     }
 
-    /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent.
+    /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent. All nodes
+    /// must agree on whether it [`is_small`](Team::is_small). If that is wrong, it costs only time.
     pub fn exchange_counted<T>(
         &self,
+        is_small: bool,
         sink: Arc<dyn Sink>,
         produce: impl FnOnce(&Post) -> Result<T>,
     ) -> Result<(T, u64)> {
         let step = self.begin_step()?;
+        self.poll_or_wait(self.switch.choose_paths(is_small))?;
         self.switch.open(step, sink);
-        let post = Post { team: self, step, bytes: AtomicU64::new(0) };
+        let post = Post { team: self, step, bytes: AtomicU64::new(0), has_ended: AtomicBool::new(false) };
         let result = produce(&post).and_then(|produced| {
-            self.switch.advance(step, Event::Posted(post.bytes.load(Relaxed)));
-            let mut finished = self.switch.finished.subscribe();
-            self.wait_at_barrier(async { drop(finished.wait_for(|&finished| finished == step).await) })?;
+            post.end();
+            self.wait_at_barrier(post.finished())?;
             Ok((produced, self.switch.team_bytes()))
         });
         self.switch.close();
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
     }
 
+    /// Whether an exchange of so many bytes, from all nodes together, is faster in two hops over a few links.
+    pub fn is_small(&self, bytes: u64) -> bool {
+        bytes <= self.switch.grid.small_bytes()
+    }
+
     /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
     /// The bytes must come from all nodes and go to all nodes about evenly, unless they are [`Team::is_light_for_one`].
     pub fn is_light(&self, bytes: u64) -> bool {
-        self.is_light_for_one(bytes.div_ceil(self.switch.grid.heads().len() as u64))
+        bytes <= self.switch.grid.light_bytes_of_team()
     }
 
     /// Whether one node can handle so many bytes in less time than a full exchange takes.
@@ -246,10 +265,14 @@ impl Team {
     /// their sizes, and then uses whichever kind of exchange is cheaper.
     pub fn exchange_listed(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<Vec<Message>> {
         let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
-        if self.is_light_for_one(self.all_reduce(own_bytes as u64, |a, b| a + b)?) {
+        let team_bytes = self.all_reduce(own_bytes as u64, |a, b| a + b)?;
+        if self.is_light_for_one(team_bytes) {
             return Ok(self.exchange_light(messages)?.0);
         }
-        self.exchange(|post| messages.iter().try_for_each(|(to, bytes)| post.send(*to, 0, bytes)))
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        let produce = |post: &Post| messages.iter().try_for_each(|(to, bytes)| post.send(*to, 0, bytes));
+        self.exchange_counted(self.is_small(team_bytes), inbox.clone(), produce)?;
+        Ok(std::mem::take(&mut inbox.lock()))
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
@@ -366,6 +389,16 @@ impl Team {
     /// already, and must hold no such guard, since in a simulator it is a coroutine.
     fn enter_runtime(&self) -> Option<EnterGuard<'_>> {
         Handle::try_current().is_err().then(|| self.runtime.enter())
+    }
+
+    /// Like [`Team::wait`], for a future that is nearly always ready at once.
+    #[inline]
+    fn poll_or_wait<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = pin!(future);
+        match future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(value) => Ok(value),
+            Poll::Pending => self.wait(future),
+        }
     }
 
     fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {

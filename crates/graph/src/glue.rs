@@ -111,6 +111,8 @@ impl Gluing {
                     return Ok((self.finished, rounds + 1));
                 }
                 layout = layout.with_volume(team, (moving + at_rest) as u64);
+            } else {
+                layout = layout.with_volume(team, self.arrived.team_words());
             }
             rounds += 1;
             (_, self.arrived) = shuffle::all_to_all(team, layout, self.arrived.non_empty(), |index, outbox| {

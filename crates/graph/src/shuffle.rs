@@ -51,32 +51,35 @@ pub struct BucketLayout {
     pub buckets_per_node: usize,
     /// Whether the records are so few that the light exchange can carry them. It passes them all through a few nodes.
     pub(crate) is_light: bool,
+    /// Whether they are few enough to be worth a second hop, if that saves end marks.
+    is_small: bool,
 }
 
 impl BucketLayout {
     /// Sends everything to a single bucket on the first node. It is only for small amounts of data.
-    pub(crate) const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true };
+    pub(crate) const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true, is_small: true };
 
     /// Chooses a layout for records that take about `words` words on all nodes together. See [`total`].
     pub fn for_words(team: &Team, words: u64) -> Self {
         let buckets = (words / BUCKET_WORDS) as usize;
-        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false }
+        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false, is_small: false }
             .with_volume(team, words)
     }
 
     /// A layout with so many buckets on each node, or with one if that is zero.
     pub fn with_buckets(team: &Team, buckets_per_node: usize) -> Self {
-        Self { nodes: team.size(), buckets_per_node: buckets_per_node.max(1), is_light: false }
+        Self { nodes: team.size(), buckets_per_node: buckets_per_node.max(1), is_light: false, is_small: false }
     }
 
     /// Keeps the buckets, and chooses the kind of exchange for about `words` words from all nodes together.
     pub fn with_volume(self, team: &Team, words: u64) -> Self {
-        Self { is_light: team.is_light(words * size_of::<Word>() as u64), ..self }
+        let bytes = words * size_of::<Word>() as u64;
+        Self { is_light: team.is_light(bytes), is_small: team.is_small(bytes), ..self }
     }
 
     /// Keeps the buckets, and takes the kind of exchange from another layout.
     pub(crate) fn with_exchange_of(self, other: Self) -> Self {
-        Self { is_light: other.is_light, ..self }
+        Self { is_light: other.is_light, is_small: other.is_small, ..self }
     }
 
     /// Chooses a layout for these records and those of the other nodes. This takes one reduction.
@@ -214,7 +217,7 @@ fn deliver(
 ) -> Result<u64> {
     if !layout.is_light {
         let produce = |post: &Post| fill(&|rank, bytes| post.send(rank, 0, bytes));
-        return Ok(team.exchange_counted(sink, produce)?.1);
+        return Ok(team.exchange_counted(layout.is_small, sink, produce)?.1);
     }
     let posted = Mutex::new(Vec::new());
     fill(&|rank, bytes| {
