@@ -6,6 +6,7 @@
 //! 2. The shards are dealt out to the nodes (`placement`), with fewer for hosts that are slow (`pace`).
 //! 3. Each node cuts its batches into super-k-mers, and sends those to the inboxes of their owners (`scatter`).
 //! 4. Each owner *seals* its shards: it counts their k-mers, and compacts the solid ones into pieces of unitigs (`seal`).
+//!    Between hosts, this begins while the scatter is still going on (`waves`).
 //!
 //! A node keeps its [`Table`] when the team changes. The new team begins by taking an inventory of what its members hold,
 //! and repeats these steps only for the shards that nobody has.
@@ -17,14 +18,18 @@ mod sample;
 mod scatter;
 mod seal;
 mod tables;
+mod waves;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Sink};
+use thresh_exchange::{Post, Result, Sink};
 use thresh_graph::{Compactor, Fragments};
 use thresh_pool::{Pool, Priority, SpillCell};
 use thresh_rules::{Options, RoundSpec, Rules};
@@ -32,10 +37,12 @@ use thresh_table::{Counter, Plan, Shard, Tally};
 use tokio::time::Instant;
 
 pub(crate) use self::input::Input;
-use self::placement::{InboxInventory, Inventory, ShardSource};
+use self::pace::Trial;
+use self::placement::{FULL_SHARE, InboxInventory, Inventory, ShardSource};
 use self::scatter::Inbox;
 use self::seal::{Sealed, Sealer};
 pub use self::tables::{ServedShards, Tables};
+use self::waves::{Held, WAVE_OF_SHARD};
 use crate::context::Context;
 use crate::progress::Phase;
 use crate::stage::digest;
@@ -76,12 +83,8 @@ impl Table {
     fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
         let (context, k) = (input.context, spec.k);
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
-        context.enter(k, Phase::SCATTER);
-        let (plan, owners) = self.fill::<W>(input, k)?;
-
-        context.enter(k, Phase::COUNT);
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
-        self.seal::<W>(context, &plan, &sealer)?;
+        let owners = self.scatter_and_seal::<W>(input, k, &sealer)?;
         let mut tally = self.add_up(context)?;
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         let rules = Rules::of_round(options, spec, &tally.spectrum);
@@ -109,24 +112,44 @@ impl Table {
         self.sealed[&shard].resident.as_ref().expect("it was kept for rescue")
     }
 
-    /// Places the shards and scatters the input. Afterwards the owner of each shard has either sealed it, or holds all
-    /// of its super-k-mers. Gives the plan and the rank of each owner.
-    fn fill<const W: usize>(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<usize>)> {
-        let context = input.context;
+    /// Places the shards, scatters the input, and seals every shard of this node. Gives the rank of each owner.
+    fn scatter_and_seal<const W: usize>(&mut self, input: &Input, k: usize, sealer: &Sealer) -> Result<Vec<usize>> {
+        let (context, team) = (input.context, input.context.team);
+        context.enter(k, Phase::SCATTER);
         let (plan, inventories) = self.take_inventory(input, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
-        let placement = placement::place(&inventories, &weights, &pace::shares(context, &plan, &inventories)?);
+        // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
+        let trial = Trial::run(context, &plan, &inventories)?;
+        let placement = match &trial {
+            Some(trial) => placement::place(&inventories, &weights, &trial.shares, &WAVE_OF_SHARD),
+            None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
+        };
         context.progress.note_room(context.node.workload.room(context.node.memory));
         self.take_on(input, &plan, &placement)?;
 
-        let binned = || self.inboxes.iter().map(|(_, inbox)| inbox.bins.bytes()).sum::<u64>();
-        let (binned_before, sent_before) = (binned(), context.team.gauges().sent());
-        let inboxes = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
-        let scattered = scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes);
-        let sent = context.team.gauges().sent();
+        let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
+        let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
+        let (binned_before, sent_before) = (binned(), team.gauges().sent());
+        let sealing = Sealing::<W> {
+            context,
+            plan: &plan,
+            sealer,
+            table: Mutex::new(self),
+            timings: Mutex::default(),
+            is_scatter_over: AtomicBool::new(false),
+        };
+        let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
+        let scattered =
+            scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes.clone(), trial.is_some(), send_held);
+        let sent = team.gauges().sent();
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
-        Ok((plan, placement.into_iter().map(|(owner, _)| owner).collect()))
+
+        let timings = sealing.seal_the_rest()?;
+        self.inboxes.clear();
+        context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
+        pace::share_hashes(context, timings, trial.as_ref())?;
+        Ok(placement.into_iter().map(|(owner, _)| owner).collect())
     }
 
     /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
@@ -167,7 +190,7 @@ impl Table {
         }
     }
 
-    /// Keeps the shards that are placed here, and opens an inbox for those among them that are new.
+    /// Keeps the shards that are placed here, and opens inboxes for those among them that are new.
     fn take_on(&mut self, input: &Input, plan: &Plan, placement: &[(usize, ShardSource)]) -> Result<()> {
         let context = input.context;
         let own = |shard: u32| {
@@ -185,42 +208,15 @@ impl Table {
                 |&shard| matches!(own(shard), Some(ShardSource::Complete(at) | ShardSource::Incomplete(at)) if at == index),
             );
         }
-        let is_new = |&shard: &u32| own(shard) == Some(ShardSource::Incomplete(self.inboxes.len()));
-        let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
-        if !new.is_empty() {
+        loop {
+            let is_new = |&shard: &u32| own(shard) == Some(ShardSource::Incomplete(self.inboxes.len()));
+            let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
+            if new.is_empty() {
+                return Ok(());
+            }
             let inbox = Inbox::new(plan, &new, input.batches(), context.team.pool());
             self.inboxes.push((new, Arc::new(inbox)));
         }
-        Ok(())
-    }
-
-    /// Counts the shards of all inboxes, the heaviest first.
-    fn seal<const W: usize>(&mut self, context: &Context, plan: &Plan, sealer: &Sealer) -> Result<()> {
-        let mut work: Vec<(u32, Arc<Inbox>)> = Vec::new();
-        for (shards, inbox) in &self.inboxes {
-            assert!(shards.is_empty() || inbox.is_complete(), "every batch has reached every inbox");
-            work.extend(shards.iter().map(|&shard| (shard, inbox.clone())));
-        }
-        work.sort_by_key(|&(shard, _)| std::cmp::Reverse(plan.weight(shard)));
-        context.progress.expect(work.len());
-
-        let table = Mutex::new(&mut *self);
-        let tools = || (Counter::<W>::new(plan), Compactor::<W>::new(plan.k()));
-        let timings = Mutex::new(Vec::new());
-        context.team.for_each(work.len(), tools, |tools, index| {
-            let (shard, inbox) = &work[index];
-            // Counting takes the shard out of its bins, even if it fails.
-            table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|other| other != shard));
-            let began = Instant::now();
-            let sealed = sealer.seal(tools, &inbox.bins, *shard)?;
-            timings.lock().push((sealed.tally.inserts, began.elapsed()));
-            table.lock().sealed.insert(*shard, sealed);
-            context.progress.advance();
-            Ok(())
-        })?;
-        self.inboxes.clear();
-        context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
-        pace::share_hashes(context, timings.into_inner())
     }
 
     /// Finishes the shards that were sealed before the threshold was known.
@@ -257,6 +253,84 @@ impl Table {
             context.team.map(work, send).map(drop)
         })?;
         self.replicas.append(&mut replicas.arrived.lock());
+        Ok(())
+    }
+}
+
+/// Counts the shards in a table's inboxes, on all of the node's threads.
+struct Sealing<'a, const W: usize> {
+    context: &'a Context<'a>,
+    plan: &'a Plan,
+    sealer: &'a Sealer<'a>,
+    table: Mutex<&'a mut Table>,
+    /// The inserts and the time of each shard so far.
+    timings: Mutex<Vec<(u64, Duration)>>,
+    is_scatter_over: AtomicBool,
+}
+
+impl<const W: usize> Sealing<'_, W> {
+    /// Sends the later waves, and counts the shards of each inbox as soon as it is complete.
+    fn seal_while_sending(&self, post: &Post, held: Held) -> Result<()> {
+        let (context, work) = (self.context, self.uncounted());
+        context.progress.expect(work.len());
+        held.send_while(
+            context,
+            post,
+            work.len(),
+            || self.tools(),
+            |tools, index| {
+                let (shard, inbox) = &work[index];
+                let is_over = async {
+                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait() => false }
+                };
+                if context.team.wait(is_over)? {
+                    self.end_scatter(work.len() - index);
+                }
+                self.seal(tools, *shard, inbox)
+            },
+        )
+    }
+
+    /// Counts the shards that are left after the scatter. Gives the timings of all.
+    fn seal_the_rest(self) -> Result<Vec<(u64, Duration)>> {
+        let work = self.uncounted();
+        self.end_scatter(work.len());
+        let seal = |tools: &mut _, index: usize| self.seal(tools, work[index].0, &work[index].1);
+        self.context.team.for_each(work.len(), || self.tools(), seal)?;
+        Ok(self.timings.into_inner())
+    }
+
+    /// Reports that only counting is left, of so many shards, unless that has been reported.
+    fn end_scatter(&self, shards: usize) {
+        if !self.is_scatter_over.swap(true, Relaxed) {
+            self.context.enter(self.plan.k(), Phase::COUNT);
+            self.context.progress.expect(shards);
+        }
+    }
+
+    /// The shards that have not been counted, inbox by inbox, and within each the heaviest first.
+    fn uncounted(&self) -> Vec<(u32, Arc<Inbox>)> {
+        let mut work = Vec::new();
+        for (shards, inbox) in &mut self.table.lock().inboxes {
+            shards.sort_by_key(|&shard| Reverse(self.plan.weight(shard)));
+            work.extend(shards.iter().map(|&shard| (shard, inbox.clone())));
+        }
+        work
+    }
+
+    fn tools(&self) -> (Counter<W>, Compactor<W>) {
+        (Counter::new(self.plan), Compactor::new(self.plan.k()))
+    }
+
+    fn seal(&self, tools: &mut (Counter<W>, Compactor<W>), shard: u32, inbox: &Inbox) -> Result<()> {
+        assert!(inbox.is_complete(), "every batch has reached the inbox");
+        // Counting takes the shard out of its bins, even if it fails.
+        self.table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|&other| other != shard));
+        let began = Instant::now();
+        let sealed = self.sealer.seal(tools, &inbox.bins, shard)?;
+        self.timings.lock().push((sealed.tally.inserts, began.elapsed()));
+        self.table.lock().sealed.insert(shard, sealed);
+        self.context.progress.advance();
         Ok(())
     }
 }

@@ -45,12 +45,19 @@ pub(super) enum ShardSource {
     Replica,
     /// From its inbox of this index, which has all its messages.
     Complete(usize),
-    /// From its inbox of this index, which may be a new one that follows the old.
+    /// From its inbox of this index, which may be one of the new ones that follow the old.
     Incomplete(usize),
 }
 
 /// Gives the rank that owns each shard, and where it gets the content from. Each member has a share, out of [`FULL_SHARE`].
-pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) -> Vec<(usize, ShardSource)> {
+///
+/// The shards that are new to a member are dealt to its new inboxes in the order `waves`, over and over.
+pub(super) fn place(
+    inventories: &[Inventory],
+    weights: &[u64],
+    shares: &[u64],
+    waves: &[usize],
+) -> Vec<(usize, ShardSource)> {
     let mut placed: Vec<Option<(usize, ShardSource)>> = vec![None; weights.len()];
     for (rank, inventory) in inventories.iter().enumerate() {
         let mut offer = |shards: &[u32], source| {
@@ -78,9 +85,11 @@ pub(super) fn place(inventories: &[Inventory], weights: &[u64], shares: &[u64]) 
     let mut by_load: BTreeSet<_> = (0..).zip(loads).map(|(rank, load)| (load, Reverse((shares[rank], rank)))).collect();
     let mut unplaced: Vec<usize> = (0..weights.len()).filter(|&shard| placed[shard].is_none()).collect();
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
+    let mut next_waves = vec![waves.iter().cycle(); inventories.len()];
     for shard in unplaced {
         let (load, Reverse((share, rank))) = by_load.pop_first().expect("a team has members");
-        placed[shard] = Some((rank, ShardSource::Incomplete(inventories[rank].inboxes.len())));
+        let wave = next_waves[rank].next().expect("there is a wave");
+        placed[shard] = Some((rank, ShardSource::Incomplete(inventories[rank].inboxes.len() + wave)));
         by_load.insert((load + burden(rank, weights[shard].max(1)), Reverse((share, rank))));
     }
     placed.into_iter().flatten().collect()
@@ -107,13 +116,14 @@ mod tests {
             (1, new),
             (2, new),
         ];
-        assert_eq!(place(&inventories, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3]), expected);
+        assert_eq!(place(&inventories, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3], &[0]), expected);
     }
 
     #[test]
     fn a_slow_member_gets_its_share_and_not_the_heaviest_shard() {
         let weights = [[20].as_slice(), &[10; 88]].concat();
-        let placement = place(&vec![Inventory::default(); 3], &weights, &[FULL_SHARE, FULL_SHARE, FULL_SHARE / 4]);
+        let placement =
+            place(&vec![Inventory::default(); 3], &weights, &[FULL_SHARE, FULL_SHARE, FULL_SHARE / 4], &[0]);
         assert_ne!(placement[0].0, 2);
         assert_eq!(placement.iter().filter(|place| place.0 == 2).count(), 10);
     }

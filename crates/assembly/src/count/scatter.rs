@@ -1,7 +1,7 @@
 //! Cuts the batches into super-k-mers, and delivers each to the owner of its shard exactly once.
 //!
-//! An [`Inbox`] receives the super-k-mers of all shards that a node has taken on at one time. So a node has one inbox at
-//! first, and gets another each time that it takes over shards from a node that was lost.
+//! An [`Inbox`] receives the super-k-mers of some shards of one node. A node has one inbox at first, or one for each of
+//! the [`waves`](super::waves), and gets more each time that it takes over shards from a node that was lost.
 //!
 //! Each batch sends exactly one message to each inbox, even if it is empty. The inbox keeps one bit for each batch. It
 //! ignores a message from a batch that it has already heard from, and it is complete when it has heard from all. So after
@@ -11,16 +11,18 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Sink};
+use thresh_exchange::{Post, Result, Sink};
 use thresh_pool::Pool;
 use thresh_table::{Bins, Counter, Cutter, Plan, Routes};
+use tokio::sync::SetOnce;
 
 use super::input::Input;
 use super::placement::{Inventory, ShardSource};
+use super::waves::{Held, LaterMessages, WAVES};
 
 /// The low bits of a message's tag are the number of its batch. The high bits are the index of the inbox.
 const BATCH_BITS: u32 = 48;
@@ -29,6 +31,10 @@ pub(super) struct Inbox {
     pub bins: Bins,
     /// The batches whose message has arrived.
     had: Mutex<FixedBitSet>,
+    /// The number of batches whose message is not yet wholly in the bins.
+    unbinned: AtomicUsize,
+    /// Set when that is zero, so that the shards can be counted.
+    pub filled: SetOnce<()>,
     /// Set when a write has failed. Part of a message may have been added, so this inbox must not be counted.
     is_spoilt: AtomicBool,
 }
@@ -36,7 +42,8 @@ pub(super) struct Inbox {
 impl Inbox {
     pub fn new(plan: &Plan, shards: &[u32], batches: usize, pool: &Arc<Pool>) -> Self {
         let had = Mutex::new(FixedBitSet::with_capacity(batches));
-        Self { bins: Bins::new(plan, shards, pool), had, is_spoilt: AtomicBool::new(false) }
+        let (unbinned, filled) = (AtomicUsize::new(batches), SetOnce::new());
+        Self { bins: Bins::new(plan, shards, pool), had, unbinned, filled, is_spoilt: AtomicBool::new(false) }
     }
 
     /// Saves memory by merging equal super-k-mers that have arrived so far, in the bins where that pays.
@@ -61,7 +68,11 @@ impl Sink for Inboxes {
         if inbox.had.lock().put(batch as usize) {
             return Ok(());
         }
-        inbox.bins.add(message).inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))
+        inbox.bins.add(message).inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))?;
+        if inbox.unbinned.fetch_sub(1, SeqCst) == 1 {
+            inbox.filled.set(()).expect("one message is the last");
+        }
+        Ok(())
     }
 }
 
@@ -70,6 +81,8 @@ struct Destinations {
     routes: Routes,
     /// The owner and the inbox of each destination.
     ends: Vec<(usize, usize)>,
+    /// The wave of each, which is its position among the destinations of its owner.
+    waves: Vec<usize>,
 }
 
 impl Destinations {
@@ -83,10 +96,9 @@ impl Destinations {
         destinations.values_mut().zip(0..).for_each(|(destination, number)| *destination = number);
         let destination_of_shard: Vec<_> =
             placement.iter().map(|place| end_of(place).map(|end| destinations[&end])).collect();
-        Self {
-            routes: Routes::new(plan, &destination_of_shard, destinations.len()),
-            ends: destinations.into_keys().collect(),
-        }
+        let ends: Vec<_> = destinations.into_keys().collect();
+        let waves = ends.chunk_by(|a, b| a.0 == b.0).flat_map(|own| (0..own.len()).map(|at| at.min(WAVES - 1)));
+        Self { routes: Routes::new(plan, &destination_of_shard, ends.len()), waves: waves.collect(), ends }
     }
 }
 
@@ -132,24 +144,36 @@ impl Deliveries {
 }
 
 /// Completes every inbox that `placement` uses. `inventories` are those that it was made from.
+///
+/// With `in_waves`, this node holds back the messages of all waves but the first, and `send_held` must send them.
 pub(super) fn scatter<const W: usize>(
     input: &Input,
     plan: &Plan,
     inventories: &[Inventory],
     placement: &[(usize, ShardSource)],
     inboxes: Vec<Arc<Inbox>>,
+    in_waves: bool,
+    send_held: impl FnOnce(&Post, Held) -> Result<()>,
 ) -> Result<()> {
     let Some(deliveries) = Deliveries::agree(input, plan, inventories, placement, &inboxes)? else { return Ok(()) };
     let is_needed = |number| !deliveries.destinations_for(number).ends.is_empty();
-    let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new());
+    let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), LaterMessages::default());
     input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
-        input.scan(is_needed, tools, |(cutter, counter, spans), number, batch, origin| {
+        let held = Held::new(input.context, plan);
+        input.scan(is_needed, tools, |(cutter, counter, spans, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
             cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {
                 let (owner, inbox) = destinations.ends[destination as usize];
-                post.send(owner, (inbox as u64) << BATCH_BITS | number as u64, message)
+                let tag = (inbox as u64) << BATCH_BITS | number as u64;
+                match destinations.waves[destination as usize] {
+                    wave @ 1.. if in_waves => later.add(wave, (owner, tag, message)),
+                    _ => post.send(owner, tag, message)?,
+                }
+                Result::<()>::Ok(())
             })?;
+            held.keep(later)?;
             Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
-        })
+        })?;
+        if in_waves { send_held(post, held) } else { Ok(()) }
     })
 }

@@ -1,0 +1,106 @@
+//! Lets a node count some shards while the super-k-mers of others are still on their way.
+//!
+//! Between hosts the scatter is bound by the network and leaves the cores idle, and counting does the opposite. So each
+//! owner divides its shards among a few inboxes, which are filled one after another, in *waves*. A sender still cuts each
+//! batch only once. It sends the messages of the first wave at once, and holds the others until it has cut all of its
+//! batches. Some of its threads then send those, wave by wave, while the rest count the inboxes that are complete.
+//!
+//! No barrier lies between the waves, since an inbox knows when it is complete. What a sender holds is no more than
+//! it has yet to receive, so the waves need no more memory than the table does. A fault drops all that is held, and the next
+//! scatter cuts it again for the inboxes that lack it.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use thresh_exchange::{Interrupted, Post, Result};
+use thresh_pool::Buckets;
+use thresh_table::Plan;
+
+use crate::context::Context;
+
+pub(super) const WAVES: usize = 4;
+/// An owner's new shards are dealt to the waves in this order, over and over. The first wave is large enough to keep the
+/// network busy while the batches are cut. The last is small, because nothing is sent while it is counted.
+pub(super) const WAVE_OF_SHARD: [usize; 9] = [0, 1, 2, 0, 1, 3, 0, 1, 2];
+/// One thread in this many sends. The connections' own threads and the kernel need cores too.
+const THREADS_PER_SENDER: usize = 4;
+
+/// A message as it is held: its receiver, its tag and its bytes.
+type HeldMessage<'a> = (usize, u64, &'a [u8]);
+
+/// One thread's buffers for the messages that the present batch has for each later wave.
+#[derive(Default)]
+pub(super) struct LaterMessages([Vec<u8>; WAVES - 1]);
+
+impl LaterMessages {
+    /// Adds a message for any wave but the first.
+    pub fn add(&mut self, wave: usize, (to, tag, bytes): HeldMessage) {
+        let buffer = &mut self.0[wave - 1];
+        postcard::to_io(&(to, tag, bytes.len()), &mut *buffer).expect("a list can grow");
+        buffer.extend_from_slice(bytes);
+    }
+}
+
+/// The messages that a node has yet to send, with a bucket for each later wave.
+///
+/// The buckets have chunks of the same size as the bins. So the memory of a wave that has been sent is used for the
+/// waves that have yet to arrive.
+pub(super) struct Held(Buckets);
+
+impl Held {
+    pub fn new(context: &Context, plan: &Plan) -> Self {
+        Self(Buckets::for_bulk(WAVES - 1, plan.shard_bytes(), 0, context.team.pool()))
+    }
+
+    /// Takes the messages of one batch out of a thread's buffers.
+    pub fn keep(&self, later: &mut LaterMessages) -> Result<()> {
+        for (bucket, buffer) in later.0.iter_mut().enumerate() {
+            self.0.append(bucket, buffer)?;
+            buffer.clear();
+        }
+        Ok(())
+    }
+
+    /// Sends all that is held and then the end marks, on a few of the node's threads. The others meanwhile run the tasks
+    /// `0..tasks` as [`Team::for_each`](thresh_exchange::Team::for_each) does. A task may wait for other nodes.
+    pub fn send_while<S: Send>(
+        self,
+        context: &Context,
+        post: &Post,
+        tasks: usize,
+        state: impl Fn() -> S + Sync,
+        task: impl Fn(&mut S, usize) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let senders = context.team.threads().div_ceil(THREADS_PER_SENDER);
+        let busy_senders = AtomicUsize::new(senders);
+        let send = || {
+            for bucket in 0..self.0.count() {
+                self.0.drain(bucket, |messages| {
+                    // The tasks may all be waiting, and a node must show that it is not stuck.
+                    context.progress.expect(1);
+                    context.progress.advance();
+                    send_messages(post, messages)
+                })?;
+            }
+            if busy_senders.fetch_sub(1, SeqCst) == 1 {
+                post.end();
+            }
+            Ok(())
+        };
+        // The senders come first, so that no task can keep them from starting. If one fails, the tasks must stop waiting.
+        let stop = |cause: &Interrupted| context.team.interrupter().interrupt(cause.clone());
+        let run = |state: &mut S, index: usize| match index.checked_sub(senders) {
+            None => send().inspect_err(stop),
+            Some(index) => task(state, index).inspect_err(stop),
+        };
+        context.team.for_each(senders + tasks, state, run).map(drop)
+    }
+}
+
+fn send_messages(post: &Post, mut held: &[u8]) -> Result<()> {
+    while !held.is_empty() {
+        let ((to, tag, bytes), rest): (HeldMessage, _) = postcard::take_from_bytes(held).expect("this node encoded it");
+        post.send(to, tag, bytes)?;
+        held = rest;
+    }
+    Ok(())
+}
