@@ -106,7 +106,7 @@ impl Sequences {
     /// The text of `alternates.fa`.
     pub fn alternates_fasta(&self, options: &Options) -> Vec<u8> {
         let (names, contig_names, mut out) = (Names::of_alternates(options), Names::of_contigs(options), Vec::new());
-        let locations = self.locations();
+        let locations = locations(&self.contigs);
         for (name, alternate) in (0..).zip(&self.alternates) {
             let place = Place::of_ends([0, 1].map(|side| {
                 let origin = alternate.origins[side]?;
@@ -131,16 +131,16 @@ impl Sequences {
         rows.iter().for_each(|row| table.write(&mut out, &names, row));
         out
     }
+}
 
-    /// Where each unitig lies that a contig visits.
-    pub(crate) fn locations(&self) -> HashMap<u64, Location> {
-        let mut locations = HashMap::new();
-        for (contig, Contig { bases, visits, .. }) in (0..).zip(&self.contigs) {
-            let contig_len = bases.len();
-            locations.extend(visits.iter().map(|&visit| (visit.unitig, Location { contig, contig_len, visit })));
-        }
-        locations
+/// Where each unitig lies that a contig visits, or each contig in the scaffolds.
+pub(crate) fn locations(contigs: &[Contig]) -> HashMap<u64, Location> {
+    let mut locations = HashMap::new();
+    for (contig, Contig { bases, visits, .. }) in (0..).zip(contigs) {
+        let contig_len = bases.len();
+        locations.extend(visits.iter().map(|&visit| (visit.unitig, Location { contig, contig_len, visit })));
     }
+    locations
 }
 
 fn first_kmer<const W: usize>(bases: &[u8], k: usize) -> Kmer<W> {

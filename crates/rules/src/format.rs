@@ -239,6 +239,12 @@ pub struct Visit {
 }
 
 impl Visit {
+    /// The same visit as a longer sequence has it, which holds this one's sequence in the place `outer`.
+    pub fn within(self, outer: Self) -> Self {
+        let visit = if outer.is_reversed { self.on_other_strand(outer.len) } else { self };
+        Self { start: outer.start + visit.start, ..visit }
+    }
+
     /// The same place on the other strand of a contig of `contig_len` bases.
     pub fn on_other_strand(self, contig_len: usize) -> Self {
         Self { start: contig_len - self.start - self.len, is_reversed: !self.is_reversed, ..self }

@@ -107,6 +107,11 @@ impl PlacedMatePairs {
         Ok(Self { libraries, batches: placed })
     }
 
+    /// Drops the positions.
+    pub fn into_libraries(self) -> MateLibraries {
+        self.libraries
+    }
+
     /// The number of this node's batches.
     pub fn batches(&self) -> usize {
         self.batches.len()

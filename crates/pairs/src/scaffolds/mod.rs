@@ -13,6 +13,7 @@ use thresh_rules::pairs::scaffolds::ScaffoldRules;
 
 use self::gaps::Gaps;
 use self::spans::{Ordinary, Spans};
+use self::spell::Parts;
 use crate::placing::{Batches, MateLibraries, PlacedMatePairs, PlacedReads};
 use crate::setting::Setting;
 use crate::totals::Totals;
@@ -33,8 +34,14 @@ pub(crate) fn add(
     let rules = ScaffoldRules::new(rules, ordinary.map(|(setting, _)| setting.library), usable);
     let ordinary = ordinary.map(|(setting, placed)| Ordinary { setting, placed, all_pairs: batches.all_pairs });
     let spans = Spans::gather(team, &rules, ordinary, &mate_pairs, contigs)?;
-    let gaps = Gaps::choose(team, &rules, contigs.names(), spans)?;
-    let scaffolds = spell::scaffolds(team, contigs, &gaps, &totals.scaffolded_contigs)?;
-    sequences.add_scaffolds(team, scaffolds)?;
-    Ok(mate_pairs.libraries)
+    let libraries = mate_pairs.into_libraries();
+    for pass in 0..rules.passes() {
+        let (contigs, scaffolds) = (&sequences.contigs, sequences.scaffolds.as_ref());
+        let carried = scaffolds.map(|it| spans.in_scaffolds(team, &rules, contigs.names(), it)).transpose()?;
+        let parts = scaffolds.map_or(Parts::Contigs(contigs), Parts::Scaffolds);
+        let gaps = Gaps::choose(team, &rules, pass, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
+        let longer = spell::scaffolds(team, parts, &gaps, &totals.scaffolded_contigs)?;
+        sequences.add_scaffolds(team, longer)?;
+    }
+    Ok(libraries)
 }

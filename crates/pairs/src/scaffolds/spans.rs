@@ -2,7 +2,7 @@
 //!
 //! The owner of each anchor near the end of a contig is told where it lies. A pair whose mates are in two anchors visits
 //! the owner of one and then that of the other. Most pairs lie well within a contig, and stop at the first. A mate pair
-//! goes straight to its contigs.
+//! goes straight to its contigs. From the contigs to their scaffolds, a span takes the same two steps again.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, total};
-use thresh_graph::{Contigs, IdRanges, UnitigEnd, UnitigId};
+use thresh_graph::{Contig, Contigs, IdRanges, UnitigEnd, UnitigId};
 use thresh_rules::alternates::Location;
 use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span, span_key};
 
@@ -68,8 +68,9 @@ pub(super) struct Ordinary<'a> {
     pub all_pairs: u64,
 }
 
-/// The spans of the contigs in each bucket, in no particular order. There is an inbox for each kind of pair.
-pub(super) struct Spans(Vec<Inbox>);
+/// For each bucket of the contigs or of the scaffolds, the spans of its ends, in no particular order. There is a list for
+/// each kind of pair.
+pub(super) struct Spans(Vec<Vec<RecordList>>);
 
 impl Spans {
     pub fn gather(
@@ -79,21 +80,93 @@ impl Spans {
         mate_pairs: &PlacedMatePairs,
         contigs: &Contigs,
     ) -> Result<Self> {
-        let mut inboxes = Vec::from_iter(ordinary.map(|it| of_ordinary_pairs(team, rules, it, contigs)).transpose()?);
-        if !mate_pairs.libraries.is_empty() {
-            inboxes.push(of_mate_pairs(team, mate_pairs, contigs.names())?);
+        let mut kinds = Vec::new();
+        if let Some(ordinary) = ordinary {
+            kinds.push(of_ordinary_pairs(team, rules, ordinary, contigs)?.into_lists(team)?);
         }
-        Ok(Self(inboxes))
+        if !mate_pairs.libraries.is_empty() {
+            kinds.push(of_mate_pairs(team, mate_pairs, contigs.names())?.into_lists(team)?);
+        }
+        Ok(Self(kinds))
     }
 
-    /// Empties one bucket, and gives its spans in order.
-    pub fn take(&self, bucket: usize) -> Result<Vec<Span>> {
+    fn of_bucket(&self, bucket: usize) -> Result<Vec<Span>> {
         let mut spans = Vec::new();
-        for inbox in &self.0 {
-            spans.extend(inbox.take(bucket)?.records().map(|(InContig(own), InContig(other))| [own, other]));
+        for lists in &self.0 {
+            let records = lists[bucket].read()?;
+            spans.extend(<(InContig, InContig)>::read_all(&records).map(|(own, other)| [own.0, other.0]));
         }
+        Ok(spans)
+    }
+
+    /// The spans of one bucket, in order.
+    pub fn sorted(&self, bucket: usize) -> Result<Vec<Span>> {
+        let mut spans = self.of_bucket(bucket)?;
         spans.sort_unstable_by_key(span_key);
         Ok(spans)
+    }
+
+    /// Carries the spans of the contigs, which have these `names`, on to the ends of their scaffolds.
+    pub fn in_scaffolds(
+        &self,
+        team: &Team,
+        rules: &ScaffoldRules,
+        names: &IdRanges,
+        scaffolds: &Contigs,
+    ) -> Result<Self> {
+        let locations = Locations::find(team, names, scaffolds, |_, it| rules.is_near_a_scaffold_end(it))?;
+        let words = total(team, self.0.iter().flatten().map(RecordList::words).sum())?;
+        let buckets = || (0..names.local_buckets()).collect();
+        let (_, halfway) = all_to_all(team, names.layout(team, words / 2), buckets(), |bucket, outbox| {
+            let locations = locations.of_bucket(bucket)?;
+            // Both contigs have the span, and one of them sends it.
+            for [own, other] in self.of_bucket(bucket)?.into_iter().filter(|[own, other]| own.end < other.end) {
+                if let Some(own) = locations.get(&own.end.unitig()).and_then(|&it| rules.in_scaffold(own, it)) {
+                    outbox.send(names.bucket_of(other.end.unitig()), &(InContig(other), InContig(own)))?;
+                }
+            }
+            Ok(())
+        })?;
+        let (_, spans) = all_to_all(team, scaffolds.names().layout(team, words), buckets(), |bucket, outbox| {
+            let locations = locations.of_bucket(bucket)?;
+            for (InContig(own), InContig(other)) in halfway.take(bucket)?.records() {
+                let own = locations.get(&own.end.unitig()).and_then(|&it| rules.in_scaffold(own, it));
+                if let Some(span) = own.map(|own| [own, other]).filter(|&span| rules.is_span(span)) {
+                    send_to_both_ends(outbox, scaffolds.names(), span)?;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(Self(vec![spans.into_lists(team)?]))
+    }
+}
+
+/// For each bucket of the graph, where some of its anchors lie in the contigs. Or the same for contigs in scaffolds.
+struct Locations(Vec<RecordList>);
+
+impl Locations {
+    /// Tells the owners of the parts, which have these `ids`, those of their locations in `wholes` that are wanted.
+    fn find(
+        team: &Team,
+        ids: &IdRanges,
+        wholes: &Contigs,
+        is_wanted: impl Fn(&Contig, Location) -> bool + Sync,
+    ) -> Result<Self> {
+        let (layout, chunks) = (ids.layout(team, 16 * wholes.names().total()), (0..wholes.chunks()).collect());
+        let (_, inbox) = all_to_all(team, layout, chunks, |chunk, outbox| {
+            wholes.try_for_each(chunk, |name, whole| {
+                let locations =
+                    whole.visits().map(|visit| Location { contig: name, contig_len: whole.sequence.len(), visit });
+                locations
+                    .filter(|&it| is_wanted(&whole, it))
+                    .try_for_each(|it| outbox.send(ids.bucket_of(it.visit.unitig), &it))
+            })
+        })?;
+        Ok(Self(inbox.into_lists(team)?))
+    }
+
+    fn of_bucket(&self, bucket: usize) -> Result<HashMap<UnitigId, Location>> {
+        Ok(Location::read_all(&self.0[bucket].read()?).map(|it| (it.visit.unitig, it)).collect())
     }
 }
 
@@ -116,15 +189,14 @@ fn of_mate_pairs(team: &Team, placed: &PlacedMatePairs, names: &IdRanges) -> Res
 fn of_ordinary_pairs(team: &Team, rules: &ScaffoldRules, ordinary: Ordinary, contigs: &Contigs) -> Result<Inbox> {
     let Ordinary { setting, placed, all_pairs } = ordinary;
     let (ids, names) = (setting.graph.ids(), contigs.names());
-    let locations = locate_anchors(team, setting, rules, contigs)?;
-    let locations_in = |bucket: usize| -> Result<HashMap<_, _>> {
-        Ok(Location::read_all(&locations[bucket].read()?).map(|it| (it.visit.unitig, it)).collect())
-    };
+    let locations = Locations::find(team, ids, contigs, |contig, location| {
+        rules.is_near_an_end(location) && rules.is_joinable(location.contig_len, contig.total_count)
+    })?;
     let pairs = send_pairs(team, setting, rules, placed)?;
 
     let words = all_pairs.min(100 * names.total());
     let (_, halfway) = all_to_all(team, ids.layout(team, words), pairs.non_empty(), |bucket, outbox| {
-        let locations = locations_in(bucket)?;
+        let locations = locations.of_bucket(bucket)?;
         setting.totals.spanning_pairs.came_out(pairs.words_in(bucket) / 2);
         pairs.drain(bucket, |records| {
             for (own, other) in <(InAnchor, InAnchor)>::read_all(records) {
@@ -136,7 +208,7 @@ fn of_ordinary_pairs(team: &Team, rules: &ScaffoldRules, ordinary: Ordinary, con
         })
     })?;
     let (_, spans) = all_to_all(team, names.layout(team, words), halfway.non_empty(), |bucket, outbox| {
-        let locations = locations_in(bucket)?;
+        let locations = locations.of_bucket(bucket)?;
         for (own, InContig(other)) in halfway.take(bucket)?.records::<(InAnchor, _)>() {
             if let Some(own) = own.in_contig(rules, &locations).filter(|it| it.end.unitig() != other.end.unitig()) {
                 send_to_both_ends(outbox, names, [own, other])?;
@@ -145,22 +217,6 @@ fn of_ordinary_pairs(team: &Team, rules: &ScaffoldRules, ordinary: Ordinary, con
         Ok(())
     })?;
     Ok(spans)
-}
-
-/// Gives, for each bucket of the graph, the locations of its anchors that lie near an end of a contig that may be joined.
-fn locate_anchors(team: &Team, setting: Setting, rules: &ScaffoldRules, contigs: &Contigs) -> Result<Vec<RecordList>> {
-    let (ids, chunks) = (setting.graph.ids(), (0..contigs.chunks()).collect());
-    let (_, inbox) = all_to_all(team, ids.layout(team, 16 * contigs.names().total()), chunks, |chunk, outbox| {
-        contigs.try_for_each(chunk, |name, contig| {
-            let contig_len = contig.sequence.len();
-            let visits = contig.visits().filter(|_| rules.is_joinable(contig_len, contig.total_count));
-            let locations = visits.map(|visit| Location { contig: name, contig_len, visit });
-            locations
-                .filter(|&it| rules.is_near_an_end(it))
-                .try_for_each(|it| outbox.send(ids.bucket_of(it.visit.unitig), &it))
-        })
-    })?;
-    inbox.into_lists(team)
 }
 
 /// Sends each pair that may span a gap to the bucket of its first mate's anchor, as two [`InAnchor`] records.

@@ -12,36 +12,49 @@ use super::gaps::Gaps;
 use crate::chains::{self, Labelled};
 use crate::totals::Conserved;
 
-/// A contig on its way to the node that spells its scaffold.
+/// What is joined in one pass.
+#[derive(Clone, Copy)]
+pub(super) enum Parts<'a> {
+    Contigs(&'a Contigs),
+    /// Those of the pass before.
+    Scaffolds(&'a Contigs),
+}
+
+impl<'a> Parts<'a> {
+    pub fn all(self) -> &'a Contigs {
+        let (Self::Contigs(all) | Self::Scaffolds(all)) = self;
+        all
+    }
+}
+
+/// A part on its way to the node that spells its scaffold.
 struct Member<'a> {
     label: u64,
     name: u64,
     sequence: Sequence<'a>,
+    /// The records of the visits to its contigs, if it is a scaffold itself.
+    contigs: &'a [Word],
     gaps: [Option<Gap>; 2],
 }
 
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.label, self.name, self.sequence).write(out);
+        (self.label, self.name, self.sequence, self.contigs).write(out);
         self.gaps.iter().for_each(|gap| (gap.map(|it| it.neighbour), gap.map_or(0, |it| it.len as u64)).write(out));
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let (label, name, sequence) = Record::take(words);
+        let (label, name, sequence, contigs) = Record::take(words);
         let gaps = [(); 2].map(|()| {
             let (neighbour, len): (Option<UnitigEnd>, u64) = Record::take(words);
             neighbour.map(|neighbour| Gap { neighbour, len: len as usize })
         });
-        Self { label, name, sequence, gaps }
+        Self { label, name, sequence, contigs, gaps }
     }
 }
 
-pub(super) fn scaffolds(
-    team: &Team,
-    contigs: &Contigs,
-    gaps: &Gaps,
-    checksums: &Conserved,
-) -> Result<Vec<StoredContigs>> {
+pub(super) fn scaffolds(team: &Team, parts: Parts, gaps: &Gaps, checksums: &Conserved) -> Result<Vec<StoredContigs>> {
+    let contigs = parts.all();
     let labels = chains::label(team, contigs.names(), |bucket| {
         let neighbours = |(name, gaps): (u64, [Option<Gap>; 2])| (name, gaps.map(|gap| gap.map(|it| it.neighbour)));
         Ok(gaps.of_bucket(bucket)?.into_iter().map(neighbours).collect())
@@ -51,9 +64,13 @@ pub(super) fn scaffolds(
         (BucketLayout::for_words(team, total(team, contigs.words())?), labels.into_iter().enumerate());
     let (mut lists, inbox) = all_to_all(team, layout, tasks.collect(), |(bucket, labels), outbox| {
         let (joined, labels, mut alone) = (gaps.of_bucket(bucket)?, labels.read()?, ContigList::new(k));
-        let mut labels = Labelled::read_all(&labels);
+        let (mut labels, mut visits) = (Labelled::read_all(&labels), Vec::new());
         contigs.try_for_each(bucket, |name, contig| {
-            let member = Member { label: name, name, sequence: contig.sequence, gaps: [None; 2] };
+            visits.clear();
+            if let Parts::Scaffolds(_) = parts {
+                contig.visits().for_each(|visit| visit.write(&mut visits));
+            }
+            let member = Member { label: name, name, sequence: contig.sequence, contigs: &visits, gaps: [None; 2] };
             checksums.went_in(checksum(name, contig.sequence));
             let Some(&gaps) = joined.get(&name) else {
                 spell_chain(&[member], &mut alone, checksums);
@@ -91,11 +108,16 @@ fn spell_chain(members: &[Member], list: &mut ContigList, checksums: &Conserved)
         scaffold.append(sequence.reversed_if(is_reversed), 0..sequence.len());
         next = gaps[entry.opposite().side()].filter(|gap| gap.neighbour != first);
     }
-    for &Visit { start, len, unitig, is_reversed } in &visits {
+    let mut contigs = Vec::new();
+    for &visit @ Visit { start, len, unitig, is_reversed } in &visits {
         let contig = scaffold.sequence().part(start..start + len);
         checksums.came_out(checksum(unitig, contig.sequence().reversed_if(is_reversed)));
+        let inner = member(UnitigEnd::both(unitig)[0]).contigs;
+        contigs.extend(inner.is_empty().then_some(visit));
+        contigs.extend(Visit::read_all(inner).map(|inner| inner.within(visit)));
     }
-    list.push(scaffold.sequence(), 0, &visits, false);
+    contigs.sort_unstable_by_key(|visit| visit.start);
+    list.push(scaffold.sequence(), 0, &contigs, false);
 }
 
 /// It is so short that the sum over all contigs does not overflow.

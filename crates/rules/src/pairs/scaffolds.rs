@@ -3,21 +3,20 @@
 //! 1. A pair whose mates lie in two anchors gives two [`Reach`]es. If both anchors lie near the ends of two contigs, and
 //!    the mates point out of those ends, the pair is a [`Span`].
 //!    [Mate pairs](super::mate_pairs) are placed in the contigs themselves, and give spans too.
-//! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans, which gives its candidates for a neighbour, the
-//!    best first.
-//! 3. In each of a few [rounds](ScaffoldRules::rounds), two ends are joined if each is the other's first candidate. Every
-//!    other end then keeps only the candidates that were open in that round and had it as a candidate too. So an end steps
-//!    over a repeat or a short contig that will not have it.
-//! 4. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
+//! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans. Two ends are joined if each chooses the other.
+//! 3. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
 //!    first end of its least contig. Scaffolds are put in the same form and order as contigs, with A for N.
+//! 4. With mate pairs, steps 2 and 3 are done in several [passes](ScaffoldRules::passes). In each later one, the scaffolds
+//!    so far take the place of the contigs, and the spans are [carried on](ScaffoldRules::in_scaffold) to their ends. So the
+//!    pairs of several short contigs count together. A contig that nothing has joined is stepped over, and stays alone.
 //!
-//! Contigs are named here by their positions, and their ends are numbered like those of unitigs.
+//! Contigs and scaffolds are named here by their positions, and their ends are numbered like those of unitigs.
 
 use std::cmp::Reverse;
 
 use super::gap_size::InsertSizes;
 use super::mate_pairs::MateLibrary;
-use super::{Library, PairRules, Placement};
+use super::{LONGEST_INSERT, Library, PairRules, Placement};
 use crate::agp::written_gap;
 use crate::alternates::Location;
 use crate::{Coverage, UnitigEnd};
@@ -25,13 +24,14 @@ use crate::{Coverage, UnitigEnd};
 /// A join needs so many different fragments.
 const LEAST_FRAGMENTS: usize = 3;
 /// Another neighbour is a rival if it has at least two fragments, and more than one for every so many of the best.
-const RIVAL_RATIO: usize = 5;
+const RIVAL_RATIO: usize = 3;
 /// A contig is joined only if it is this many of the longest inserts long. Most false joins are to shorter ones.
 const LEAST_INSERTS: usize = 2;
 /// Neighbours may overlap by so many bases, since both may have been extended over the same ones.
-const MOST_OVERLAP: i32 = 1000;
-/// Later rounds would join next to nothing.
-const ROUNDS_WITH_MATE_PAIRS: usize = 7;
+const MOST_OVERLAP: i32 = LONGEST_INSERT as i32;
+/// The least length of what is joined in each pass with mate pairs. Short contigs have few pairs and are often repeats, so
+/// they wait until the long ones have found each other.
+const LEAST_LENS: [i32; 5] = [1000, 1000, 500, 500, 500];
 
 /// Says how far from an end of an anchor a read starts that points out of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,8 @@ pub struct Gap {
 /// All that the spans between two ends say. Both ends get the same figures.
 struct Link {
     neighbour: UnitigEnd,
-    neighbour_len: i32,
+    /// The length of the end's own contig, and that of the neighbour.
+    lens: [i32; 2],
     fragments: usize,
     /// It is negative if the contigs overlap.
     gap: i32,
@@ -87,9 +88,8 @@ struct Link {
 impl Link {
     /// Whether the neighbours of two links from one end cannot both lie where their links put them.
     fn conflicts_with(&self, other: &Self) -> bool {
-        let overlap = (self.gap + self.neighbour_len).min(other.gap + other.neighbour_len) - self.gap.max(other.gap);
-        self.neighbour.unitig() == other.neighbour.unitig()
-            || overlap > MOST_OVERLAP.min(self.neighbour_len.min(other.neighbour_len) / 2)
+        let overlap = (self.gap + self.lens[1]).min(other.gap + other.lens[1]) - self.gap.max(other.gap);
+        self.neighbour.unitig() == other.neighbour.unitig() || overlap > MOST_OVERLAP
     }
 }
 
@@ -116,9 +116,13 @@ impl ScaffoldRules {
         Self { rules: *rules, longest_insert, libraries: all.map(InsertSizes::new).collect() }
     }
 
-    /// The number of rounds in which ends are joined. Only mate pairs reach beyond the nearest neighbour.
-    pub fn rounds(&self) -> usize {
-        if self.libraries.len() > 1 { ROUNDS_WITH_MATE_PAIRS } else { 1 }
+    fn has_mate_pairs(&self) -> bool {
+        self.libraries[1..].iter().any(|sizes| sizes.longest() > 0)
+    }
+
+    /// The number of passes. Only mate pairs reach beyond the nearest neighbour.
+    pub fn passes(&self) -> usize {
+        if self.has_mate_pairs() { LEAST_LENS.len() } else { 1 }
     }
 
     /// The reaches of a pair, given the first placement of each mate, if it may span the gap between two anchors.
@@ -135,20 +139,41 @@ impl ScaffoldRules {
         len >= LEAST_INSERTS * self.longest_insert as usize && !self.rules.depth(coverage).is_deep()
     }
 
-    /// Whether any read in a unitig can reach an end of its contig.
-    pub fn is_near_an_end(&self, Location { contig_len, visit, .. }: Location) -> bool {
-        visit.start.min(contig_len - visit.start - visit.len) < self.longest_insert as usize
+    /// Whether any ordinary read in a unitig can reach an end of its contig.
+    pub fn is_near_an_end(&self, location: Location) -> bool {
+        is_within(location, self.longest_insert)
+    }
+
+    /// Whether any read in a contig can reach an end of its scaffold.
+    pub fn is_near_a_scaffold_end(&self, location: Location) -> bool {
+        is_within(location, self.libraries.iter().map(InsertSizes::longest).fold(0, i32::max) + MOST_OVERLAP)
+    }
+
+    /// Carries a reach on from a contig to the end of its scaffold, unless that is too far away.
+    pub fn in_scaffold(&self, reach: ContigReach, location: Location) -> Option<ContigReach> {
+        let (end, flank) = outer_end(reach.end, location);
+        let [distance, nearest] = [reach.distance, reach.nearest].map(|it| saturated(usize::from(it) + flank));
+        let reach = ContigReach { end, distance, nearest, contig_len: saturated(location.contig_len), ..reach };
+        (i32::from(distance) < self.farthest(reach)).then_some(reach)
+    }
+
+    /// Whether two reaches are of different contigs, and no further from their ends than one insert allows.
+    pub fn is_span(&self, [one, other]: Span) -> bool {
+        let is_near = i32::from(one.distance) + i32::from(other.distance) < self.farthest(one);
+        is_near && one.end.unitig() != other.end.unitig()
+    }
+
+    fn farthest(&self, reach: ContigReach) -> i32 {
+        self.libraries[usize::from(reach.library)].longest() + MOST_OVERLAP
     }
 
     /// Carries a reach on from an anchor to the end of its contig, unless that is too far away.
-    pub fn in_contig(&self, reach: Reach, Location { contig, contig_len, visit }: Location) -> Option<ContigReach> {
-        let points_to_last = reach.end.is_last() != visit.is_reversed;
-        let flank = if points_to_last { contig_len - visit.start - visit.len } else { visit.start };
-        let (end, distance) =
-            (UnitigEnd::both(contig)[usize::from(points_to_last)], flank + usize::from(reach.distance));
+    pub fn in_contig(&self, reach: Reach, location: Location) -> Option<ContigReach> {
+        let (end, flank) = outer_end(reach.end, location);
+        let distance = flank + usize::from(reach.distance);
         // A mate needs only k bases in its anchor, unless no read hangs over the end. Then all of it must lie there.
         let nearest = distance.min(flank + self.rules.k + self.rules.kmers_per_read as usize - 1);
-        let [distance, nearest, contig_len] = [distance, nearest, contig_len].map(|it| it.min(u16::MAX.into()) as u16);
+        let [distance, nearest, contig_len] = [distance, nearest, location.contig_len].map(saturated);
         (i32::from(distance) < self.longest_insert).then_some(ContigReach {
             end,
             library: 0,
@@ -158,18 +183,20 @@ impl ScaffoldRules {
         })
     }
 
-    /// Gives the candidates for the neighbour of an end, the best first, given all of its spans in order. Each has several
-    /// fragments, and no rival.
-    pub fn judge(&self, spans: &[Span]) -> Vec<Gap> {
-        let by_neighbour = spans.chunk_by(|a, b| a[1].end == b[1].end);
+    /// Chooses the neighbour of an end in a pass, given all of its spans in order. It is the one with the most fragments
+    /// among those that have several, and no rival.
+    pub fn judge(&self, pass: usize, spans: &[Span]) -> Option<Gap> {
+        let (has_mate_pairs, by_neighbour) = (self.has_mate_pairs(), spans.chunk_by(|a, b| a[1].end == b[1].end));
+        let least_len = if has_mate_pairs { LEAST_LENS[pass] } else { 0 };
         let mut links: Vec<_> = by_neighbour.filter_map(|spans| self.link(spans)).collect();
+        links.retain(|link| link.lens[0].min(link.lens[1]) >= least_len && link.gap >= -MOST_OVERLAP);
         links.sort_by_key(|link| (Reverse(link.fragments), link.neighbour));
         let has_rival = |link: &Link| {
-            let strong = links.iter().take_while(|other| RIVAL_RATIO * other.fragments > link.fragments);
-            strong.filter(|other| other.neighbour != link.neighbour).any(|other| other.conflicts_with(link))
+            let mut strong = links.iter().take_while(|other| RIVAL_RATIO * other.fragments > link.fragments);
+            strong.any(|other| other.neighbour != link.neighbour && (!has_mate_pairs || other.conflicts_with(link)))
         };
-        let candidates = links.iter().filter(|link| link.fragments >= LEAST_FRAGMENTS && !has_rival(link));
-        candidates.map(|link| Gap { neighbour: link.neighbour, len: written_gap(link.gap) }).collect()
+        let best = links.iter().find(|link| link.fragments >= LEAST_FRAGMENTS && !has_rival(link))?;
+        Some(Gap { neighbour: best.neighbour, len: written_gap(best.gap) })
     }
 
     /// The link that the spans between two ends make, unless they are all of one fragment. Its gap is the mean of those
@@ -192,11 +219,22 @@ impl ScaffoldRules {
             let weight = (count << 32) / i128::from(sizes.variance);
             (weighted_gaps, weights) = (weighted_gaps + weight * i128::from(gap), weights + weight);
         }
-        Some(Link {
-            neighbour: spans[0][1].end,
-            neighbour_len: lens[1],
-            fragments,
-            gap: (weighted_gaps / weights) as i32,
-        })
+        Some(Link { neighbour: spans[0][1].end, lens, fragments, gap: (weighted_gaps / weights) as i32 })
     }
+}
+
+/// Whether a part of a contig comes nearer than this to one of its ends.
+fn is_within(Location { contig_len, visit, .. }: Location, distance: i32) -> bool {
+    visit.start.min(contig_len - visit.start - visit.len) < distance as usize
+}
+
+/// The end of a contig that lies beyond an end of one of its parts, and the bases between the two.
+fn outer_end(end: UnitigEnd, Location { contig, contig_len, visit }: Location) -> (UnitigEnd, usize) {
+    let is_last = end.is_last() != visit.is_reversed;
+    let flank = if is_last { contig_len - visit.start - visit.len } else { visit.start };
+    (UnitigEnd::both(contig)[usize::from(is_last)], flank)
+}
+
+fn saturated(bases: usize) -> u16 {
+    bases.min(u16::MAX.into()) as u16
 }
