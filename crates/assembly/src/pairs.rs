@@ -10,7 +10,7 @@ use thresh_exchange::{Interrupted, Result};
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_pairs::{Batches, Figures, Joined, MateLibraries, Memo, PassStore, SavedPass, Step};
 use thresh_report::{MatePairs, Pairing};
-use thresh_rules::pairs::{PairRules, Unusable, warning_of_lanes};
+use thresh_rules::pairs::{PairRules, Unusable, distant, warning_of_lanes};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::checkpoint::{Role, Slot};
@@ -105,10 +105,11 @@ pub(crate) fn run(
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
         memo.clear();
     }
-    let Joined { sequences, library, mate_libraries, lanes_without_pairs, figures, totals } = match joined? {
-        Ok(joined) => joined,
-        Err(unusable) => return Ok(Err(unusable)),
-    };
+    let Joined { sequences, library, mate_libraries, mate_pair_percent, lanes_of_mate_pairs, figures, totals } =
+        match joined? {
+            Ok(joined) => joined,
+            Err(unusable) => return Ok(Err(unusable)),
+        };
     totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
@@ -131,8 +132,11 @@ pub(crate) fn run(
         joins: joined_ends / 2,
     };
     assembly.statistics.pairing = Some(pairing);
-    let names: Vec<_> = lanes_without_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
-    assembly.statistics.warnings.extend(warning_of_lanes(&names));
+    let names: Vec<_> = lanes_of_mate_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
+    assembly
+        .statistics
+        .warnings
+        .extend(mate_pair_percent.map(distant::warning).into_iter().chain(warning_of_lanes(&names)));
     record_mate_pairs(context, mate_libraries, &mut assembly.statistics);
     assembly.finish(context, sequences).map(Ok)
 }

@@ -27,6 +27,7 @@
 
 mod bits;
 mod chains;
+mod distant;
 mod evidence;
 mod layout;
 mod packed;
@@ -39,6 +40,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 
+use crate::distant::{Distant, LaterPasses};
 use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
 pub use crate::evidence::{PassStore, SavedPass};
 pub use crate::layout::Figures;
@@ -72,8 +74,10 @@ pub struct Joined {
     pub library: Library,
     /// The libraries of mate pairs, as measured in the contigs.
     pub mate_libraries: MateLibraries,
-    /// The lanes that are not paired-end, and whose pairs were not used.
-    pub lanes_without_pairs: Vec<usize>,
+    /// The share of the ordinary pairs that were found to be mate pairs, and were not used.
+    pub mate_pair_percent: Option<u64>,
+    /// The lanes that look like mate pairs.
+    pub lanes_of_mate_pairs: Vec<usize>,
     /// The figures of all nodes together.
     pub figures: Figures,
     /// What the stages must have conserved. The contigs may be published only if each of these adds up.
@@ -102,10 +106,34 @@ pub fn contigs<const W: usize>(
     store: &dyn PassStore,
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
+    let first = match join::<W>(team, graph, rules, batches, memo, store, &announce)? {
+        Ok(first) if first.library.may_hold_mate_pairs() => first,
+        other => return Ok(other),
+    };
+    let Some(distant) = Distant::find(team, rules, batches, &first.sequences.contigs)? else { return Ok(Ok(first)) };
+    let Joined { lanes_of_mate_pairs, mut totals, sequences, .. } = first;
+    drop(sequences);
+    let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
+    let second = join::<W>(team, graph, rules, &batches, &Memo::default(), &LaterPasses(store), &announce)?;
+    Ok(second.map(|second| {
+        totals.extend(&second.totals);
+        Joined { mate_pair_percent: Some(distant.percent), lanes_of_mate_pairs, totals, ..second }
+    }))
+}
+
+fn join<const W: usize>(
+    team: &Team,
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    batches: &Batches,
+    memo: &Memo,
+    store: &dyn PassStore,
+    announce: &dyn Fn(Step),
+) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
     let index = AnchorIndex::build::<W>(team, graph, rules, totals)?;
     let (placed, inserts) = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
-    let lanes_without_pairs = placed.lanes_without_pairs.clone();
+    let lanes_of_mate_pairs = placed.lanes_of_mate_pairs.clone();
     let library = match inserts.library() {
         Ok(library) => library,
         Err(unusable) => return Ok(Err(unusable)),
@@ -144,7 +172,15 @@ pub fn contigs<const W: usize>(
     let (contigs, figures) = layout.spell(team)?;
     let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
     let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
-    Ok(Ok(Joined { sequences, figures, totals: totals.of_team(team)?, library, mate_libraries, lanes_without_pairs }))
+    Ok(Ok(Joined {
+        sequences,
+        figures,
+        totals: totals.of_team(team)?,
+        library,
+        mate_libraries,
+        mate_pair_percent: None,
+        lanes_of_mate_pairs,
+    }))
 }
 
 /// Adds scaffolds to contigs that were made without pairs. Also gives what must have been conserved.

@@ -60,6 +60,16 @@ impl Batch {
         Self { bytes: self.bytes.clone(), tails }
     }
 
+    /// Returns such a view in which the reads with these numbers are empty, and the others are as in this one.
+    pub fn with_emptied(&self, is_emptied: impl Fn(usize) -> bool) -> Self {
+        let reads = PackedReads::new(&self.parts(), &[]).zip(self.packed_reads()).enumerate();
+        let tails = reads.map(|(number, (whole, kept))| match is_emptied(number) {
+            true => whole.span(),
+            false => kept.span().end..whole.span().end,
+        });
+        self.without_tails(tails.filter(|tail| !tail.is_empty()).collect())
+    }
+
     /// Returns the encoded batch, as it is saved and sent.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

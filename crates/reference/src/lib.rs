@@ -60,14 +60,14 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
     let series = series(reads, options);
-    let (mut unusable_pairs, mut lanes_without_pairs) = (None, Vec::new());
+    let (mut unusable_pairs, mut mate_pair_percent) = (None, None);
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
         let contigs = pairs::contigs(&mut built.graph, reads, options, built.rules.copy_tenths)
             .map_err(|reason| unusable_pairs = Some(reason));
-        let (contigs, lanes) = contigs.ok()?;
-        lanes_without_pairs = lanes;
+        let (contigs, percent) = contigs.ok()?;
+        mate_pair_percent = percent;
         Some((contigs, built))
     });
     let ((sequences, mate_libraries), Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
@@ -91,7 +91,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         rounds,
         unusable_pairs,
         mate_libraries,
-        lanes_without_pairs,
+        mate_pair_percent,
     }
 }
 

@@ -35,8 +35,8 @@ pub struct Assembly {
     pub unusable_pairs: Option<Unusable>,
     /// What was measured of each library of mate pairs, or why it makes no join.
     pub mate_libraries: Vec<Result<MateLibrary, NoMatePairs>>,
-    /// The numbers of the lanes that are not paired-end while others are, and whose pairs were not used.
-    pub lanes_without_pairs: Vec<usize>,
+    /// The share of the ordinary pairs that were found to be mate pairs, and were not used.
+    pub mate_pair_percent: Option<u64>,
 }
 
 /// The figures of the round at one value of k.

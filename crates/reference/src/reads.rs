@@ -12,8 +12,6 @@ const BATCH_BASES: usize = 1 << 20;
 /// The input of [`assemble`](crate::assemble).
 pub struct Reads {
     pub(crate) batches: Vec<Batch>,
-    /// The number of the lane that each batch is from.
-    pub(crate) lanes: Vec<usize>,
     /// Which of the batches belong to each library of mate pairs. They come after all others.
     mate_libraries: Vec<Range<usize>>,
     pub(crate) summary: Summary,
@@ -48,8 +46,8 @@ impl Reads {
 
     /// Reads FASTQ and FASTA files, plain or compressed.
     pub fn from_files(lanes: &[ReadFiles]) -> Result<Self, InputError> {
-        let (batches, mut numbers) = (Mutex::new(Vec::new()), Vec::new());
-        for (number, lane) in lanes.iter().enumerate() {
+        let batches = Mutex::new(Vec::new());
+        for lane in lanes {
             lane.for_each_batch(
                 2 * BATCH_BASES as u64,
                 rayon::current_num_threads(),
@@ -59,16 +57,15 @@ impl Reads {
                     Ok::<_, InputError>(())
                 },
             )?;
-            numbers.resize(batches.lock().len(), number);
         }
-        Ok(Self { lanes: numbers, ..Self::from_batches(batches.into_inner()) })
+        Ok(Self::from_batches(batches.into_inner()))
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { lanes: vec![0; batches.len()], batches, mate_libraries: Vec::new(), summary }
+        Self { batches, mate_libraries: Vec::new(), summary }
     }
 
     /// Adds some pairs as one library of mate pairs.
@@ -89,18 +86,10 @@ impl Reads {
     }
 
     pub(crate) fn trimmed(&self) -> Self {
-        let mut reads = Self {
-            lanes: self.lanes.clone(),
-            ..Self::from_batches(self.ordinary().par_iter().map(crate::trim).collect())
-        };
+        let mut reads = Self::from_batches(self.ordinary().par_iter().map(crate::trim).collect());
         for library in self.mate_libraries() {
             reads.add_mate_pairs(Self::from_batches(library.par_iter().map(crate::trim_mate_pairs).collect()));
         }
         reads
-    }
-
-    /// The batches of the lanes whose numbers pass a test.
-    pub(crate) fn of_lanes(&self, passes: impl Fn(usize) -> bool) -> Vec<&Batch> {
-        self.batches.iter().zip(&self.lanes).filter(|(_, lane)| passes(**lane)).map(|(batch, _)| batch).collect()
     }
 }

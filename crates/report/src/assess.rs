@@ -101,13 +101,13 @@ impl Run {
         })
     }
 
-    /// Lanes of mate pairs are set aside, so these pairs share their files with those of a paired-end library.
+    /// Mate pairs have been left out by now, so these are others.
     fn distant_mates(&self) -> Option<String> {
         let inward = self.pairing.as_ref()?.inward_percent;
         (inward < LEAST_GOOD_INWARD_PERCENT).then(|| {
             format!(
                 "the mates of {}% of the placed pairs lie far from each other or face outwards, and may make false joins; \
-                 if mate pairs were put into the same files as paired-end reads, give them in files of their own",
+                 check that the library has few chimeras, and that no Hi-C or long-insert pairs are among its reads",
                 100 - inward
             )
         })

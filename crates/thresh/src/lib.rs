@@ -172,8 +172,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     }
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
-    let names: Vec<_> = assembly.lanes_without_pairs.iter().map(|&lane| lanes[lane].to_string()).collect();
-    thresh_rules::pairs::warning_of_lanes(&names).inspect(|warning| tracing::warn!("{warning}"));
+    assembly.mate_pair_percent.inspect(|&percent| tracing::warn!("{}", thresh_rules::pairs::distant::warning(percent)));
     for (library, measured) in libraries.iter().zip(&assembly.mate_libraries) {
         measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
     }

@@ -43,6 +43,52 @@ impl Record<'_> for Placed {
     }
 }
 
+/// The seeds that occur once in the contigs.
+pub(crate) struct ContigIndex {
+    index: AnchorIndex,
+    seeds: SeedRules,
+}
+
+impl ContigIndex {
+    pub fn build(team: &Team, contigs: &Contigs, seeds: SeedRules, totals: &Totals) -> Result<Self> {
+        Ok(Self {
+            index: with_width!(seeds.len, W => AnchorIndex::of_contigs::<W>(team, contigs, &seeds, totals))?,
+            seeds,
+        })
+    }
+
+    /// Places the pairs of the batches with these `numbers`, which hold about so many `reads`. `take` is given those of each
+    /// batch, with its place in that list.
+    pub fn place<T: Send>(
+        self,
+        team: &Team,
+        batches: &Batches,
+        numbers: &[usize],
+        reads: usize,
+        take: impl Fn(usize, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let Self { index, seeds } = self;
+        let starts = |read: PackedRead| Usable::of(read).outermost_indexed(seeds.len, Syncmers::get());
+        let (_, replies) = index.look_up(team, numbers.to_vec(), 2 * reads, |number, questions| {
+            with_width!(seeds.len, W => {
+                let mut kmers = questions.about_kmers::<W>(seeds.len);
+                for read in (batches.get)(number)?.pairs().flatten() {
+                    starts(read).into_iter().flatten().for_each(|at| kmers.push(Usable::of(read).kmer(at, seeds.len)));
+                }
+            });
+            Ok(())
+        })?;
+        drop(index);
+        team.map(numbers.iter().enumerate().collect(), |(task, &number)| {
+            let mut answers = replies.take(task)?;
+            let mut place = |starts: [Option<usize>; 2]| {
+                seeds.place(starts.map(|at| at.and_then(|_| answers.take())), starts.map(Option::unwrap_or_default))
+            };
+            take(task, &Vec::from_iter((batches.get)(number)?.pairs().map(|pair| pair.map(starts).map(&mut place))))
+        })
+    }
+}
+
 impl PlacedMatePairs {
     /// Takes no step at all if the job has no mate pairs.
     pub fn place(
@@ -66,28 +112,13 @@ impl PlacedMatePairs {
         let sums = team.all_reduce(sums, |a, b| a.iter().zip(b).map(|(a, b)| [a[0] + b[0], a[1] + b[1]]).collect())?;
         let read_lens: Vec<_> = sums.iter().map(|&[reads, bases]| bases / reads.max(1)).collect();
         let seeds = SeedRules::new(rules, read_lens.iter().copied());
-        let starts = |read: PackedRead| Usable::of(read).outermost_indexed(seeds.len, Syncmers::get());
-
-        let (_, replies) = with_width!(seeds.len, W => {
-            let index = AnchorIndex::of_contigs::<W>(team, contigs, &seeds, totals)?;
-            index.look_up(team, own.clone(), 2 * own_reads, |(_, number), questions| {
-                let mut kmers = questions.about_kmers::<W>(seeds.len);
-                for read in (batches.get)(number)?.pairs().flatten() {
-                    starts(read).into_iter().flatten().for_each(|at| kmers.push(Usable::of(read).kmer(at, seeds.len)));
-                }
-                Ok(())
-            })
-        })?;
 
         totals.mate_pairs.went_in(if team.rank() == 0 { batches.all_mate_pairs as usize } else { 0 });
-        let samples = Mutex::new(vec![MateSample::default(); read_lens.len()]);
-        let placed = team.map(own.into_iter().enumerate().collect(), |(task, (library, number))| {
-            let (mut answers, mut sample, mut records) = (replies.take(task)?, MateSample::default(), Vec::new());
-            let batch = (batches.get)(number)?;
-            for starts in batch.pairs().map(|pair| pair.map(starts)) {
-                let mates = starts.map(|starts| {
-                    seeds.place(starts.map(|at| at.and_then(|_| answers.take())), starts.map(Option::unwrap_or_default))
-                });
+        let (samples, numbers) = (Mutex::new(vec![MateSample::default(); read_lens.len()]), own.iter().map(|it| it.1));
+        let index = ContigIndex::build(team, contigs, seeds, totals)?;
+        let placed = index.place(team, batches, &numbers.collect::<Vec<_>>(), own_reads, |task, pairs| {
+            let (library, mut sample, mut records) = (own[task].0, MateSample::default(), Vec::new());
+            for &mates in pairs {
                 sample.add(mates);
                 if let [Some(first), Some(second)] = mates
                     && first.end.unitig() != second.end.unitig()
@@ -95,7 +126,7 @@ impl PlacedMatePairs {
                     (Placed(first), Placed(second)).write(&mut records);
                 }
             }
-            totals.mate_pairs.came_out(batch.read_count() as usize / 2);
+            totals.mate_pairs.came_out(pairs.len());
             samples.lock()[library].merge(&sample);
             Ok((library, RecordList::new(records, team.pool())?))
         })?;

@@ -19,7 +19,7 @@ use thresh_rules::pairs::DepthSurvey;
 
 pub(crate) use self::index::AnchorIndex;
 pub use self::mate_pairs::MateLibraries;
-pub(crate) use self::mate_pairs::PlacedMatePairs;
+pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
 pub use self::reads::Batches;
 pub(crate) use self::reads::{PlacedBatch, PlacedRead, PlacedReads, PlacementMemo};
 pub(crate) use self::syncmers::Syncmers;

@@ -13,7 +13,7 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::pairs::{
-    InsertSample, Orientation, PairRules, Placement, Position, lanes_without_pairs, needs_last_kmer,
+    InsertSample, Orientation, PairRules, Placement, Position, lanes_of_mate_pairs, needs_last_kmer,
 };
 
 use super::fingerprints::{Fingerprints, Question};
@@ -60,9 +60,9 @@ impl Batches<'_> {
 
 /// Where the pairs of this node's batches lie in the anchors.
 pub(crate) struct PlacedReads {
-    /// The lanes that are not paired-end.
-    pub lanes_without_pairs: Vec<usize>,
-    /// One for each batch of the share that is in another lane, with its number.
+    /// The lanes that look like mate pairs.
+    pub lanes_of_mate_pairs: Vec<usize>,
+    /// One for each batch of the share, with its number.
     pub batches: Vec<(usize, Arc<PlacedBatch>)>,
 }
 
@@ -167,29 +167,24 @@ impl PlacedReads {
             Ok(())
         })?;
 
-        let mut placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
+        let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
         totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
-        let lanes_without_pairs = find_lanes_without_pairs(team, batches, &placed)?;
-        placed.retain(|(number, _)| !lanes_without_pairs.contains(&batches.lane_of(*number)));
+        let lanes = placed.iter().map(|(number, it)| (batches.lane_of(*number), it.inserts.orientation()));
         let own = placed.iter().map(|(_, it)| it.inserts.clone()).fold(InsertSample::default(), InsertSample::merge);
-        Ok((Self { batches: placed, lanes_without_pairs }, team.all_reduce(own, InsertSample::merge)?))
+        let (inserts, lanes) = team.all_reduce((own, lanes.fold(BTreeMap::new(), add_to_lane)), |some, more| {
+            (some.0.merge(more.0), more.1.into_iter().fold(some.1, add_to_lane))
+        })?;
+        Ok((Self { batches: placed, lanes_of_mate_pairs: lanes_of_mate_pairs(&lanes) }, inserts))
     }
 }
 
-/// Finds the lanes that are not paired-end, given this node's batches with their numbers.
-fn find_lanes_without_pairs(
-    team: &Team,
-    batches: &Batches,
-    placed: &[(usize, Arc<PlacedBatch>)],
-) -> Result<Vec<usize>> {
-    let add = |mut lanes: BTreeMap<usize, Orientation>, (lane, more)| {
-        lanes.entry(lane).and_modify(|sum| *sum = *sum + more).or_insert(more);
-        lanes
-    };
-    let own = placed.iter().map(|(number, batch)| (batches.lane_of(*number), batch.inserts.orientation()));
-    let all = team.all_reduce(own.fold(BTreeMap::new(), add), move |some, more| more.into_iter().fold(some, add))?;
-    Ok(lanes_without_pairs(&all))
+fn add_to_lane(
+    mut lanes: BTreeMap<usize, Orientation>,
+    (lane, more): (usize, Orientation),
+) -> BTreeMap<usize, Orientation> {
+    lanes.entry(lane).and_modify(|sum| *sum = *sum + more).or_insert(more);
+    lanes
 }
 
 /// Asks about the first k-mer of each read. It keeps the question about the last, so that the batch is read only once.

@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::{Batch, PackedRead};
+use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::scaffolds::Span;
 use thresh_rules::pairs::{PairRules, Position};
@@ -33,6 +34,22 @@ pub(super) fn spans(
         libraries.push(library);
     }
     (libraries, spans)
+}
+
+/// Gives the batches with their distant pairs emptied, and the share of mate pairs, if that is great enough.
+pub(super) fn without_distant_pairs(
+    contigs: &[Contig],
+    rules: &PairRules,
+    batches: &[Batch],
+) -> Option<(Vec<Batch>, u64)> {
+    let index = SeedIndex::new(contigs, SeedRules::for_ordinary_pairs(rules));
+    let without = |batch: &Batch| {
+        let mut counts = DistantPairs::default();
+        let are_distant: Vec<_> = batch.pairs().map(|pair| counts.count(pair.map(|read| index.place(read)))).collect();
+        (batch.with_emptied(|read| are_distant.get(read / 2) == Some(&true)), counts)
+    };
+    let (batches, counts): (Vec<_>, Vec<_>) = batches.par_iter().map(without).unzip();
+    Some((batches, counts.into_iter().reduce(|a, b| a + b)?.mate_pair_percent()?))
 }
 
 fn mean_read_len(batches: &[Batch]) -> u64 {

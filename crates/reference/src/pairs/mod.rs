@@ -8,15 +8,14 @@ mod mate_pairs;
 mod recruit;
 mod scaffolds;
 
-use std::collections::BTreeSet;
-
 use rayon::prelude::*;
 use thresh_dna::with_width;
+use thresh_reads::Batch;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use thresh_rules::pairs::{
     DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable,
-    is_worth_extending_again, lanes_without_pairs,
+    is_worth_extending_again,
 };
 use thresh_rules::{Coverage, Options};
 
@@ -29,14 +28,14 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the sorted contigs, alternates and scaffolds of a graph, or the reason why the pairs cannot be used.
-/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged. Also gives the lanes that are
-/// not paired-end, whose pairs were not used.
+/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged. Also gives the share of the
+/// ordinary pairs that were found to be mate pairs, if they were left out.
 pub fn contigs(
     graph: &mut UnitigGraph,
     reads: &Reads,
     options: &Options,
     copy_tenths: Option<u64>,
-) -> Result<(Scaffolded, Vec<usize>), Unusable> {
+) -> Result<(Scaffolded, Option<u64>), Unusable> {
     let (k, rules) = (graph.k, rules(graph, reads, options, copy_tenths));
     if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
@@ -44,7 +43,13 @@ pub fn contigs(
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();
     let anchors = Anchors { graph, rules, coverages };
 
-    with_width!(k, W => join::<W>(&anchors, reads))
+    let join = |batches: &[Batch]| with_width!(k, W => join::<W>(&anchors, &Vec::from_iter(batches), reads));
+    let (first, library) = join(reads.ordinary())?;
+    let without = || mate_pairs::without_distant_pairs(&first.0.contigs, &rules, reads.ordinary());
+    match library.may_hold_mate_pairs().then(without).flatten() {
+        Some((batches, percent)) => Ok((join(&batches)?.0, Some(percent))),
+        None => Ok((first, None)),
+    }
 }
 
 /// Orders contigs that are the unitigs of a graph into scaffolds, if there are mate pairs.
@@ -67,14 +72,14 @@ fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Opt
     survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths)
 }
 
-fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Scaffolded, Vec<usize>), Unusable> {
+fn join<const W: usize>(
+    anchors: &Anchors,
+    batches: &[&Batch],
+    reads: &Reads,
+) -> Result<(Scaffolded, Library), Unusable> {
     let index = AnchorIndex::<W>::new(anchors);
-    let orientation = |lane| (lane, index.sample_inserts(&reads.of_lanes(|it| it == lane)).orientation());
-    let lanes = BTreeSet::from_iter(reads.lanes.iter().copied());
-    let unused_lanes = lanes_without_pairs(&lanes.into_iter().map(orientation).collect());
-    let batches = reads.of_lanes(|lane| !unused_lanes.contains(&lane));
-    let library = index.sample_inserts(&batches).library()?;
-    let recruited = index.recruit(&batches, &library);
+    let library = index.sample_inserts(batches).library()?;
+    let recruited = index.recruit(batches, &library);
     let extender = Extender { anchors, index: &index, library: &library, recruited: &recruited };
 
     let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
@@ -90,8 +95,8 @@ fn join<const W: usize>(anchors: &Anchors, reads: &Reads) -> Result<(Scaffolded,
     let (k, contigs, alternates) = (anchors.rules.k, layout.spell(anchors, &ends), layout.alternates(anchors));
     let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
 
-    let reaches = |rules: &ScaffoldRules| index.reaches(&batches, rules);
-    Ok((scaffolds::add(sequences, &anchors.rules, Some(&library), reaches, reads), unused_lanes))
+    let reaches = |rules: &ScaffoldRules| index.reaches(batches, rules);
+    Ok((scaffolds::add(sequences, &anchors.rules, Some(&library), reaches, reads), library))
 }
 
 /// The unitigs, as the rules for pairs see them. An end is given by its number.

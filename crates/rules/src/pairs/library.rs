@@ -1,6 +1,6 @@
 //! Estimates the sizes and the orientation of the inserts from the pairs that lie within one anchor.
 //!
-//! All lanes make one library, except those that plainly are [not paired-end](lanes_without_pairs) while the others are.
+//! All ordinary pairs make one library, whatever their lanes.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +19,8 @@ const FARTHEST_START: usize = 1600;
 const AMPLE_PAIRS: u64 = 200;
 /// With fewer pairs than this in all anchors, nothing is known about the library.
 const LEAST_PAIRS: u64 = 10;
+/// Chimeras and misplaced reads seldom leave a smaller share of the mates than this facing each other.
+const USUAL_INWARD_PERCENT: u64 = 97;
 /// The range of inserts that are expected is wider than that of the sample by this much on each side.
 const MARGIN: u64 = 20;
 
@@ -64,23 +66,18 @@ impl Orientation {
     }
 }
 
-/// The lanes whose reads are taken as single reads, given the orientation of each lane by its number.
-///
-/// The mates of a mate-pair library would be placed an insert away from their reads, and make false joins. There is a wide
-/// margin between such a lane and the others, so that it never matters how one library is divided into lanes.
-pub fn lanes_without_pairs(lanes: &BTreeMap<usize, Orientation>) -> Vec<usize> {
-    let (without, with): (Vec<_>, Vec<_>) = lanes.iter().partition(|(_, lane)| lane.is_not_paired_end());
-    let others = with.iter().fold(Orientation::default(), |sum, (_, lane)| sum + **lane);
-    let are_others_paired_end = others.reads >= AMPLE_PAIRS && 2 * others.inward > others.reads;
-    without.iter().map(|(number, _)| **number).filter(|_| are_others_paired_end).collect()
+/// The lanes that look like mate pairs, given the orientation of each lane by its number. They are only named in a
+/// warning, since no result may depend on how the pairs are divided into lanes.
+pub fn lanes_of_mate_pairs(lanes: &BTreeMap<usize, Orientation>) -> Vec<usize> {
+    lanes.iter().filter(|(_, lane)| lane.is_not_paired_end()).map(|(number, _)| *number).collect()
 }
 
 /// The warning about those lanes, if there are any, given their names.
 pub fn warning_of_lanes(names: &[String]) -> Option<String> {
     let more = if names.len() > 1 { format!(", and in {} more lanes,", names.len() - 1) } else { String::new() };
     Some(format!(
-        "the pairs in {}{more} look like mate pairs, since few of them face each other within {LONGEST_INSERT} bases, so they \
-         were used as single reads and make no join; if they are not mate pairs, check that the files are in step",
+        "the pairs in {}{more} look like mate pairs, since few of them face each other within {LONGEST_INSERT} bases; if \
+         they are, give them with --mate-pairs R1,R2, and otherwise check that the files are in step",
         names.first()?
     ))
 }
@@ -197,6 +194,13 @@ pub struct Library {
     pub sizes: Spectrum,
 }
 
+impl Library {
+    /// Whether so many mates lie elsewhere that it is worth looking for [mate pairs among them](super::distant).
+    pub fn may_hold_mate_pairs(&self) -> bool {
+        self.inward_percent < USUAL_INWARD_PERCENT
+    }
+}
+
 /// Why pairs are assembled as single reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unusable {
@@ -217,7 +221,7 @@ impl fmt::Display for Unusable {
             Self::NotInward { inward_percent } => write!(
                 out,
                 "only {inward_percent}% of them face each other within {LONGEST_INSERT} bases; check that the files \
-                 are mates, and of a paired-end library rather than a mate-pair or Hi-C one"
+                 are mates and not of a Hi-C library, and give mate pairs with --mate-pairs R1,R2"
             ),
         }
     }

@@ -18,6 +18,8 @@ use crate::{Coverage, UnitigEnd};
 
 /// The [`Position`] of a seed counts in steps of so many bases, so that it reaches further than any insert.
 const STEP: usize = 16;
+/// A position holds distances up to this.
+pub(super) const PERIOD: usize = STEP * (Position::FAR as usize + 1);
 /// Distances from here on are not known, and inserts are measured only up to here.
 const FARTHEST: u16 = 30_000;
 /// No seed is shorter, unless k is.
@@ -37,6 +39,8 @@ pub struct SeedRules {
     rules: PairRules,
     /// The length of a seed.
     pub len: usize,
+    /// Whether long distances wrap around at [`PERIOD`], instead of being unknown.
+    wraps: bool,
 }
 
 /// Where a read starts in a contig. A distance is `u16::MAX` if it is too long to be known.
@@ -54,15 +58,22 @@ impl SeedRules {
     /// Chooses the seeds, given the mean length of the trimmed reads of each library.
     pub fn new(rules: &PairRules, read_lens: impl Iterator<Item = u64>) -> Self {
         let shortest = read_lens.filter(|&len| len > 0).min().unwrap_or(0) as usize;
-        Self { rules: *rules, len: ((2 * shortest / 3) | 1).max(SHORTEST_SEED).min(rules.k) }
+        Self { rules: *rules, len: ((2 * shortest / 3) | 1).max(SHORTEST_SEED).min(rules.k), wraps: false }
+    }
+
+    /// The rules by which [distant](super::distant) pairs are sought among the ordinary ones.
+    pub fn for_ordinary_pairs(rules: &PairRules) -> Self {
+        Self { wraps: true, ..Self::new(rules, [rules.kmers_per_read + rules.k as u64 - 1].into_iter()) }
     }
 
     /// Gives a function from the base at which a seed starts in a contig to its position.
     pub fn positions(&self, contig: u64, len: usize, total_count: u64) -> impl Fn(usize) -> Position + use<> {
         let depth = self.rules.depth(Coverage::new((len + 1 - self.rules.k) as u64, total_count));
         let ([_, end], last) = (UnitigEnd::both(contig), len - self.len);
+        let wraps = self.wraps;
         move |at| {
-            let [before, after] = [at, last - at].map(|bases| (bases / STEP).min(Position::FAR.into()) as u16);
+            let steps = |bases: usize| (if wraps { bases % PERIOD } else { bases.min(PERIOD - 1) } / STEP) as u16;
+            let [before, after] = [at, last - at].map(steps);
             Position { end, before, after, depth, has_alleles: false }
         }
     }
@@ -73,9 +84,13 @@ impl SeedRules {
         let (Position { end, before, after, depth, .. }, at) =
             found.into_iter().zip(starts).find_map(|(it, at)| Some((it?, at)))?;
         let bases = |steps: u16| STEP * usize::from(steps) + STEP / 2;
-        let distances = [bases(after) + self.len + at, bases(before).saturating_sub(at)];
+        let (ahead, behind) = (bases(after) + self.len + at, bases(before));
         let known = |bases: usize| if bases < FARTHEST.into() { bases as u16 } else { u16::MAX };
-        Some(ReadStart { end, distances: distances.map(known), depth })
+        let distances = match self.wraps {
+            true => [ahead, behind + PERIOD - at].map(|bases| (bases % PERIOD) as u16),
+            false => [ahead, behind.saturating_sub(at)].map(known),
+        };
+        Some(ReadStart { end, distances, depth })
     }
 }
 

@@ -13,8 +13,7 @@
 //! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The first and the
 //!    last [indexed](is_indexed) k-mer of each read are looked up in them, which gives a [`Position`] for each that is
 //!    found. The pairs that lie within one anchor give the [`Library`]. If it is not one of short inserts that face
-//!    inwards, the reads are assembled as single reads instead. A [lane that is not paired-end](lanes_without_pairs),
-//!    among others that are, takes no further part.
+//!    inwards, the reads are assembled as single reads instead.
 //! 4. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
 //!    See [`PairRules::recruits`].
 //! 5. **Extend** each end by the consensus of those reads, as the module [`consensus`] describes. K-mers of the
@@ -41,6 +40,8 @@
 //! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
 //!     [`scaffolds`]. [`mate_pairs`] take part only in this step.
 //!
+//! If the contigs show that mate pairs are among the ordinary pairs, steps 3 to 9 are done again [without those](distant).
+//!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on
 //! the order of the reads or on where anything is computed.
@@ -49,6 +50,7 @@ mod alleles;
 mod anchors;
 mod connections;
 pub mod consensus;
+pub mod distant;
 mod gap_size;
 mod gc_bias;
 mod index;
@@ -68,7 +70,7 @@ pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdi
 pub use self::gc_bias::GcBias;
 pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
 pub use self::library::{
-    InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_without_pairs, warning_of_lanes,
+    InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_of_mate_pairs, warning_of_lanes,
 };
 pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, is_worth_extending_again};
 pub use self::recruit::{
