@@ -44,7 +44,7 @@ impl Contig {
         self.bases.iter().map(|&base| LETTERS[usize::from(base)])
     }
 
-    fn reversed(&self) -> Self {
+    pub(crate) fn reversed(&self) -> Self {
         Self {
             bases: self.bases.iter().rev().map(|base| base ^ 3).collect(),
             visits: self.visits.iter().rev().map(|visit| visit.on_other_strand(self.bases.len())).collect(),

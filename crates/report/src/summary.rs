@@ -73,8 +73,8 @@ impl Run {
     /// Says what ordering the contigs has gained, if pairs were used.
     pub(crate) fn describe_scaffolds(&self) -> Option<String> {
         let (scaffolds, n50) = self.scaffolds.zip(self.scaffold_n50)?;
-        let gaps = plural((self.contigs - scaffolds) as usize, "gap");
-        Some(format!("scaffolds: {}, with {gaps}, N50 {} bp", exact(scaffolds), exact(n50)))
+        let joins = plural((self.contigs - scaffolds) as usize, "join");
+        Some(format!("scaffolds: {}, with {joins}, N50 {} bp", exact(scaffolds), exact(n50)))
     }
 
     /// Says how much of the other haplotype was kept beside the contigs, if alleles were collapsed.

@@ -1,7 +1,8 @@
 //! The text of `scaffolds.fa` and `scaffolds.agp`.
 //!
 //! A scaffold is described by its [`Visit`]s, which here name contigs. It begins and ends with one, and whatever lies
-//! between two of them is a gap.
+//! between two of them is a gap. Two that follow each other may overlap instead, and the AGP then takes those bases from
+//! the first.
 
 use crate::Options;
 use crate::format::{Names, Visit, write_number};
@@ -43,28 +44,36 @@ impl ScaffoldWriter {
         out.push(b'\n');
         let first = out.len();
         spell(out);
-        visits.windows(2).for_each(|two| out[first..][two[0].start + two[0].len..two[1].start].fill(b'N'));
+        let gaps = visits.windows(2).map(|two| two[0].start + two[0].len..two[1].start);
+        gaps.filter(|gap| !gap.is_empty()).for_each(|gap| out[first..][gap].fill(b'N'));
         out.push(b'\n');
     }
 
     /// Appends its lines of AGP.
     pub fn write_agp(&self, out: &mut Vec<u8>, position: u64, visits: &[Visit]) {
-        let begin_line = |out: &mut Vec<u8>, part: usize, start: usize, end: usize| {
+        let (mut parts, mut written) = (0, 0);
+        let mut begin_line = |out: &mut Vec<u8>, start: usize, end: usize| {
             self.scaffolds.write(out, b"", position);
-            [start + 1, end, part + 1].into_iter().for_each(|number| write_number(out, b"\t", number as u64));
+            parts += 1;
+            [start + 1, end, parts].into_iter().for_each(|number| write_number(out, b"\t", number as u64));
         };
-        for (index, visit) in visits.iter().enumerate() {
-            let end = visit.start + visit.len;
-            begin_line(out, 2 * index, visit.start, end);
-            self.contigs.write(out, b"\tW\t", visit.unitig);
-            write_number(out, b"\t1\t", visit.len as u64);
-            out.extend_from_slice(if visit.is_reversed { b"\t-\n" } else { b"\t+\n" });
-            if let Some(next) = visits.get(index + 1) {
-                begin_line(out, 2 * index + 1, end, next.start);
-                let gap = next.start - end;
-                write_number(out, if gap == UNSIZED_GAP { b"\tU\t" } else { b"\tN\t" }, gap as u64);
+        for &Visit { start, len, unitig, is_reversed } in visits {
+            if start > written {
+                begin_line(out, written, start);
+                write_number(
+                    out,
+                    if start - written == UNSIZED_GAP { b"\tU\t" } else { b"\tN\t" },
+                    (start - written) as u64,
+                );
                 out.extend_from_slice(b"\tscaffold\tyes\tpaired-ends\n");
             }
+            let overlap = written.saturating_sub(start);
+            written = start + len;
+            begin_line(out, start + overlap, written);
+            self.contigs.write(out, b"\tW\t", unitig);
+            let range = if is_reversed { [1, len - overlap] } else { [overlap + 1, len] };
+            range.into_iter().for_each(|base| write_number(out, b"\t", base as u64));
+            out.extend_from_slice(if is_reversed { b"\t-\n" } else { b"\t+\n" });
         }
     }
 }

@@ -9,7 +9,7 @@ use thresh_rules::pairs::scaffolds::{Gap, ScaffoldRules};
 
 use super::spans::Spans;
 
-/// An end, the neighbour that it has chosen, and the length of the gap between them.
+/// An end, the neighbour that it has chosen, and the estimate of the gap between them.
 type Choice = (UnitigEnd, UnitigEnd, u64);
 
 /// For each bucket of the contigs, the [`Choice`]s of its ends that are joined.
@@ -21,8 +21,8 @@ impl Gaps {
         let (choices, offers) = all_to_all(team, names.layout(team, 2 * names.total()), buckets, |bucket, outbox| {
             let mut choices = Vec::new();
             for of_end in spans.sorted(bucket)?.chunk_by(|a, b| a[0].end == b[0].end) {
-                if let Some(Gap { neighbour, len }) = rules.judge(pass, of_end) {
-                    (of_end[0][0].end, neighbour, len as u64).write(&mut choices);
+                if let Some(Gap { neighbour, estimate }) = rules.judge(pass, of_end) {
+                    (of_end[0][0].end, neighbour, estimate as u64).write(&mut choices);
                     outbox.send(names.bucket_of(neighbour.unitig()), &(neighbour, of_end[0][0].end))?;
                 }
             }
@@ -42,8 +42,8 @@ impl Gaps {
     /// The contigs of one bucket that are joined, each with the gaps beyond its first end and its last.
     pub fn of_bucket(&self, bucket: usize) -> Result<BTreeMap<u64, [Option<Gap>; 2]>> {
         let mut contigs = BTreeMap::<_, [_; 2]>::new();
-        for (end, neighbour, len) in Choice::read_all(&self.0[bucket].read()?) {
-            contigs.entry(end.unitig()).or_default()[end.side()] = Some(Gap { neighbour, len: len as usize });
+        for (end, neighbour, estimate) in Choice::read_all(&self.0[bucket].read()?) {
+            contigs.entry(end.unitig()).or_default()[end.side()] = Some(Gap { neighbour, estimate: estimate as i32 });
         }
         Ok(contigs)
     }

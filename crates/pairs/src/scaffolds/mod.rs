@@ -40,7 +40,7 @@ pub(crate) fn add(
         let carried = scaffolds.map(|it| spans.in_scaffolds(team, &rules, contigs.names(), it)).transpose()?;
         let parts = scaffolds.map_or(Parts::Contigs(contigs), Parts::Scaffolds);
         let gaps = Gaps::choose(team, &rules, pass, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
-        let longer = spell::scaffolds(team, parts, &gaps, &totals.scaffolded_contigs)?;
+        let longer = spell::scaffolds(team, &rules, parts, &gaps, &totals.scaffolded_contigs)?;
         sequences.add_scaffolds(team, longer)?;
     }
     Ok(libraries)

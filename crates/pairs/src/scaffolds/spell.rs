@@ -6,7 +6,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all, total};
 use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, StoredContigs, UnitigEnd};
 use thresh_rules::format::Visit;
-use thresh_rules::pairs::scaffolds::Gap;
+use thresh_rules::pairs::scaffolds::{Gap, ScaffoldRules};
 
 use super::gaps::Gaps;
 use crate::chains::{self, Labelled};
@@ -32,7 +32,7 @@ struct Member<'a> {
     label: u64,
     name: u64,
     sequence: Sequence<'a>,
-    /// The records of the visits to its contigs, if it is a scaffold itself.
+    /// The records of the visits to its contigs. A contig has one, to itself.
     contigs: &'a [Word],
     gaps: [Option<Gap>; 2],
 }
@@ -40,20 +40,28 @@ struct Member<'a> {
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
         (self.label, self.name, self.sequence, self.contigs).write(out);
-        self.gaps.iter().for_each(|gap| (gap.map(|it| it.neighbour), gap.map_or(0, |it| it.len as u64)).write(out));
+        self.gaps
+            .iter()
+            .for_each(|gap| (gap.map(|it| it.neighbour), gap.map_or(0, |it| it.estimate as u64)).write(out));
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
         let (label, name, sequence, contigs) = Record::take(words);
         let gaps = [(); 2].map(|()| {
-            let (neighbour, len): (Option<UnitigEnd>, u64) = Record::take(words);
-            neighbour.map(|neighbour| Gap { neighbour, len: len as usize })
+            let (neighbour, estimate): (Option<UnitigEnd>, u64) = Record::take(words);
+            neighbour.map(|neighbour| Gap { neighbour, estimate: estimate as i32 })
         });
         Self { label, name, sequence, contigs, gaps }
     }
 }
 
-pub(super) fn scaffolds(team: &Team, parts: Parts, gaps: &Gaps, checksums: &Conserved) -> Result<Vec<StoredContigs>> {
+pub(super) fn scaffolds(
+    team: &Team,
+    rules: &ScaffoldRules,
+    parts: Parts,
+    gaps: &Gaps,
+    checksums: &Conserved,
+) -> Result<Vec<StoredContigs>> {
     let contigs = parts.all();
     let labels = chains::label(team, contigs.names(), |bucket| {
         let neighbours = |(name, gaps): (u64, [Option<Gap>; 2])| (name, gaps.map(|gap| gap.map(|it| it.neighbour)));
@@ -67,13 +75,16 @@ pub(super) fn scaffolds(team: &Team, parts: Parts, gaps: &Gaps, checksums: &Cons
         let (mut labels, mut visits) = (Labelled::read_all(&labels), Vec::new());
         contigs.try_for_each(bucket, |name, contig| {
             visits.clear();
-            if let Parts::Scaffolds(_) = parts {
-                contig.visits().for_each(|visit| visit.write(&mut visits));
+            match parts {
+                Parts::Contigs(_) => {
+                    Visit { start: 0, len: contig.sequence.len(), unitig: name, is_reversed: false }.write(&mut visits)
+                }
+                Parts::Scaffolds(_) => contig.visits().for_each(|visit| visit.write(&mut visits)),
             }
             let member = Member { label: name, name, sequence: contig.sequence, contigs: &visits, gaps: [None; 2] };
             checksums.went_in(checksum(name, contig.sequence));
             let Some(&gaps) = joined.get(&name) else {
-                spell_chain(&[member], &mut alone, checksums);
+                spell_chain(rules, &[member], &mut alone, checksums);
                 return Ok(());
             };
             let label = labels.next().expect("it was labelled").label;
@@ -84,14 +95,14 @@ pub(super) fn scaffolds(team: &Team, parts: Parts, gaps: &Gaps, checksums: &Cons
     lists.extend(inbox.map(team, |bucket| {
         let (mut members, mut list) = (Vec::<Member>::from_iter(bucket.records()), ContigList::new(k));
         members.sort_unstable_by_key(|member| (member.label, member.name));
-        members.chunk_by(|a, b| a.label == b.label).for_each(|chain| spell_chain(chain, &mut list, checksums));
+        members.chunk_by(|a, b| a.label == b.label).for_each(|chain| spell_chain(rules, chain, &mut list, checksums));
         list.store(team)
     })?);
     Ok(lists)
 }
 
 /// Adds the scaffold of one chain, whose members are in the order of their names, and reads each of them back.
-fn spell_chain(members: &[Member], list: &mut ContigList, checksums: &Conserved) {
+fn spell_chain(rules: &ScaffoldRules, members: &[Member], list: &mut ContigList, checksums: &Conserved) {
     let member = |end: UnitigEnd| {
         &members[members.binary_search_by_key(&end.unitig(), |it| it.name).expect("the chain is whole")]
     };
@@ -99,24 +110,29 @@ fn spell_chain(members: &[Member], list: &mut ContigList, checksums: &Conserved)
     // A circle has no open end, and begins with its least member.
     let first = ends.find(|&end| member(end).gaps[end.side()].is_none()).unwrap_or(UnitigEnd::both(members[0].name)[0]);
 
-    let (mut scaffold, mut visits, mut next) =
-        (SequenceBuf::default(), Vec::new(), Some(Gap { neighbour: first, len: 0 }));
-    while let Some(Gap { neighbour: entry, len }) = next {
-        let (Member { name, sequence, gaps, .. }, is_reversed) = (member(entry), entry.is_last());
-        (0..len).for_each(|_| scaffold.push(0));
-        visits.push(Visit { start: scaffold.sequence().len(), len: sequence.len(), unitig: *name, is_reversed });
-        scaffold.append(sequence.reversed_if(is_reversed), 0..sequence.len());
-        next = gaps[entry.opposite().side()].filter(|gap| gap.neighbour != first);
+    let (mut scaffold, mut parts, mut contigs) = (SequenceBuf::default(), Vec::new(), Vec::<Visit>::new());
+    let mut next = Some(Gap { neighbour: first, estimate: 0 });
+    while let Some(gap @ Gap { neighbour: entry, .. }) = next {
+        let (member, is_reversed, spelt) = (member(entry), entry.is_last(), scaffold.sequence().len());
+        let (sequence, len) = (member.sequence.reversed_if(is_reversed), member.sequence.len());
+        let alone = Visit { start: 0, len, unitig: member.name, is_reversed };
+        let mut own = Vec::from_iter(Visit::read_all(member.contigs).map(|it| it.within(alone)));
+        own.sort_unstable_by_key(|visit| visit.start);
+        let spacing = contigs.last().map_or(0, |last| {
+            let before = (last.start..spelt).rev().map(|at| scaffold.sequence().base(at));
+            rules.spacing(gap, before, sequence.bases().take(own[0].len))
+        });
+        let start = spelt.strict_add_signed(spacing);
+        (spelt..start).for_each(|_| scaffold.push(0));
+        scaffold.append(sequence, spelt.saturating_sub(start)..len);
+        parts.push(Visit { start, ..alone });
+        contigs.extend(own.iter().map(|&visit| Visit { start: start + visit.start, ..visit }));
+        next = member.gaps[entry.opposite().side()].filter(|gap| gap.neighbour != first);
     }
-    let mut contigs = Vec::new();
-    for &visit @ Visit { start, len, unitig, is_reversed } in &visits {
-        let contig = scaffold.sequence().part(start..start + len);
-        checksums.came_out(checksum(unitig, contig.sequence().reversed_if(is_reversed)));
-        let inner = member(UnitigEnd::both(unitig)[0]).contigs;
-        contigs.extend(inner.is_empty().then_some(visit));
-        contigs.extend(Visit::read_all(inner).map(|inner| inner.within(visit)));
+    for &Visit { start, len, unitig, is_reversed } in &parts {
+        let part = scaffold.sequence().part(start..start + len);
+        checksums.came_out(checksum(unitig, part.sequence().reversed_if(is_reversed)));
     }
-    contigs.sort_unstable_by_key(|visit| visit.start);
     list.push(scaffold.sequence(), 0, &contigs, false);
 }
 

@@ -8,7 +8,7 @@ use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
 use thresh_rules::pairs::scaffolds::{ContigReach, Gap, Reach, ScaffoldRules, Span, span_key};
 use thresh_rules::pairs::{Library, PairRules};
 
-use super::{mate_pairs, reverse_complement};
+use super::mate_pairs;
 use crate::contigs::{Contig, Sequences, locations};
 use crate::reads::Reads;
 
@@ -26,16 +26,17 @@ pub(super) fn add(
     let (libraries, mut spans) = mate_pairs::spans(&sequences.contigs, rules, reads);
     let rules = ScaffoldRules::new(rules, library, libraries.iter().map(|library| library.as_ref().ok()));
     spans.extend(ordinary_spans(&sequences, &rules, &reaches(&rules)));
-    let mut scaffolds = spell(&sequences.contigs, &gaps(&rules, 0, &spans));
+    let alone = |(name, contig): (u64, &Contig)| Contig {
+        bases: contig.bases.clone(),
+        visits: vec![Visit { start: 0, len: contig.bases.len(), unitig: name, is_reversed: false }],
+        ..Contig::default()
+    };
+    let contigs: Vec<_> = (0..).zip(&sequences.contigs).map(alone).collect();
+    let mut scaffolds = spell(&rules, &contigs, &gaps(&rules, 0, &spans));
     for pass in 1..rules.passes() {
         sequences = sequences.with_scaffolds(scaffolds);
         let parts = sequences.scaffolds.as_ref().expect("they have just been added");
-        scaffolds = spell(parts, &gaps(&rules, pass, &in_scaffolds(&rules, parts, &spans)));
-        for scaffold in &mut scaffolds {
-            let contigs = |&outer: &Visit| parts[outer.unitig as usize].visits.iter().map(move |it| it.within(outer));
-            scaffold.visits = scaffold.visits.iter().flat_map(contigs).collect();
-            scaffold.visits.sort_by_key(|visit| visit.start);
-        }
+        scaffolds = spell(&rules, parts, &gaps(&rules, pass, &in_scaffolds(&rules, parts, &spans)));
     }
     (sequences.with_scaffolds(scaffolds), libraries)
 }
@@ -48,21 +49,26 @@ fn in_scaffolds(rules: &ScaffoldRules, scaffolds: &[Contig], spans: &[Span]) -> 
     carried.filter(|&span| rules.is_span(span)).collect()
 }
 
-/// Gives the scaffolds in no particular order. Their visits name the parts that were given.
-fn spell(contigs: &[Contig], gaps: &BTreeMap<UnitigEnd, Gap>) -> Vec<Contig> {
-    let (mut scaffolds, mut is_spelt) = (Vec::new(), vec![false; contigs.len()]);
-    let ends = || (0..contigs.len() as u64).flat_map(UnitigEnd::both);
+/// Joins some parts, and gives the scaffolds in no particular order. The visits of both name contigs.
+fn spell(rules: &ScaffoldRules, parts: &[Contig], gaps: &BTreeMap<UnitigEnd, Gap>) -> Vec<Contig> {
+    let (mut scaffolds, mut is_spelt) = (Vec::new(), vec![false; parts.len()]);
+    let ends = || (0..parts.len() as u64).flat_map(UnitigEnd::both);
     // What no walk from an open end reaches is a circle.
     for first in ends().filter(|end| !gaps.contains_key(end)).chain(ends()) {
-        let (mut scaffold, mut next) = (Contig::default(), Some(Gap { neighbour: first, len: 0 }));
-        while let Some(Gap { neighbour: entry, len }) = next.filter(|gap| !is_spelt[gap.neighbour.unitig() as usize]) {
-            let (unitig, is_reversed, start) = (entry.unitig(), entry.is_last(), scaffold.bases.len() + len);
-            let bases = &contigs[unitig as usize].bases;
+        let (mut scaffold, mut next) = (Contig::default(), Some(Gap { neighbour: first, estimate: 0 }));
+        while let Some(gap) = next.filter(|gap| !is_spelt[gap.neighbour.unitig() as usize]) {
+            let part = &parts[gap.neighbour.unitig() as usize];
+            let part = if gap.neighbour.is_last() { part.reversed() } else { part.clone() };
+            let spacing = scaffold.visits.last().map_or(0, |last| {
+                let (before, after) = (&scaffold.bases[last.start..], &part.bases[..part.visits[0].len]);
+                rules.spacing(gap, before.iter().rev().copied(), after.iter().copied())
+            });
+            let start = scaffold.bases.len().strict_add_signed(spacing);
             scaffold.bases.resize(start, 0);
-            scaffold.bases.extend(if is_reversed { reverse_complement(bases) } else { bases.clone() });
-            scaffold.visits.push(Visit { start, len: bases.len(), unitig, is_reversed });
-            is_spelt[unitig as usize] = true;
-            next = gaps.get(&entry.opposite()).copied();
+            scaffold.bases.extend(part.bases);
+            scaffold.visits.extend(part.visits.iter().map(|&visit| Visit { start: start + visit.start, ..visit }));
+            is_spelt[gap.neighbour.unitig() as usize] = true;
+            next = gaps.get(&gap.neighbour.opposite()).copied();
         }
         scaffolds.extend((!scaffold.visits.is_empty()).then_some(scaffold));
     }

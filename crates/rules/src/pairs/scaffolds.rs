@@ -5,7 +5,8 @@
 //!    [Mate pairs](super::mate_pairs) are placed in the contigs themselves, and give spans too.
 //! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans. Two ends are joined if each chooses the other.
 //! 3. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
-//!    first end of its least contig. Scaffolds are put in the same form and order as contigs, with A for N.
+//!    first end of its least contig. See [`ScaffoldRules::spacing`] for what lies between two contigs.
+//!    Scaffolds are put in the same form and order as contigs, with A for N.
 //! 4. With mate pairs, steps 2 and 3 are done in several [passes](ScaffoldRules::passes). In each later one, the scaffolds
 //!    so far take the place of the contigs, and the spans are [carried on](ScaffoldRules::in_scaffold) to their ends. So the
 //!    pairs of several short contigs count together. A contig that nothing has joined is stepped over, and stays alone.
@@ -29,6 +30,12 @@ const RIVAL_RATIO: usize = 3;
 const LEAST_INSERTS: usize = 2;
 /// Neighbours may overlap by so many bases, since both may have been extended over the same ones.
 const MOST_OVERLAP: i32 = LONGEST_INSERT as i32;
+/// Shorter overlaps than this are not even looked at.
+const CHANCE_OVERLAP: usize = 24;
+/// An overlap is written once only if it has at least so many bases.
+const LEAST_OVERLAP: usize = 160;
+/// It may differ by so many from the estimate, which is poor between short contigs.
+const MOST_ERROR: i32 = 1000;
 /// The least length of what is joined in each pass with mate pairs. Short contigs have few pairs and are often repeats, so
 /// they wait until the long ones have found each other.
 const LEAST_LENS: [i32; 5] = [1000, 1000, 500, 500, 500];
@@ -71,8 +78,8 @@ pub fn span_key([own, other]: &Span) -> ([UnitigEnd; 2], u16, [u16; 2]) {
 pub struct Gap {
     /// The end by which the neighbour is entered.
     pub neighbour: UnitigEnd,
-    /// The number of letters N between the two.
-    pub len: usize,
+    /// The estimated number of bases between the two. It is negative if they seem to overlap.
+    pub estimate: i32,
 }
 
 /// All that the spans between two ends say. Both ends get the same figures.
@@ -196,7 +203,30 @@ impl ScaffoldRules {
             strong.any(|other| other.neighbour != link.neighbour && (!has_mate_pairs || other.conflicts_with(link)))
         };
         let best = links.iter().find(|link| link.fragments >= LEAST_FRAGMENTS && !has_rival(link))?;
-        Some(Gap { neighbour: best.neighbour, len: written_gap(best.gap) })
+        Some(Gap { neighbour: best.neighbour, estimate: best.gap })
+    }
+
+    /// The number of letters N that are written between two neighbours, or less than zero by as many bases as they share.
+    /// `before` gives the bases of the first contig from the gap backwards, and `after` those of the second from the gap on.
+    ///
+    /// Mate pairs join many contigs that were both extended into one repeat, and so overlap. The overlap is written once
+    /// if it is exact, if there is no other, and if the pairs agree. A tandem repeat could have any number of units, and
+    /// makes overlaps of up to a read's length.
+    pub fn spacing(&self, gap: Gap, before: impl Iterator<Item = u8>, after: impl Iterator<Item = u8>) -> isize {
+        let written = written_gap(gap.estimate) as isize;
+        if !self.has_mate_pairs() {
+            return written;
+        }
+        let searched = 2 * MOST_OVERLAP as usize;
+        let (mut before, after) = (Vec::from_iter(before.take(searched)), Vec::from_iter(after.take(searched)));
+        before.reverse();
+        let mut overlaps =
+            (CHANCE_OVERLAP..before.len().min(after.len())).filter(|&len| before.ends_with(&after[..len]));
+        let least = LEAST_OVERLAP.max(self.rules.k + self.rules.kmers_per_read as usize + 10);
+        match [overlaps.next(), overlaps.next()] {
+            [Some(len), None] if len >= least && (gap.estimate + len as i32).abs() <= MOST_ERROR => -(len as isize),
+            _ => written,
+        }
     }
 
     /// The link that the spans between two ends make, unless they are all of one fragment. Its gap is the mean of those
@@ -210,12 +240,17 @@ impl ScaffoldRules {
         let (mut weighted_gaps, mut weights) = (0, 0);
         for spans in spans.chunk_by(|a, b| a[0].library == b[0].library) {
             let nearest = |side: usize| spans.iter().map(|span| i32::from(span[side].nearest)).fold(i32::MAX, i32::min);
+            // A contig's ends are often repeats, where no read is placed. The far one is taken to be like the near one.
+            let farthest = |side: usize| {
+                let seen = spans.iter().map(|span| i32::from(span[side].distance));
+                seen.fold(lens[side] - nearest(side) - self.rules.k as i32, i32::max)
+            };
             let distances =
                 spans.chunk_by(|a, b| span_key(a) == span_key(b)).map(|copies| copies[0].map(|it| it.distance));
             let (count, sum) =
                 distances.fold((0, 0), |(count, sum), [a, b]| (count + 1, sum + i128::from(a) + i128::from(b)));
             let sizes = &self.libraries[usize::from(spans[0][0].library)];
-            let gap = sizes.gap(&[0, 1].map(|side| nearest(side)..=lens[side]), (sum / count) as i32);
+            let gap = sizes.gap(&[0, 1].map(|side| nearest(side)..=farthest(side)), (sum / count) as i32);
             let weight = (count << 32) / i128::from(sizes.variance);
             (weighted_gaps, weights) = (weighted_gaps + weight * i128::from(gap), weights + weight);
         }
