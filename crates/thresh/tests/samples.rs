@@ -96,12 +96,16 @@ fn write_mate_pairs_and_long_reads(sandbox: &Sandbox) {
         let (start, is_short) = (rng.usize(..genome.len() - 4000), pair % 4 == 0);
         let [left, right] = [start, start + if is_short { 200 } else { 3000 }].map(|at| &genome[at..at + 150]);
         let (forward, reverse) = if is_short { (left, right) } else { (right, left) };
-        files[0] += &format!(">{pair}\n{forward}\n");
-        files[1] += &format!(">{pair}\n{}\n", reverse_complement(reverse));
+        for (file, read) in files.iter_mut().zip([forward.to_owned(), reverse_complement(reverse)]) {
+            *file += &format!("@{pair}\n{read}\n+\n{}\n", "F".repeat(150));
+        }
     }
-    sandbox.write("mates_1.fa", &files[0]);
-    sandbox.write("mates_2.fa", &files[1]);
-    sandbox.write("singles.fa", files.concat());
+    sandbox.write("mates_1.fq", &files[0]);
+    sandbox.write("mates_2.fq", &files[1]);
+    for (mate, text) in [1, 2].into_iter().zip(&files) {
+        sandbox.write(&format!("all_{mate}.fq"), sandbox.read(&format!("genome/L1_R{mate}.fq")) + text);
+    }
+    sandbox.write("singles.fq", files.concat());
     let long_read = |read| format!(">{read}\n{}\n", &genome[rng.usize(..genome.len() - 8000)..][..8000]);
     sandbox.write("long.fa", (0..200).map(long_read).collect::<String>());
 }
@@ -113,12 +117,22 @@ fn mate_pairs_and_long_reads_among_ordinary_reads_are_named_and_make_no_join() {
     write_mate_pairs_and_long_reads(&sandbox);
 
     // Pairs are not trimmed quite as single reads are.
-    let with_mates = format!("--no-trim {reads} mates_1.fa mates_2.fa");
-    let (run, _) = assemble(&sandbox, &with_mates);
-    assert_warns(&run, "mates_2.fa` look like mate pairs");
+    let with_mates = format!("--no-trim {reads} mates_1.fq mates_2.fq");
+    let (run, aung) = assemble(&sandbox, &with_mates);
+    assert_warns(&run, "of the ordinary pairs are mate pairs");
+    assert!(run["warnings"][1].as_str().unwrap().contains("mates_2.fq` look like mate pairs"));
     assert_same_as_reference(&sandbox, &with_mates);
-    assert_same_as_reference(&sandbox, &format!("--no-trim {reads} singles.fa"));
+    // It makes no difference whether they have files of their own.
+    assert_warns(&assemble(&sandbox, "--no-trim all_1.fq all_2.fq").0, "of the ordinary pairs are mate pairs");
+    sandbox.assert_same("out", "expected", "in one lane");
+    let cuts = || Score::of_files(&sandbox.path("out/contigs.fa"), &sandbox.path("genome/genome.fa")).unwrap().cuts;
+    let (cuts_with_mates, (_, aung_of_singles)) =
+        (cuts(), assemble(&sandbox, &format!("--no-trim {reads} singles.fq")));
+    assert!(
+        cuts_with_mates <= cuts() && aung >= 0.97 * aung_of_singles,
+        "{cuts_with_mates} cuts, {aung} for {aung_of_singles}"
+    );
 
-    assert_warns(&assemble(&sandbox, "mates_1.fa mates_2.fa").0, "assembled as single reads");
+    assert_warns(&assemble(&sandbox, "mates_1.fq mates_2.fq").0, "assembled as single reads");
     assert_warns(&assemble(&sandbox, &format!("{reads} long.fa")).0, "are in long reads");
 }

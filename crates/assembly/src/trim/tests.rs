@@ -3,7 +3,7 @@
 use std::iter;
 
 use thresh_reads::{Batch, BatchBuilder};
-use thresh_rules::trim::{ADAPTERS, STEM_LENGTH};
+use thresh_rules::trim::{ADAPTERS, JUNCTION_HALVES, STEM_LENGTH};
 
 use super::kernel::Tails;
 
@@ -128,6 +128,26 @@ fn the_kernel_agrees_with_the_reference() {
             assert_eq!(Vec::from_iter(found.reads()), Vec::from_iter(expected.reads()));
             assert_eq!(found.summary(), expected.summary());
             assert_eq!(stretches(&found), stretches(&expected));
+            let as_mate_pairs = batch.without_tails(Tails::of_mate_pairs(&batch).spans.into());
+            assert!(as_mate_pairs.reads().eq(thresh_reference::trim_mate_pairs(&batch).reads()));
+        }
+    }
+}
+
+#[test]
+fn a_mate_pair_is_cut_at_its_junction_and_its_mate_is_left_whole() {
+    fastrand::seed(5);
+    let [left, right] = JUNCTION_HALVES.map(|half| half.to_vec());
+    for junction in [[&left[..], &right].concat(), left, right] {
+        for at in 0..=150 - STEM_LENGTH {
+            let mut read = [b"CA".repeat(75)[..at].to_vec(), junction.clone(), bases(150)].concat()[..150].to_vec();
+            if at < 120 {
+                read[at + fastrand::usize(..19)] = b'N';
+            }
+            let batch = Batch::from_pairs([[read, b"CA".repeat(75)]], false);
+            let found = batch.without_tails(Tails::of_mate_pairs(&batch).spans.into());
+            assert_eq!(Vec::from_iter(found.packed_reads().map(|read| read.len())), [at, 150]);
+            assert!(found.reads().eq(thresh_reference::trim_mate_pairs(&batch).reads()));
         }
     }
 }

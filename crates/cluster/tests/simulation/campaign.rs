@@ -43,6 +43,8 @@ pub enum Run {
     Paired,
     /// Like `Paired`, with faults aimed at the phases in which pairs join the unitigs.
     AimedAtPairs,
+    /// Like `AimedAtPairs`, with mate pairs too.
+    MatePairs,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -125,11 +127,14 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::Paired | Run::AimedAtPairs = how {
         crate::lanes::pair_up(&mut workload);
     }
-    if let Run::Random | Run::Paired | Run::AimedAtPairs = how {
+    if let Run::MatePairs = how {
+        crate::lanes::pair_up_with_mate_pairs(&mut workload);
+    }
+    if let Run::Random | Run::Paired | Run::AimedAtPairs | Run::MatePairs = how {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }
-    if let Run::AimedAtPairs = how {
+    if let Run::AimedAtPairs | Run::MatePairs = how {
         schedule::aim_at_pairs(&mut schedule);
     }
     if let Run::Planted(Plant::LostRead) = how {
@@ -151,6 +156,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     tracing::info!("{spec:?}, {inputs:?}, pausing for up to {pause_limit:?}");
     let digest = World::new(judge.clone(), schedule).run();
     judge.count("jobs with several threads", usize::from(judge.workload.threads > 1));
+    let expected = &judge.workload.expected;
+    let has_gaps = expected.scaffolds.as_ref().is_some_and(|[fasta, _]| fasta.windows(4).any(|it| it == b"NNNN"));
+    judge.count("jobs that mate pairs scaffold", usize::from(has_gaps && !expected.mate_libraries.is_empty()));
+    judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.mate_pair_percent.is_some()));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use thresh_cluster::{Declared, FileFacts, JobSpec, Pairing, SourceKind};
 use thresh_reads::{Batch, InputError, Lane};
 use thresh_reference::Reads;
+use thresh_rules::trim::JUNCTION_HALVES;
 
 use crate::entropy::{one_in, pick};
 use crate::workload::{Input, Workload, bases, reverse_complement};
@@ -32,6 +33,48 @@ pub fn pair_up(workload: &mut Workload) {
     workload.expected =
         pool.install(|| thresh_reference::assemble(&Reads::from_batches(batches), &workload.spec.options));
     (workload.inputs, workload.reads) = (inputs, pairs.concat());
+}
+
+/// Gives the workload a lane of ordinary reads, and one or two libraries of mate pairs that span the stretches which no read
+/// has. One library in four is not declared as such.
+pub fn pair_up_with_mate_pairs(workload: &mut Workload) {
+    let (stretch, gap) = (|| bases(fastrand::usize(1900..2300)), || b"N".repeat(fastrand::usize(300..500)));
+    let genome = [stretch(), gap(), stretch(), gap(), bases(800)].concat();
+    let draw = |insert: usize, faces_outwards: bool| {
+        let insert = &genome[fastrand::usize(..=genome.len() - insert)..][..insert];
+        let [left, right] = [&insert[..80], &insert[insert.len() - 80..]];
+        let (forward, reverse) = if faces_outwards { (right, left) } else { (left, right) };
+        (!left.contains(&b'N') && !right.contains(&b'N')).then(|| [forward.to_vec(), reverse_complement(reverse)])
+    };
+    let short = || draw(fastrand::usize(220..280), false);
+    let (ordinary, are_paired) = (Vec::from_iter((0..500).filter_map(|_| short())), !one_in(5));
+    let mut inputs = vec![draw_lane(0, &ordinary, are_paired, &workload.spec)];
+    let first =
+        if are_paired { Batch::from_pairs(ordinary.clone(), true) } else { Batch::from_reads(ordinary.concat(), true) };
+    let (mut batches, mut libraries, mut all) = (vec![first], Vec::new(), ordinary.concat());
+    for number in 1..=fastrand::usize(1..=2) {
+        let pair = |_| if one_in(4) { short() } else { draw(fastrand::usize(1350..1550), true) };
+        let mut pairs: Vec<_> = (0..200).filter_map(pair).collect();
+        pairs
+            .iter_mut()
+            .filter(|_| one_in(4))
+            .for_each(|pair| pair[0].extend([JUNCTION_HALVES[0], &bases(10)[..]].concat()));
+        let mut input = draw_lane(number, &pairs, true, &workload.spec);
+        match &input.declared.pairing {
+            Pairing::WithFile(second) if !workload.spec.options.unitigs && !one_in(4) => {
+                input.declared.pairing = Pairing::MatePairs(second.clone());
+                libraries.push(Reads::from_pairs(pairs.clone()));
+            }
+            _ => batches.push(Batch::from_pairs(pairs.clone(), true)),
+        }
+        inputs.push(input);
+        all.extend(pairs.concat());
+    }
+    let mut reads = Reads::from_batches(batches);
+    libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    workload.expected = pool.install(|| thresh_reference::assemble(&reads, &workload.spec.options));
+    (workload.inputs, workload.reads) = (inputs, all);
 }
 
 /// Draws pairs from a genome with a repeat that is longer than a read and shorter than an insert. The mates differ in

@@ -73,6 +73,17 @@ fn faults_while_pairs_join_the_unitigs_keep_every_promise() {
     }
 }
 
+#[test]
+fn seeds_with_mate_pairs_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::MatePairs);
+    for what in
+        ["jobs that mate pairs scaffold", "jobs with mate pairs among the ordinary ones", "faults in phase spell"]
+    {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 4), "few {what}");
+    }
+}
+
 /// A seed keeps its job and its faults as the code changes, though not their exact timing.
 #[test]
 fn seeds_that_once_failed_pass() {

@@ -16,12 +16,12 @@ type Choice = (UnitigEnd, UnitigEnd, u64);
 pub(super) struct Gaps(Vec<RecordList>);
 
 impl Gaps {
-    pub fn choose(team: &Team, rules: &ScaffoldRules, pass: usize, names: &IdRanges, spans: &Spans) -> Result<Self> {
+    pub fn choose(team: &Team, rules: &ScaffoldRules, names: &IdRanges, spans: &Spans) -> Result<Self> {
         let buckets = (0..names.local_buckets()).collect();
         let (choices, offers) = all_to_all(team, names.layout(team, 2 * names.total()), buckets, |bucket, outbox| {
             let mut choices = Vec::new();
             for of_end in spans.sorted(bucket)?.chunk_by(|a, b| a[0].end == b[0].end) {
-                if let Some(Gap { neighbour, estimate }) = rules.judge(pass, of_end) {
+                if let Some(Gap { neighbour, estimate }) = rules.judge(of_end) {
                     (of_end[0][0].end, neighbour, estimate as u64).write(&mut choices);
                     outbox.send(names.bucket_of(neighbour.unitig()), &(neighbour, of_end[0][0].end))?;
                 }

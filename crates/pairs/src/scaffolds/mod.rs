@@ -35,11 +35,11 @@ pub(crate) fn add(
     let ordinary = ordinary.map(|(setting, placed)| Ordinary { setting, placed, all_pairs: batches.all_pairs });
     let spans = Spans::gather(team, &rules, ordinary, &mate_pairs, contigs)?;
     let libraries = mate_pairs.into_libraries();
-    for pass in 0..rules.passes() {
+    for _ in 0..rules.passes() {
         let (contigs, scaffolds) = (&sequences.contigs, sequences.scaffolds.as_ref());
         let carried = scaffolds.map(|it| spans.in_scaffolds(team, &rules, contigs.names(), it)).transpose()?;
         let parts = scaffolds.map_or(Parts::Contigs(contigs), Parts::Scaffolds);
-        let gaps = Gaps::choose(team, &rules, pass, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
+        let gaps = Gaps::choose(team, &rules, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
         let longer = spell::scaffolds(team, &rules, parts, &gaps, &totals.scaffolded_contigs)?;
         sequences.add_scaffolds(team, longer)?;
     }

@@ -1,6 +1,7 @@
 //! Tests of the rules for pairs, and of the distributed code against the reference.
 
 mod hostile;
+mod mate_pairs;
 mod paths;
 mod rules;
 mod sample;

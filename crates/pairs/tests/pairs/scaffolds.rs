@@ -15,7 +15,8 @@ fn records(fasta: &[u8]) -> BTreeMap<&str, Letters> {
     lines.chunks(2).map(|two| (two[0][1..].split(' ').next().unwrap(), two[1].into())).collect()
 }
 
-/// Builds the scaffolds from the AGP and the contigs, each of which it must use once and whole. Gives the types of the gaps.
+/// Builds the scaffolds from the AGP and the contigs, each of which it must use once and whole. Gives the types of the gaps,
+/// with `O` for two contigs that overlap.
 pub fn check(contigs: &[u8], scaffolds: &[u8], agp: &[u8]) -> String {
     let (mut contigs, mut built, mut gaps) = (records(contigs), BTreeMap::<_, (Letters, usize)>::new(), String::new());
     let mut lines = str::from_utf8(agp).unwrap().lines();
@@ -26,11 +27,16 @@ pub fn check(contigs: &[u8], scaffolds: &[u8], agp: &[u8]) -> String {
             (|at: usize| fields[at].parse::<usize>().unwrap(), built.entry(fields[0]).or_default());
         *parts += 1;
         assert!(fields.len() == 9 && number(1) == letters.len() + 1 && number(3) == *parts, "{line}");
-        if *parts % 2 == 1 {
+        if fields[4] == "W" {
             let contig = contigs.remove(fields[5]).expect("each contig is used once");
-            assert!(fields[4] == "W" && [number(6), number(7)] == [1, contig.len()], "{line}");
-            letters.extend(if fields[8] == "-" { reverse_complement(&contig) } else { contig });
+            let strand = |letters: &[u8]| if fields[8] == "-" { reverse_complement(letters) } else { letters.to_vec() };
+            let follows_contig = letters.last().is_some_and(|&last| last != b'N');
+            letters.extend(strand(&contig[number(6) - 1..number(7)]));
+            assert!(letters.ends_with(&strand(&contig)), "{line}");
+            assert_eq!(follows_contig, [number(6), number(7)] != [1, contig.len()], "{line}");
+            gaps.extend(follows_contig.then_some('O'));
         } else {
+            assert!(letters.last().is_some_and(|&last| last != b'N'), "{line}");
             assert_eq!(fields[6..], ["scaffold", "yes", "paired-ends"]);
             assert!(fields[4] == "N" && number(5) >= 10 || fields[4] == "U" && number(5) == 100, "{line}");
             letters.extend(b"N".repeat(number(5)));
@@ -38,19 +44,19 @@ pub fn check(contigs: &[u8], scaffolds: &[u8], agp: &[u8]) -> String {
         }
         assert_eq!(number(2), letters.len(), "{line}");
     }
-    assert!(contigs.is_empty() && built.values().all(|(_, parts)| parts % 2 == 1));
+    assert!(contigs.is_empty() && built.values().all(|(letters, _)| !letters.ends_with(b"N")));
     assert!(built.into_iter().map(|(name, (letters, _))| (name, letters)).eq(records(scaffolds)));
     gaps
 }
 
 /// Reads a genome whose letters N no read has, though fragments span them.
-fn pairs_around_gaps(rng: &mut Rng, genome: &[u8], sequencer: &Sequencer) -> Vec<Pair> {
+pub fn pairs_around_gaps(rng: &mut Rng, genome: &[u8], sequencer: &Sequencer) -> Vec<Pair> {
     let mut pairs = Sequencer { error_spacing: usize::MAX, ..sequencer.clone() }.pairs(rng, genome);
     pairs.retain(|pair| !pair.concat().contains(&b'N'));
     pairs
 }
 
-fn with_gaps(rng: &mut Rng, gaps: &[usize]) -> Letters {
+pub fn with_gaps(rng: &mut Rng, gaps: &[usize]) -> Letters {
     let mut genome = random(rng, 3000);
     gaps.iter().for_each(|&gap| genome.extend([b"N".repeat(gap), random(rng, 3000)].concat()));
     genome

@@ -32,11 +32,11 @@ pub(super) fn add(
         ..Contig::default()
     };
     let contigs: Vec<_> = (0..).zip(&sequences.contigs).map(alone).collect();
-    let mut scaffolds = spell(&rules, &contigs, &gaps(&rules, 0, &spans));
-    for pass in 1..rules.passes() {
+    let mut scaffolds = spell(&rules, &contigs, &gaps(&rules, &spans));
+    for _ in 1..rules.passes() {
         sequences = sequences.with_scaffolds(scaffolds);
         let parts = sequences.scaffolds.as_ref().expect("they have just been added");
-        scaffolds = spell(&rules, parts, &gaps(&rules, pass, &in_scaffolds(&rules, parts, &spans)));
+        scaffolds = spell(&rules, parts, &gaps(&rules, &in_scaffolds(&rules, parts, &spans)));
     }
     (sequences.with_scaffolds(scaffolds), libraries)
 }
@@ -87,11 +87,11 @@ fn ordinary_spans(sequences: &Sequences, rules: &ScaffoldRules, pairs: &[[Reach;
 }
 
 /// The gap after each end that is joined.
-fn gaps(rules: &ScaffoldRules, pass: usize, spans: &[Span]) -> BTreeMap<UnitigEnd, Gap> {
+fn gaps(rules: &ScaffoldRules, spans: &[Span]) -> BTreeMap<UnitigEnd, Gap> {
     let mut spans: Vec<_> = spans.iter().flat_map(|&[one, other]| [[one, other], [other, one]]).collect();
     spans.sort_unstable_by_key(span_key);
     let by_end = spans.chunk_by(|a, b| a[0].end == b[0].end);
-    let chosen: BTreeMap<_, _> = by_end.filter_map(|it| Some((it[0][0].end, rules.judge(pass, it)?))).collect();
+    let chosen: BTreeMap<_, _> = by_end.filter_map(|it| Some((it[0][0].end, rules.judge(it)?))).collect();
     let is_mutual = |(end, gap): &(UnitigEnd, Gap)| chosen.get(&gap.neighbour).is_some_and(|it| it.neighbour == *end);
     chosen.clone().into_iter().filter(is_mutual).collect()
 }

@@ -36,9 +36,10 @@ const CHANCE_OVERLAP: usize = 24;
 const LEAST_OVERLAP: usize = 160;
 /// It may differ by so many from the estimate, which is poor between short contigs.
 const MOST_ERROR: i32 = 1000;
-/// The least length of what is joined in each pass with mate pairs. Short contigs have few pairs and are often repeats, so
-/// they wait until the long ones have found each other.
-const LEAST_LENS: [i32; 5] = [1000, 1000, 500, 500, 500];
+/// Mate pairs join nothing shorter. Such a contig has few pairs, is often a repeat, and gives a poor estimate of its gaps.
+const LEAST_LEN: i32 = 1000;
+/// Further passes would join next to nothing.
+const PASSES_WITH_MATE_PAIRS: usize = 4;
 
 /// Says how far from an end of an anchor a read starts that points out of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,7 +130,7 @@ impl ScaffoldRules {
 
     /// The number of passes. Only mate pairs reach beyond the nearest neighbour.
     pub fn passes(&self) -> usize {
-        if self.has_mate_pairs() { LEAST_LENS.len() } else { 1 }
+        if self.has_mate_pairs() { PASSES_WITH_MATE_PAIRS } else { 1 }
     }
 
     /// The reaches of a pair, given the first placement of each mate, if it may span the gap between two anchors.
@@ -190,11 +191,11 @@ impl ScaffoldRules {
         })
     }
 
-    /// Chooses the neighbour of an end in a pass, given all of its spans in order. It is the one with the most fragments
+    /// Chooses the neighbour of an end, given all of its spans in order. It is the one with the most fragments
     /// among those that have several, and no rival.
-    pub fn judge(&self, pass: usize, spans: &[Span]) -> Option<Gap> {
+    pub fn judge(&self, spans: &[Span]) -> Option<Gap> {
         let (has_mate_pairs, by_neighbour) = (self.has_mate_pairs(), spans.chunk_by(|a, b| a[1].end == b[1].end));
-        let least_len = if has_mate_pairs { LEAST_LENS[pass] } else { 0 };
+        let least_len = if has_mate_pairs { LEAST_LEN } else { 0 };
         let mut links: Vec<_> = by_neighbour.filter_map(|spans| self.link(spans)).collect();
         links.retain(|link| link.lens[0].min(link.lens[1]) >= least_len && link.gap >= -MOST_OVERLAP);
         links.sort_by_key(|link| (Reverse(link.fragments), link.neighbour));

@@ -105,3 +105,21 @@ fn a_node_is_lost_before_or_after_the_alleles_are_merged() {
         assert_alleles_were_merged(&job.survives_losing(&[3]));
     }
 }
+
+/// The scaffolds are made in the phase that spells, in which a node waits over a hundred times.
+#[test]
+fn a_node_or_the_power_is_lost_while_mate_pairs_make_the_scaffolds() {
+    for (number, steps) in (15..=90).step_by(15).enumerate() {
+        let mut job = Setup { assembly: Assembly::MatePairs, threads: 2, ..Setup::nodes(4) }.without_stream().start();
+        job.run_until([3], Spot { steps, ..Spot::SPELL });
+        let run = if number % 2 == 0 {
+            job.destroy(3);
+            job.survives_losing(&[3])
+        } else {
+            job.cut_power();
+            job.start_all();
+            job.succeeds()
+        };
+        assert!(run.mate_pairs.len() == 1 && run.scaffolds < Some(run.contigs), "the mate pairs joined nothing");
+    }
+}

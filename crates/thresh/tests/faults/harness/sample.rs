@@ -33,6 +33,8 @@ pub enum Assembly {
     Pairs,
     /// The same with the reads of a heterozygous genome in those files, so that alleles are merged.
     HeterozygousPairs,
+    /// [`Self::Pairs`] with a library of mate pairs besides.
+    MatePairs,
 }
 
 impl Assembly {
@@ -40,6 +42,7 @@ impl Assembly {
         match self {
             Self::Contigs => &["--gfa", "--single"],
             Self::Pairs | Self::HeterozygousPairs => &["--gfa"],
+            Self::MatePairs => &["--gfa", "--mate-pairs", "mates_1.fq,mates_2.fq"],
             Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
         }
@@ -49,6 +52,7 @@ impl Assembly {
 pub struct Sample {
     texts: BTreeMap<&'static str, Vec<u8>>,
     heterozygous_texts: BTreeMap<&'static str, Vec<u8>>,
+    mate_texts: BTreeMap<&'static str, Vec<u8>>,
     answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
     /// The batches into which a client packs [`STREAM`].
     pub batches: Vec<Batch>,
@@ -60,6 +64,12 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let run = |command, args: &[&str]| {
         Process::start(thresh(command).args(args).current_dir(&folder), &at("log")).succeeds();
     };
+    run("simulate", &["-o", "mates", "--genome-size", "30k", "--seed", "3", "--mate-pairs", "2k", "--coverage", "15"]);
+    let mate_texts =
+        BTreeMap::from([("mates_1.fq", "mates/L1_R1.fq"), ("mates_2.fq", "mates/L1_R2.fq")].map(|(name, made)| {
+            fs::rename(at(made), at(name)).unwrap();
+            (name, fs::read(at(name)).unwrap())
+        }));
     let mut answers = BTreeMap::new();
     let mut simulate = |profile, assemblies: &[Assembly]| {
         run("simulate", &["-o", ".", "--profile", profile, "--genome-size", "30k", "--seed", "3"]);
@@ -71,14 +81,17 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         BTreeMap::from([FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())))
     };
     let heterozygous_texts = simulate("diploid", &[Assembly::HeterozygousPairs]);
-    let texts = simulate("wheat", &[Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs]);
+    let texts = simulate(
+        "wheat",
+        &[Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs, Assembly::MatePairs],
+    );
     let batches = Mutex::new(BTreeMap::new());
     let keep = |ordinal, batch| {
         batches.lock().insert(ordinal, batch);
         Ok::<_, InputError>(())
     };
     thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
-    Sample { texts, heterozygous_texts, answers, batches: batches.into_inner().into_values().collect() }
+    Sample { texts, heterozygous_texts, mate_texts, answers, batches: batches.into_inner().into_values().collect() }
 });
 
 impl Sample {
@@ -92,7 +105,8 @@ impl Sample {
 
     pub fn write_into(&self, folder: &Path, assembly: Assembly) {
         let texts = if assembly == Assembly::HeterozygousPairs { &self.heterozygous_texts } else { &self.texts };
-        texts.iter().for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
+        let mates = self.mate_texts.iter().filter(|_| assembly == Assembly::MatePairs);
+        texts.iter().chain(mates).for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
     }
 
     /// The letters of every read.
