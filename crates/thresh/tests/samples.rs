@@ -104,8 +104,12 @@ fn write_mate_pairs_and_long_reads(sandbox: &Sandbox) {
     sandbox.write("mates_2.fq", &files[1]);
     for (mate, text) in [1, 2].into_iter().zip(&files) {
         sandbox.write(&format!("all_{mate}.fq"), sandbox.read(&format!("genome/L1_R{mate}.fq")) + text);
+        let records: Vec<_> = text.lines().collect::<Vec<_>>().chunks(4).map(|lines| lines.join("\n") + "\n").collect();
+        let of_kind = |is_short: bool| (0..).zip(&records).filter(move |(pair, _)| (pair % 4 == 0) == is_short);
+        sandbox.write(&format!("short_{mate}.fq"), of_kind(true).map(|(_, record)| &record[..]).collect::<String>());
+        let alone = of_kind(false).map(|(_, record)| record.replacen('@', &format!("@{mate}_"), 1));
+        sandbox.write(&format!("singles{mate}.fq"), alone.collect::<String>());
     }
-    sandbox.write("singles.fq", files.concat());
     let long_read = |read| format!(">{read}\n{}\n", &genome[rng.usize(..genome.len() - 8000)..][..8000]);
     sandbox.write("long.fa", (0..200).map(long_read).collect::<String>());
 }
@@ -125,11 +129,12 @@ fn mate_pairs_and_long_reads_among_ordinary_reads_are_named_and_make_no_join() {
     // It makes no difference whether they have files of their own.
     assert_warns(&assemble(&sandbox, "--no-trim all_1.fq all_2.fq").0, "of the ordinary pairs are mate pairs");
     sandbox.assert_same("out", "expected", "in one lane");
+    // The contigs are as good as if the long pairs had been given as single reads.
     let cuts = || Score::of_files(&sandbox.path("out/contigs.fa"), &sandbox.path("genome/genome.fa")).unwrap().cuts;
     let (cuts_with_mates, (_, aung_of_singles)) =
-        (cuts(), assemble(&sandbox, &format!("--no-trim {reads} singles.fq")));
+        (cuts(), assemble(&sandbox, &format!("--no-trim {reads} short_1.fq short_2.fq singles1.fq singles2.fq")));
     assert!(
-        cuts_with_mates <= cuts() && aung >= 0.97 * aung_of_singles,
+        cuts_with_mates <= cuts() && aung >= 0.99 * aung_of_singles,
         "{cuts_with_mates} cuts, {aung} for {aung_of_singles}"
     );
 

@@ -78,8 +78,8 @@ impl AnchorIndex {
             totals,
             |chunk, entries| {
                 contigs.try_for_each(chunk, |name, contig| {
-                    let position = seeds.positions(name, contig.sequence.len(), contig.total_count);
-                    entries.add::<W>(contig.sequence, seeds.len, |at| Some(position(at)))
+                    let position = seeds.positions(name, contig.sequence.len(), contig.total_count, contig.visits());
+                    entries.add::<W>(contig.sequence, seeds.len, position)
                 })
             },
         )

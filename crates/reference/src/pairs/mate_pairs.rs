@@ -66,12 +66,13 @@ struct SeedIndex {
 impl SeedIndex {
     fn new(contigs: &[Contig], rules: SeedRules) -> Self {
         let seeds = contigs.par_iter().enumerate().flat_map_iter(|(name, contig)| {
-            let position = rules.positions(name as u64, contig.bases.len(), contig.total_count);
+            let position =
+                rules.positions(name as u64, contig.bases.len(), contig.total_count, contig.visits.iter().copied());
             let indexed =
                 contig.bases.windows(rules.len).enumerate().filter(|(_, seed)| has_indexed_kmer(seed, rules.len));
-            indexed.map(move |(at, seed)| {
+            indexed.filter_map(move |(at, seed)| {
                 let (key, is_lesser) = with_width!(seed.len(), W => fingerprint_of::<W>(seed));
-                (key, position(at).reversed_if(!is_lesser))
+                Some((key, position(at)?.reversed_if(!is_lesser)))
             })
         });
         let mut seeds: Vec<_> = seeds.collect();

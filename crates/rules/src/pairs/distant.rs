@@ -5,7 +5,7 @@
 //! pairs are [placed](super::mate_pairs) in the contigs. If [enough of them are mate pairs](DistantPairs::mate_pair_percent),
 //! the contigs are made once more from the graph, without any pair that is [distant](DistantPairs::count).
 //!
-//! Distances are here known only modulo [`PERIOD`], but everywhere in a contig, however long.
+//! Distances are here known only modulo 32 kb, but everywhere in a contig, however long.
 
 use std::ops::Add;
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scaffolds::{ContigReach, Span};
 use super::{Depth, PairRules, Position};
+use crate::format::Visit;
 use crate::{Coverage, UnitigEnd};
 
 /// The [`Position`] of a seed counts in steps of so many bases, so that it reaches further than any insert.
@@ -39,8 +40,8 @@ pub struct SeedRules {
     rules: PairRules,
     /// The length of a seed.
     pub len: usize,
-    /// Whether long distances wrap around at [`PERIOD`], instead of being unknown.
-    wraps: bool,
+    /// Whether the rules are [for ordinary pairs](Self::for_ordinary_pairs).
+    are_ordinary: bool,
 }
 
 /// Where a read starts in a contig. A distance is `u16::MAX` if it is too long to be known.
@@ -58,23 +59,35 @@ impl SeedRules {
     /// Chooses the seeds, given the mean length of the trimmed reads of each library.
     pub fn new(rules: &PairRules, read_lens: impl Iterator<Item = u64>) -> Self {
         let shortest = read_lens.filter(|&len| len > 0).min().unwrap_or(0) as usize;
-        Self { rules: *rules, len: ((2 * shortest / 3) | 1).max(SHORTEST_SEED).min(rules.k), wraps: false }
+        Self { rules: *rules, len: ((2 * shortest / 3) | 1).max(SHORTEST_SEED).min(rules.k), are_ordinary: false }
     }
 
-    /// The rules by which [distant](super::distant) pairs are sought among the ordinary ones.
+    /// The rules by which [distant](super::distant) pairs are sought among the ordinary ones. The seeds are the k-mers of
+    /// the unitigs that the contigs visit, since a false extension would make a second copy of the seeds that show it up.
+    /// Distances wrap around at 32 kb, instead of being unknown when they are long.
     pub fn for_ordinary_pairs(rules: &PairRules) -> Self {
-        Self { wraps: true, ..Self::new(rules, [rules.kmers_per_read + rules.k as u64 - 1].into_iter()) }
+        Self { rules: *rules, len: rules.k, are_ordinary: true }
     }
 
-    /// Gives a function from the base at which a seed starts in a contig to its position.
-    pub fn positions(&self, contig: u64, len: usize, total_count: u64) -> impl Fn(usize) -> Position + use<> {
+    /// Gives a function from the base at which a seed starts in a contig to its position, if it is indexed.
+    pub fn positions(
+        &self,
+        contig: u64,
+        len: usize,
+        total_count: u64,
+        visits: impl Iterator<Item = Visit>,
+    ) -> impl Fn(usize) -> Option<Position> {
         let depth = self.rules.depth(Coverage::new((len + 1 - self.rules.k) as u64, total_count));
-        let ([_, end], last) = (UnitigEnd::both(contig), len - self.len);
-        let wraps = self.wraps;
+        let ([_, end], visits) = (UnitigEnd::both(contig), Vec::from_iter(visits.filter(|_| self.are_ordinary)));
         move |at| {
-            let steps = |bases: usize| (if wraps { bases % PERIOD } else { bases.min(PERIOD - 1) } / STEP) as u16;
-            let [before, after] = [at, last - at].map(steps);
-            Position { end, before, after, depth, has_alleles: false }
+            let mut distances = [at, len - self.len - at];
+            if self.are_ordinary {
+                let visit = visits[..visits.partition_point(|visit| visit.start <= at)].last();
+                visit.filter(|visit| at + self.len <= visit.start + visit.len && !depth.is_deep())?;
+                distances = distances.map(|bases| bases % PERIOD);
+            }
+            let [before, after] = distances.map(|bases| (bases.min(PERIOD - 1) / STEP) as u16);
+            Some(Position { end, before, after, depth, has_alleles: false })
         }
     }
 
@@ -86,7 +99,7 @@ impl SeedRules {
         let bases = |steps: u16| STEP * usize::from(steps) + STEP / 2;
         let (ahead, behind) = (bases(after) + self.len + at, bases(before));
         let known = |bases: usize| if bases < FARTHEST.into() { bases as u16 } else { u16::MAX };
-        let distances = match self.wraps {
+        let distances = match self.are_ordinary {
             true => [ahead, behind + PERIOD - at].map(|bases| (bases % PERIOD) as u16),
             false => [ahead, behind.saturating_sub(at)].map(known),
         };
