@@ -75,6 +75,10 @@ further record on disk, which I had expected.
 The two in which three voters finish alone now have files in place of a stream, and a new one forbids that with a stream.
 `two_groups_that_exist_at_once_lose_no_acknowledged_batch` now lets the team of five meet before it kills two more, and has the same checks.
 
+On 8 hosts of 2 cores, once with each build: three voters were cut off and sent one sample, all were stopped, and the other five were started
+again and sent another. `bb507ec` published two different `contigs.fa`, and all exited with 0. At `10dc4e7` the three acknowledged no closing,
+and only the five published. The first case of this entry held there too. The firewall was tried only in the simulator.
+
 ## What remains
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only

@@ -67,6 +67,11 @@ but its fellows exited with 0 and the old contigs.
 The old processes still finish their own job, and say so truly. The price is paid by a forced job that has lost one node for good:
 another that restarts stays out, and exits with an error.
 
+On 8 hosts of 2 cores, two nodes of a forced job were killed in the scatter and started again, one with another lane. At `bb507ec`, its fellow
+exited with 0 and the old contigs were published. At `10dc4e7` nobody exited with 0 in three such runs, one of them of a job begun without
+`--force`. The two held the only copies of some batches, so there the old run failed as well. With the same reads, both rejoined and the bytes were right.
+The first and the last row of the table above held too, the last with a thin link: a slow disk no longer had rank 0 left out.
+
 ## What remains
 
 If all commands have `--force`, and the old process is still alive on the very host whose reads have changed, the new command fails
