@@ -34,7 +34,9 @@
 //! 4. The read pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are collapsed, what only
 //!    the other haplotype has becomes the [`alternates`]. If there are no pairs, the unitigs are the contigs. If the
 //!    pairs turn out to be [unusable](pairs::Unusable), step 3 is done again as for single reads.
-//! 5. If pairs were used, they also order the contigs into [scaffolds](pairs::scaffolds).
+//!    If the contigs show that many pairs are [mate pairs](pairs::distant), this step is done again without those.
+//! 5. The pairs that were used, and any libraries of [mate pairs](pairs::mate_pairs), order the contigs into
+//!    [scaffolds](pairs::scaffolds).
 //!
 //! With [`Options::unitigs`], there is only step 3, and the unitigs themselves are written. The modules
 //! [`format`](mod@format), [`table`] and [`agp`] define the text of the files.

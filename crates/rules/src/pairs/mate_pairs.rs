@@ -12,7 +12,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::scaffolds::{ContigReach, Span};
 use super::{Depth, PairRules, Position};
 use crate::format::Visit;
 use crate::{Coverage, UnitigEnd};
@@ -26,7 +25,7 @@ const FARTHEST: u16 = 30_000;
 /// No seed is shorter, unless k is.
 const SHORTEST_SEED: usize = 25;
 /// Mates that start less far apart than this are a short pair.
-const SHORTEST_INSERT: usize = 1000;
+pub(super) const SHORTEST_INSERT: usize = 1000;
 /// A size of insert is measured only if at least one read in so many has room for it in its contig.
 const LEAST_ROOM: u64 = 50;
 /// With fewer reads of long pairs than this, nothing is known about a library.
@@ -213,27 +212,6 @@ pub struct MateLibrary {
     pub long_percent: u64,
     /// Each distance between the starts of two mates, in ascending order, with a number in proportion to its frequency.
     pub(super) sizes: Vec<(i32, u64)>,
-}
-
-impl MateLibrary {
-    /// The span of a pair, if it may lie across the gap between two contigs. `number` is the library's among those of mate pairs.
-    ///
-    /// Mates that could be a short pair, which faces the other way, are left out.
-    pub fn span(&self, number: usize, mates: [ReadStart; 2]) -> Option<Span> {
-        let side = usize::from(self.faces_outwards);
-        let sum = |side: usize| mates.iter().map(|mate| usize::from(mate.distances[side])).sum::<usize>();
-        let fits = sum(side) < self.sizes.last()?.0 as usize + SHORTEST_INSERT && sum(1 - side) >= SHORTEST_INSERT;
-        let are_joinable = mates[0].end.unitig() != mates[1].end.unitig() && !mates.iter().any(|it| it.depth.is_deep());
-        (fits && are_joinable).then(|| {
-            mates.map(|ReadStart { end, distances, .. }| ContigReach {
-                end: end.opposite_if(self.faces_outwards),
-                library: u16::try_from(number + 1).expect("there are fewer libraries than that"),
-                distance: distances[side],
-                nearest: distances[side],
-                contig_len: distances[0].saturating_add(distances[1]),
-            })
-        })
-    }
 }
 
 /// Why a library that was given as mate pairs makes no join.

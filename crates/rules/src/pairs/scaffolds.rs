@@ -16,7 +16,7 @@
 use std::cmp::Reverse;
 
 use super::gap_size::InsertSizes;
-use super::mate_pairs::MateLibrary;
+use super::mate_pairs::{MateLibrary, ReadStart, SHORTEST_INSERT};
 use super::{LONGEST_INSERT, Library, PairRules, Placement};
 use crate::agp::written_gap;
 use crate::alternates::Location;
@@ -72,6 +72,27 @@ pub type Span = [ContigReach; 2];
 /// equal keys are copies of one fragment.
 pub fn span_key([own, other]: &Span) -> ([UnitigEnd; 2], u16, [u16; 2]) {
     ([own.end, other.end], own.library, [own.distance, other.distance])
+}
+
+impl MateLibrary {
+    /// The span of a pair, if it may lie across the gap between two contigs. `number` is the library's among those of mate pairs.
+    ///
+    /// Mates that could be a short pair, which faces the other way, are left out.
+    pub fn span(&self, number: usize, mates: [ReadStart; 2]) -> Option<Span> {
+        let side = usize::from(self.faces_outwards);
+        let sum = |side: usize| mates.iter().map(|mate| usize::from(mate.distances[side])).sum::<usize>();
+        let fits = sum(side) < self.sizes.last()?.0 as usize + SHORTEST_INSERT && sum(1 - side) >= SHORTEST_INSERT;
+        let are_joinable = mates[0].end.unitig() != mates[1].end.unitig() && !mates.iter().any(|it| it.depth.is_deep());
+        (fits && are_joinable).then(|| {
+            mates.map(|ReadStart { end, distances, .. }| ContigReach {
+                end: end.opposite_if(self.faces_outwards),
+                library: u16::try_from(number + 1).expect("there are fewer libraries than that"),
+                distance: distances[side],
+                nearest: distances[side],
+                contig_len: distances[0].saturating_add(distances[1]),
+            })
+        })
+    }
 }
 
 /// The neighbour that an end of a contig has chosen.
