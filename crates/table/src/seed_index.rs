@@ -20,13 +20,14 @@ use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
 use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
-use thresh_dna::Instructions;
+use thresh_dna::{Instructions, prefetch};
 
 /// The number of seeds in a junction, of which the index holds one.
 const fn stride<const W: usize>() -> usize {
-    if W > 2 { 16 } else { 8 }
+    if W > 2 { STRIDE_MAX } else { STRIDE_MAX / 2 }
 }
 
+const STRIDE_MAX: usize = 16;
 /// No record has more indexed seeds than this.
 const SEEDS_PER_RECORD: usize = 8;
 /// A seed is crowded if its bucket of the index has at least this many entries.
@@ -76,6 +77,15 @@ impl HashIndex {
 
     pub fn bytes(&self) -> usize {
         4 * self.starts.len() + 5 * self.values.len()
+    }
+
+    /// Prefetches what [`HashIndex::candidates`] will read for these hashes, so that the cache misses overlap.
+    #[inline(always)]
+    fn prefetch(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|&hash| prefetch(&self.starts[self.bucket(hash)]));
+        for &hash in hashes {
+            prefetch(self.tags.as_ptr().wrapping_add(self.starts[self.bucket(hash)] as usize));
+        }
     }
 
     /// Gives every value that was entered with this hash, and possibly a few others.
@@ -219,8 +229,12 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     fn find_hits(&mut self, strand: usize, junction: Kmer<W>, offsets: Range<usize>) {
         let mut packed = [0; SLACK];
         packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
-        for skipped in offsets {
-            let seed = seed_hash::<W>(&packed, skipped, self.records.k);
+        let seeds = &mut [0; STRIDE_MAX][..offsets.len()];
+        for (seed, skipped) in seeds.iter_mut().zip(offsets.clone()) {
+            *seed = seed_hash::<W>(&packed, skipped, self.records.k);
+        }
+        self.index.prefetch(seeds);
+        for (&seed, skipped) in seeds.iter().zip(offsets) {
             if self.index.bucket_len(seed) >= CROWD {
                 self.hits[strand].push((Hit::Crowded(seed), skipped));
                 continue;
