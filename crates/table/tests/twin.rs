@@ -200,6 +200,14 @@ fn check_lookups<const W: usize>(plan: &Plan, shards: &[Shard], twin: &Twin<W>, 
         }
         let place = plan.locate_junction(kmer.suffix());
         junctions[place.shard as usize].push((place, kmer.suffix()));
+        // Some lookups go on as a walk does, for which the table remembers seeds from one junction to the next.
+        let mut walked = kmer;
+        for _ in 0..if rng.u8(..20) == 0 { 40 } else { 0 } {
+            let next = [0, 1, 2, 3].map(|base| walked.successor(base, k));
+            walked = next.into_iter().max_by_key(|&next| count_of(next)).unwrap();
+            let place = plan.locate_junction(walked.suffix());
+            junctions[place.shard as usize].push((place, walked.suffix()));
+        }
     }
     for ((shard, kmers), mut junctions) in shards.iter().zip(kmers).zip(junctions) {
         let mut counts = Vec::new();

@@ -159,7 +159,7 @@ pub(super) fn scatter<const W: usize>(
     let is_needed = |number| !deliveries.destinations_for(number).ends.is_empty();
     let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), LaterMessages::default());
     input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
-        let held = Held::new(input.context, plan);
+        let held = in_waves.then(|| Held::new(input.context, plan));
         input.scan(is_needed, tools, |(cutter, counter, spans, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
             cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {
@@ -171,9 +171,9 @@ pub(super) fn scatter<const W: usize>(
                 }
                 Result::<()>::Ok(())
             })?;
-            held.keep(later)?;
+            held.iter().try_for_each(|held| held.keep(later))?;
             Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
         })?;
-        if in_waves { send_held(post, held) } else { Ok(()) }
+        held.map_or(Ok(()), |held| send_held(post, held))
     })
 }

@@ -44,17 +44,24 @@ impl LaterMessages {
 ///
 /// The buckets have chunks of the same size as the bins. So the memory of a wave that has been sent is used for the
 /// waves that have yet to arrive.
-pub(super) struct Held(Buckets);
+pub(super) struct Held {
+    waves: Buckets,
+    /// The units of progress that sending it all is worth.
+    units: usize,
+}
 
 impl Held {
     pub fn new(context: &Context, plan: &Plan) -> Self {
-        Self(Buckets::for_bulk(WAVES - 1, plan.shard_bytes(), 0, context.team.pool()))
+        // Cutting a batch is one unit, and sends a third of its messages.
+        let units = 2 * context.reads.share.len();
+        context.progress.expect(units);
+        Self { waves: Buckets::for_bulk(WAVES - 1, plan.shard_bytes(), 0, context.team.pool()), units }
     }
 
     /// Takes the messages of one batch out of a thread's buffers.
     pub fn keep(&self, later: &mut LaterMessages) -> Result<()> {
         for (bucket, buffer) in later.0.iter_mut().enumerate() {
-            self.0.append(bucket, buffer)?;
+            self.waves.append(bucket, buffer)?;
             buffer.clear();
         }
         Ok(())
@@ -72,13 +79,15 @@ impl Held {
     ) -> Result<()> {
         let senders = context.team.threads().div_ceil(THREADS_PER_SENDER);
         let busy_senders = AtomicUsize::new(senders);
+        let bytes: usize = (0..WAVES - 1).map(|bucket| self.waves.bytes(bucket)).sum();
+        let (sent, units_of) = (AtomicUsize::new(0), |sent: usize| sent * self.units / bytes);
         let send = || {
-            for bucket in 0..self.0.count() {
-                self.0.drain(bucket, |messages| {
-                    // The tasks may all be waiting, and a node must show that it is not stuck.
-                    context.progress.expect(1);
-                    context.progress.advance();
-                    send_messages(post, messages)
+            for bucket in 0..WAVES - 1 {
+                self.waves.drain(bucket, |messages| {
+                    send_messages(post, messages)?;
+                    let before = sent.fetch_add(messages.len(), SeqCst);
+                    (units_of(before)..units_of(before + messages.len())).for_each(|_| context.progress.advance());
+                    Result::<()>::Ok(())
                 })?;
             }
             if busy_senders.fetch_sub(1, SeqCst) == 1 {
