@@ -48,19 +48,19 @@ fn assert_at_least(simulation: &str, floor: Quality) {
 
 #[test]
 fn wheat() {
-    let floor = Quality { genome_fraction: 96.2, exact_aung: 23_300.0, cuts_per_mb: 1.2, duplication: 1.045 };
+    let floor = Quality { genome_fraction: 96.4, exact_aung: 23_300.0, cuts_per_mb: 1.0, duplication: 1.04 };
     assert_at_least("--profile wheat", floor);
 }
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 83.6, exact_aung: 7_500.0, cuts_per_mb: 4.6, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 83.8, exact_aung: 7_500.0, cuts_per_mb: 4.6, duplication: 1.025 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 
 #[test]
 fn wheat_with_short_reads() {
-    let floor = Quality { genome_fraction: 69.7, exact_aung: 10_600.0, cuts_per_mb: 5.7, duplication: 1.015 };
+    let floor = Quality { genome_fraction: 69.9, exact_aung: 10_600.0, cuts_per_mb: 5.7, duplication: 1.01 };
     assert_at_least("--profile wheat --read-length 75", floor);
 }
 
@@ -72,24 +72,24 @@ fn bacterium_with_low_quality_tails() {
 
 #[test]
 fn bacterium_with_dropouts() {
-    let floor = Quality { genome_fraction: 99.9, exact_aung: 300_000.0, cuts_per_mb: 0.5, duplication: 1.01 };
+    let floor = Quality { genome_fraction: 99.9, exact_aung: 302_000.0, cuts_per_mb: 0.5, duplication: 1.01 };
     assert_at_least("--profile haploid --read-length 100 --insert-size 230 --coverage 50 --dropouts-per-mb 50", floor);
 }
 
 #[test]
 fn inbred_plant() {
-    let floor = Quality { genome_fraction: 97.3, exact_aung: 23_100.0, cuts_per_mb: 3.1, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 97.3, exact_aung: 23_100.0, cuts_per_mb: 2.9, duplication: 1.03 };
     assert_at_least("--profile plant --heterozygosity 0", floor);
 }
 
 #[test]
 fn slightly_heterozygous_plant() {
-    let floor = Quality { genome_fraction: 96.6, exact_aung: 19_200.0, cuts_per_mb: 4.7, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 96.9, exact_aung: 19_600.0, cuts_per_mb: 4.1, duplication: 1.03 };
     assert_at_least("--profile plant --heterozygosity 0.001", floor);
 }
 
 #[test]
 fn heterozygous_plant() {
-    let floor = Quality { genome_fraction: 97.2, exact_aung: 13_200.0, cuts_per_mb: 6.4, duplication: 1.07 };
+    let floor = Quality { genome_fraction: 97.2, exact_aung: 13_200.0, cuts_per_mb: 6.4, duplication: 1.065 };
     assert_at_least("--profile plant --heterozygosity 0.005", floor);
 }
