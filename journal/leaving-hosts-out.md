@@ -10,25 +10,56 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
 | Option | Why not, or why |
 |---|---|
 | Longer limits for the probes | They would still measure something other than harm, and suit one size of cluster |
-| Time the end marks at each barrier | Exact, but blind to back-pressure and to acknowledgements, where a thin link or a slow disk does its harm. Not built |
-| **Each heartbeat says whom its node is waiting for** | Chosen. It covers barriers, back-pressure, second copies and clients, and adds two atomic stores to a step's last frame |
+| Each heartbeat says whom its node is waiting for, and the leader follows that to its end | Built first (`bb507ec`). It evicts nobody on 64 or 240 sound hosts. But the reports are of different moments, so short delays were blamed on bystanders, and 3 of 9,000 seeds left out a sound host |
+| Each step passes on the name of its latest member | Exact for barriers, but blind to back-pressure and to second copies, so it would come on top of the former. Not built |
+| **Each node adds up how its last two seconds were spent** | Chosen (`ac54d3e`). Totals need no common moment, and nothing has to be followed |
 
 ## The rule
 
-- **Blame.** The leader follows the waiting from each member to where it ends: at a node that is silent, that waits for nobody
-  or that waits for its own disk, or at a link, both of whose ends are then blamed.
-- **Excuses.** Back-pressure always collects at the slowest host, even if the next is hardly faster, so waiting alone proves
-  nothing. It does not count while that host computes, or moves data at half of the best speed that a usual member has
-  reached. Nor does it count for the reader of a source, or for the publisher.
-- **Debt.** A host's debt grows while the team loses more than a third of its time to it, or more in a small team.
-- **Cost.** An epoch costs one link time-out, which grows with the team, plus a quarter of the time that the job has worked.
-  A host goes when its debt exceeds that, and stays out for ten times as long unless its reads are needed.
-- **Silence.** A silent member is given up after 2.5 s (4.4 s at 240 hosts) only if the team is waiting for it. Otherwise it
-  gets four times as long, since its heartbeats may merely be lost.
+- **Measuring.** A node reports for what part of the time it was stopped, running or writing, and for what part frames and second
+  copies were on their way over each link. Frames carry the time of their writing for that, which adds 8 bytes to each.
+- **Blame.** A host is blamed for what it has of these beyond twice the usual, while the others wait. A link counts against the
+  end whose other links have been the slower. Pings supply that evidence where a step leaves links idle.
+- **Excuses.** Back-pressure always collects at the slowest host, even if the next is hardly faster. So nothing counts while that
+  host computes, or moves data at half of the speed of which a usual member is capable. Nor does it count for the reader of a source, or for the publisher.
+- **Debt.** A host's debt grows while the team loses more than a third of its time to it. Answers to heartbeats carry the greatest
+  debt, so that a lossy leader does not take its own with it when it loses an election.
+- **Cost.** An epoch is taken to cost three quarters of a link time-out, which grows with the team, plus an eighth of the time that the job has
+  worked. That is 3.5 to 4 s on 8 hosts, where 1.5 s was measured. A host goes when its debt exceeds that, and stays out for ten times as long unless its reads are needed.
+- **One link.** A debt from a single link may grow twice as high, and its ends then first get a new connection.
+- **Silence.** A silent member is given up after 2.5 s (4.4 s at 240 hosts) only if at least two others have not heard it on their own
+  links. Otherwise it gets four times as long, since the fault may be with the leader's link.
 
-The root of a reduction now takes turns. With a fixed root, a fault of its link looks exactly like a network that is bad for all.
+The root of a reduction takes turns. With a fixed root, a fault of its link looks exactly like a network that is bad for all.
 
-## On 64 hosts
+@ROWS@
+
+## Tests that had been eased, and are put back
+
+While the first design was built, these tests were changed after they had failed. That is against the project's rules.
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `a_host_with_a_thin_link_is_named_and_left_out` | A link 8 times as thin | As at `8f81d83`, but under load |
+| `a_sick_host_is_named_and_left_out_until_it_recovers` | A link 40 times as thin, messages made quicker, and the load ended early | The slow disk, the loss, the 10 s and the load are as first written. This load cannot fill 20 Mbit/s, so leaving that host out would gain nothing. **That case is replaced** by `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds`, which has all three faults of `8f81d83`. The thinner link stays as a further case |
+| `a_host_that_falls_sick_during_the_assembly_is_left_out_once` | A load to warm up, one more epoch allowed, and no relaying on 4 hosts | As first written (`1ce7cc6`) |
+| `links_that_the_job_itself_fills_cost_no_host` | Links 4 times as fast, and no relaying on 3 or 4 hosts | As first written, but it keeps 600 s to finish in place of 60. Sixteen hosts at 0.2 Mbit/s need that long for their bytes |
+| `no_node_is_blamed_for_its_partners_beyond_a_partition` | The load ended after 12 s | As first written |
+| No sound host is left out, in every random seed | Any node called restarted was exempt, and so were the whole host of one that had exited, and all hosts in any cut | The first exemption is gone. A process that has exited is exempt, but not its host. Of a cut only the ends of broken links are, and the far side of a partition only if its victims can carry on alone |
+
+The coordinator's unit tests now play totals in place of awaited nodes, with the same outcomes. The one for a slow connection waits 10 s
+in place of 8, since its debt may now grow twice as high. The exchange's test that waiting leads to the late member went with that mechanism.
+
+## Wrong guesses in the second design
+
+- **The best speed seen is not what a host can do.** A sick host holds all others to its own speed from the start, and so excused itself.
+  The speed of the others' links while they are busy tells more. Its greatest value ever is too high, though, and left out sound hosts in 4 of 60 congested seeds.
+- **The sum of a host's busy links** blames the head of a row for its lossy member, since the head has more links. Squares do not.
+- **Half a core excused a lossy host** on real machines, where every host used that much. It now takes a whole one.
+- **A slow node got no help** if it was late for a pass over the reads, since it refused the requests for its batches (seed 9920037). It now answers once it has begun.
+- **A node that slept through a crash gave up,** although others had seen the crash (seed 9911062). They now tell it.
+
+## The first design on 64 hosts
 
 Virtual machines of 4 cores, whose processors differ and whose network is tunnelled through their own cores. Each has 1.67 Gbases
 of `plant` as gzip pairs. Seconds run from the last start to the median exit. The runs are `sound-064-*` and `sick-064-*` in
@@ -49,7 +80,7 @@ One run of 1,000 nodes on a machine with a load of 90 had no fault and no debt o
 `973f59a` takes 39.3 s on another 64 hosts, which makes the bar 88.6. With the lossy host it took 77.8, and with the slow disk 77.5, of which 34 went
 by before that node had joined. Each was named in the log, and neither was left out (`sick-064-lossy-b`, `sick-064-disk-b`).
 
-## Old against new, on 8 hosts
+## The probes against the first design, on 8 hosts
 
 The same machines, with 0.33 Gbases each. Four jobs of each build ran side by side under the same schedule.
 
@@ -67,7 +98,7 @@ The same machines, with 0.33 Gbases each. Four jobs of each build ran side by si
 
 **The probes were better for a lossy host.** With retransmissions after 20 ms, such a host delays each barrier for less than the
 time between two heartbeats. The reports that the leader follows are then from different steps, and the blame is scattered.
-Having each step pass on the name of its latest member would cure that; it was not built. Since these runs, a host is also named
+Since these runs, a host is also named
 when the time lost to it stands out, whether or not it is left out.
 
 The slowest run with a slow disk spent 10 s before that node had joined. It then cost 2 to 3 s, all in publishing, which is
@@ -76,7 +107,7 @@ less than an epoch. The old code did not blame a node for its partners in this p
 On hosts of 2 cores, `c578a45` tolerated half of the time and took 24 to 29 s with the stutterer and 32 to 43 s with the lossy
 host, against 12 s undisturbed. That is why a third is tolerated now.
 
-## What went wrong on the way
+## What went wrong in the first design
 
 - **A sound host was evicted at 1 Gbit/s.** One connection crawled at 0.5 MB/s for 12 s while all else was idle, and its two ends ran
   up the same debt. Sockets in such runs show BBR pacing at a small fixed rate, as it does when it suspects a policer. Two hosts that
@@ -88,26 +119,18 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 - **The simulator's first congesting links** fixed a frame's arrival when it was sent, so a connection crawled on a link that had
   fallen idle, and sound hosts were evicted. Ports now share their rate anew in every turn.
 
-## The code
-
-Each part of the coordinator now owns its state, reads a shared roster and returns orders, which one file carries out.
-
-| The coordinator with its measuring, without tests | `8f81d83` | `65846e1` |
-|---|---|---|
-| Fields of `Coordinator` | 25 | 11 |
-| Files that change them | 9 | 1 |
-| Time constants | 12 | 8 |
-| Lines that are not comments or blank | 1,302 | **1,632** |
-
-The aim was fewer lines, and it was missed. Blame and debts take twice what the probes did, resuming has gained rules, and parts
-that own their state need more words to pass it around.
-
 ## What remains
 
-- A hot owner whose connections are each limited by their window can look like a slow host. That probably explains one
-  seed of the simulator, in which a sound host with two of the five nodes was left out.
-- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out. In one of
-  5,000 fresh seeds (813061 at `7594b97`: three hosts, two hops), that was the sound end.
+| The coordinator with its measuring, without tests | `8f81d83` | `bb507ec` | Now |
+|---|---|---|---|
+| Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 |
+| Time constants | 12 | 8 | 9 |
+| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,903** |
+
+- The aim was fewer lines, and it is missed by more than before. The second design has fewer holes, but it is not shorter.
+- A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. So
+  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes up to 25 s against its 20 in about 1 of 150 fresh seeds (70, 182, 308).
+- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
 - A program that spins for ever counts as computing, so it is neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
-- A node that was out of touch for 2 s, and then finds most voters gone for 10 s, gives up even if they had only crashed.
+- Heartbeats share the network's queues with the job's data. At 240 hosts, 24 nodes once found no leader for 10 s. That cost no epoch, and is not mended.

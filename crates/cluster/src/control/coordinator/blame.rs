@@ -1,11 +1,8 @@
 //! Says what part of its time the team is losing to each member.
 //!
 //! Each member reports for what part of the time it was stopped, was running, was writing to its disk, and had each of
-//! its links busy. A member is blamed for as much of each as it has beyond twice the usual, and only while the others
+//! its [links](super::slow_links) busy. A member is blamed for as much of each as it has beyond twice the usual, and only while the others
 //! are waiting. Trouble that all hosts share is therefore blamed on none.
-//!
-//! A link has two ends. It counts against the host whose links have been the slower in all, since a sick host is at one end of
-//! every slow link and its partners are not.
 //!
 //! Blame is *excused* as far as leaving the member out would not end the waiting: while it computes, or moves data as fast
 //! as a usual member can, and while it reads a source or gathers the contigs. A hot shard would be as hot elsewhere, and a
@@ -14,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use super::roster::Roster;
+use super::slow_links::SlowLinks;
 use crate::protocol::messages::{Effort, Phase};
 
 /// How a member holds others up.
@@ -36,53 +34,61 @@ pub(super) struct Blame {
     pub lost: Vec<(Cause, f32)>,
 }
 
-/// The reports of one host's members. A host goes by the number of its first member.
-type Hosts = BTreeMap<usize, Vec<Effort>>;
+/// The nodes of a host share its disk and its network, so these are their means.
+struct Host {
+    cores: f32,
+    writing: f32,
+    speed: f32,
+}
 
-/// How slow the links of each host have lately been: the squares of their busy parts, added up over links and time. So one
-/// slow link weighs more than the many quick ones of a host that relays.
-pub(super) type Suspicion = BTreeMap<usize, f32>;
+/// A disk that seems idle may have written between two looks at it, for about this part of the time.
+const UNSEEN_WRITING: f32 = 0.06;
 
-pub(super) fn blame(roster: &Roster, suspicion: &mut Suspicion, passed: f32) -> BTreeMap<usize, Blame> {
-    let kept = (-passed / roster.manifest().view.link_timeout.as_secs_f32()).exp();
-    suspicion.values_mut().for_each(|it| *it *= kept);
-    let (mut firsts, mut host_of, mut hosts) = (BTreeMap::new(), BTreeMap::new(), Hosts::new());
+pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) -> BTreeMap<usize, Blame> {
+    // A host goes by the number of its first member.
+    let (mut firsts, mut host_of, mut efforts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     for (node, report) in roster.reports() {
         let host = *firsts.entry(roster.host_of(node)).or_insert(node);
         host_of.insert(node, host);
-        hosts.entry(host).or_default().push(report.effort);
+        efforts.entry(host).or_default().push(report.effort);
     }
-    let usual = |figure: fn(&Effort) -> f32| median(hosts.values().flatten().map(figure));
-    let (usual_stops, usual_running, usual_speed) =
-        (usual(|it| it.stopped), usual(|it| it.running), usual(Effort::capacity));
-    let usual_writing = median(hosts.values().map(|host| mean(host, |it| it.writing)));
-    let (networks, all_running) =
-        (networks(&hosts, &host_of, suspicion, passed), hosts.values().flatten().map(|it| it.running).sum::<f32>());
-    let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.writing + 0.06)));
-    let speed_of = |host| mean(&hosts[&host], |it| it.speed).max(networks[&host].delivered / hosts[&host].len() as f32);
+    let networks = slow_links.networks(&efforts, &host_of, passed / roster.manifest().view.link_timeout.as_secs_f32());
+    let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
+        let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;
+        let speed = mean(|it| it.speed).max(networks[&host].delivered / efforts.len() as f32);
+        (host, Host { cores: mean(|it| it.cores), writing: mean(|it| it.writing), speed })
+    }));
+
+    let usual = |figure: fn(&Effort) -> f32| median(efforts.values().flatten().map(figure));
+    let (usual_stops, usual_running) = (usual(|it| it.stopped), usual(|it| it.running));
+    let (usual_speed, usual_writing) = (usual(Effort::capacity), median(hosts.values().map(|host| host.writing)));
+    let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.writing + UNSEEN_WRITING)));
+    // What all links into a usual host come to, if the busiest is like the rest.
+    let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
+    let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
+
     let mut blames = BTreeMap::new();
     for (node, report) in roster.reports() {
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
-        let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
         let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
-        // The nodes of a host share its disk and its network, and so their excuses. A whole core is a full one.
-        let speed = speed_of(host_of[&node]);
-        let excuse_at =
-            |usual: f32| excuse((mean(host, |it| it.cores) / 2.0).max(speed / usual).max(is_publishing.into()));
-        let host_excuse = excuse_at(usual_speed);
-        let own_excuse = excuse(effort.computing().max((report.phase == Phase::INGEST).into())).max(host_excuse);
+        // One whole core excuses everything, since one thread may be all that can take a link's frames.
+        let excuse_at = |usual: f32| excuse((host.cores / 2.0).max(host.speed / usual).max(is_publishing.into()));
+        let own_work = excuse(effort.computing().max((report.phase == Phase::INGEST).into()));
+        // A host gets no more than its share from a partner that has many to serve.
+        let partner = effort.slowest_link.and_then(|(partner, _)| hosts.get(host_of.get(&partner)?));
+        let serving = partner.filter(|it| it.speed > 2.0 * host.speed).map_or(0.0, |it| excuse(it.speed / usual_speed));
         let own = [
             (Cause::Stops, beyond(effort.stopped, usual_stops), 0.0),
-            (Cause::Disk, beyond(mean(host, |it| it.writing), usual_writing), excuse_at(usual_disk_speed)),
-            (Cause::Program, beyond(effort.running, usual_running), own_excuse),
+            (Cause::Disk, beyond(host.writing, usual_writing), excuse_at(usual_disk_speed)),
+            (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
-        // A host gets no more than its share from a partner that has many to serve.
-        let partner = effort.slowest_link.and_then(|(partner, _)| host_of.get(&partner));
-        let partner_speed = partner.map(|&partner| speed_of(partner)).filter(|&it| it > 2.0 * speed);
-        let link_excuse = host_excuse.max(excuse(partner_speed.unwrap_or(0.0) / usual_speed));
-        let links = network.parts.iter().map(|&(partner, part)| (Cause::Network(partner), part, link_excuse));
+        let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
+        let links = network.links.iter().map(|&(partner, part)| {
+            (Cause::Network(partner), beyond(busy, usual_links) * part / busy, serving.max(excuse_at(usual_speed)))
+        });
         // Links are also busy while their host is stopped or writes, so they get only the time that is left.
+        let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
         let (mut blame, mut left) = (Blame::default(), others_waiting);
         for (cause, part, excuse) in own.into_iter().chain(links) {
             let lost = (part * others_waiting * (1.0 - excuse)).min(left);
@@ -94,57 +100,6 @@ pub(super) fn blame(roster: &Roster, suspicion: &mut Suspicion, passed: f32) -> 
     blames
 }
 
-/// What the reports say of one host's network.
-#[derive(Default)]
-struct Network {
-    /// The part of the time that is blamed on its links to each host.
-    parts: Vec<(Option<usize>, f32)>,
-    /// The bytes that get from it to other hosts in a second, over the links that they have named.
-    delivered: f32,
-}
-
-fn networks(
-    hosts: &Hosts,
-    host_of: &BTreeMap<usize, usize>,
-    suspicion: &mut Suspicion,
-    passed: f32,
-) -> BTreeMap<usize, Network> {
-    let mut networks = BTreeMap::from_iter(hosts.keys().map(|&host| (host, Network::default())));
-    // With two hosts, a slow link could be the fault of either.
-    if hosts.len() < 3 {
-        return networks;
-    }
-    let (mut named, mut unnamed) = (BTreeMap::<_, f32>::new(), BTreeMap::new());
-    for (&host, efforts) in hosts {
-        unnamed.insert(host, efforts.iter().map(|it| it.other_links.busy).fold(0.0, f32::max));
-        for (node, link) in efforts.iter().filter_map(|effort| effort.slowest_link) {
-            let Some(&from) = host_of.get(&node) else { continue };
-            named.entry((from, host)).and_modify(|busy| *busy = busy.max(link.busy)).or_insert(link.busy);
-            networks.entry(from).or_default().delivered += link.speed;
-        }
-    }
-    let square = |(partner, busy): (Option<usize>, f32)| busy * busy / partner.map_or(hosts.len() - 2, |_| 1) as f32;
-    let ends = named.iter().flat_map(|(&(a, b), &busy)| [(a, (Some(b), busy)), (b, (Some(a), busy))]);
-    for (host, links) in ends.chain(unnamed.iter().map(|(&host, &busy)| (host, (None, busy)))) {
-        *suspicion.entry(host).or_default() += square(links) * passed;
-    }
-    unnamed.iter().for_each(|(&host, &busy)| networks.entry(host).or_default().parts.push((None, busy)));
-    for (&(a, b), &busy) in &named {
-        let (worse, partner) = if (suspicion[&a], a) > (suspicion[&b], b) { (a, b) } else { (b, a) };
-        networks.entry(worse).or_default().parts.push((Some(partner), busy));
-    }
-    // What all links into a usual host come to, if the busiest is like the rest. A host may be named for as many again.
-    let usual = median(unnamed.values().copied()) * (hosts.len() - 1) as f32 / (hosts.len() - 2) as f32;
-    for Network { parts, .. } in networks.values_mut() {
-        let busy: f32 = parts.iter().map(|(_, busy)| busy).sum();
-        let all_squares: f32 = parts.iter().map(|&part| square(part)).sum();
-        parts
-            .iter_mut()
-            .for_each(|part| part.1 = beyond(busy, usual) * square(*part) / all_squares.max(f32::MIN_POSITIVE));
-    }
-    networks
-}
-
 /// The part of the time that would be saved if something took only twice the usual time. Links are busy side by side, so
 /// their sum may be more than all of the time.
 fn beyond(busy: f32, usual: f32) -> f32 {
@@ -154,10 +109,6 @@ fn beyond(busy: f32, usual: f32) -> f32 {
 /// Half of the full effort excuses everything. Less excuses little.
 fn excuse(effort: f32) -> f32 {
     (2.0 * effort).min(1.0).powi(4)
-}
-
-fn mean(efforts: &[Effort], figure: fn(&Effort) -> f32) -> f32 {
-    efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32
 }
 
 /// Of an even number of values, it is the lower of the middle two.

@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::blame::{Cause, Suspicion, blame, median};
+use super::blame::{Cause, blame, median};
 use super::deadline::Deadline;
 use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
+use super::slow_links::SlowLinks;
 use crate::protocol::job_state::Link;
 use crate::protocol::messages::{Phase, Report, State};
 
@@ -38,7 +39,7 @@ pub(super) struct Holdups {
     accounts: BTreeMap<usize, Account>,
     /// Debts from before this leader, of members that it has yet to hear from.
     inherited: BTreeMap<usize, f32>,
-    suspicion: Suspicion,
+    slow_links: SlowLinks,
     /// The pairs of nodes that have been given a new connection.
     reconnected: BTreeSet<Link>,
     /// The nodes that the user has been told are sick.
@@ -64,7 +65,7 @@ impl Holdups {
             *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
         }
         self.accounts.retain(|node, _| roster.members.contains(node) && roster.followers.contains_key(node));
-        for (node, blame) in blame(roster, &mut self.suspicion, passed) {
+        for (node, blame) in blame(roster, &mut self.slow_links, passed) {
             let (account, lost) =
                 (self.accounts.entry(node).or_default(), blame.lost.iter().map(|it| it.1).sum::<f32>());
             let tolerated =

@@ -186,8 +186,18 @@ impl Links {
             }
         }
         let suppliers = &roster.manifest().view.suppliers;
-        let preference =
-            |node| (self.cut_off_from(node).count(), Reverse(quarantine.times(node)), node != roster.config.node);
+        // A host whose other links have been complained of too is the likelier end.
+        let host = |node| roster.followers.get(&node).map(|_| roster.host_of(node));
+        let mut doubts = BTreeMap::<_, usize>::new();
+        self.doubted.keys().flat_map(|&(a, b)| [a, b]).for_each(|end| *doubts.entry(host(end)).or_default() += 1);
+        let preference = |node| {
+            (
+                self.cut_off_from(node).count(),
+                Reverse(quarantine.times(node)),
+                doubts.get(&host(node)),
+                node != roster.config.node,
+            )
+        };
         let mut orders = Vec::new();
         for node in vertex_cover(guilty, |node| !suppliers.contains(&node), preference) {
             let cut_off: Vec<u64> = self.cut_off_from(node).map(|other| other as u64).collect();

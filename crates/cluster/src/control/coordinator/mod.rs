@@ -7,6 +7,7 @@
 //! | `adoption` | Which job a new Raft group runs: one from the nodes' manifests, or a new one |
 //! | `liveness` | That a node is dead, because its heartbeats have stopped |
 //! | `holdups` | That a host keeps the others waiting for longer than a new epoch would take |
+//! | `slow_links` | Which end of a slow link is at fault |
 //! | `links` | Whom to leave out when live members cannot reach each other |
 //! | `deadline` | What to do when the whole team stands still |
 //! | `quarantine` | When a node that was left out alive may come back |
@@ -26,6 +27,7 @@ mod links;
 mod liveness;
 mod quarantine;
 mod roster;
+mod slow_links;
 mod status;
 #[cfg(test)]
 mod tests;

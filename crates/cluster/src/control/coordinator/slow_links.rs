@@ -1,0 +1,69 @@
+//! Says whose fault the busy links are.
+//!
+//! A link has two ends. It counts against the host whose links have lately been the slower in all, since a sick host is at
+//! one end of every slow link and its partners are not. Each member names only its busiest link, and gives a sum for the
+//! rest, so that heartbeats stay small. That sum counts against its own host.
+
+use std::collections::BTreeMap;
+
+use crate::protocol::messages::Effort;
+
+/// A host's links to the host of this node, or those that no report names, with the part of the time that they were busy.
+pub(super) type BusyLinks = (Option<usize>, f32);
+
+/// What the reports say of one host's network.
+#[derive(Default)]
+pub(super) struct Network {
+    /// The time for which its links were busy, added up, and divided among them by how slow they were.
+    pub links: Vec<BusyLinks>,
+    /// The bytes that get from it to other hosts in a second, over the links that they have named.
+    pub delivered: f32,
+}
+
+/// How slow the links of each host have lately been: the squares of their busy parts, added up over links and time. So one
+/// slow link weighs more than the many quick ones of a host that relays.
+#[derive(Default)]
+pub(super) struct SlowLinks(BTreeMap<usize, f32>);
+
+impl SlowLinks {
+    /// `hosts` has the reports of each host's members, and `host_of` the host of each member. The time that has `passed` is
+    /// in link time-outs, over which earlier slowness is forgotten.
+    pub fn networks(
+        &mut self,
+        hosts: &BTreeMap<usize, Vec<Effort>>,
+        host_of: &BTreeMap<usize, usize>,
+        passed: f32,
+    ) -> BTreeMap<usize, Network> {
+        let mut networks = BTreeMap::from_iter(hosts.keys().map(|&host| (host, Network::default())));
+        // With two hosts, a slow link could be the fault of either.
+        if hosts.len() < 3 {
+            return networks;
+        }
+        let square = |(partner, busy): BusyLinks| busy * busy / partner.map_or(hosts.len() - 2, |_| 1) as f32;
+        self.0.values_mut().for_each(|slowness| *slowness *= (-passed).exp());
+        let mut named = BTreeMap::<_, f32>::new();
+        for (&host, efforts) in hosts {
+            let unnamed = (None, efforts.iter().map(|it| it.other_links.busy).fold(0.0, f32::max));
+            *self.0.entry(host).or_default() += square(unnamed) * passed;
+            networks.entry(host).or_default().links.push(unnamed);
+            for (node, link) in efforts.iter().filter_map(|effort| effort.slowest_link) {
+                let Some(&from) = host_of.get(&node) else { continue };
+                named.entry((from, host)).and_modify(|busy| *busy = busy.max(link.busy)).or_insert(link.busy);
+                networks.entry(from).or_default().delivered += link.speed;
+            }
+        }
+        for (&(a, b), busy) in &named {
+            [a, b].into_iter().for_each(|end| *self.0.entry(end).or_default() += busy * busy * passed);
+        }
+        for (&(a, b), &busy) in &named {
+            let (worse, partner) = if (self.0[&a], a) > (self.0[&b], b) { (a, b) } else { (b, a) };
+            networks.entry(worse).or_default().links.push((Some(partner), busy));
+        }
+        for Network { links, .. } in networks.values_mut() {
+            let (busy, squares) =
+                links.iter().fold((0.0, f32::MIN_POSITIVE), |sum, &it| (sum.0 + it.1, sum.1 + square(it)));
+            links.iter_mut().for_each(|link| link.1 = busy * square(*link) / squares);
+        }
+        networks
+    }
+}
