@@ -134,7 +134,8 @@ impl Coordinator {
         }
         // Taking back a node that was lost to a broken link would break the team again. For any other node, a forwarded
         // heartbeat may only mean that the leader is busy.
-        if heartbeat.is_forwarded && self.roster.departures.contains_key(&node) {
+        let is_out = !self.roster.members.contains(&node) || self.roster.lost.contains(&node);
+        if heartbeat.is_forwarded && is_out && self.roster.departures.contains_key(&node) {
             self.links.presume_broken(self.roster.config.node, node);
         }
         if let Some(before) = self.roster.take_report(heartbeat) {
@@ -202,8 +203,15 @@ impl Coordinator {
     }
 
     fn check_membership(&mut self, node: usize) {
-        if self.roster.members.contains(&node) && !self.roster.is_admitted(node) {
-            self.roster.leave_out(node, "it was restarted");
+        let roster = &mut self.roster;
+        if !roster.members.contains(&node) || roster.is_admitted(node) {
+            return;
+        }
+        // A new Raft group does not know the members' processes. One that has been in an earlier team is not a new one.
+        if roster.followers[&node].report.epoch > 0 && !roster.state.incarnations.contains_key(&node) {
+            roster.break_down(format!("node {node} has missed the start of the epoch"));
+        } else {
+            roster.leave_out(node, "it was restarted");
             self.quarantine.forget(node);
         }
     }
