@@ -33,7 +33,7 @@ pub(super) struct Join {
 type Oriented = (Connection, bool);
 
 impl Layout {
-    pub fn of(anchors: &Anchors, ends: &[Extended], before: Option<&Self>) -> Self {
+    pub fn of(anchors: &Anchors, ends: &[Extended]) -> Self {
         let ids = 0..ends.len() / 2;
         let mut roles: Vec<_> =
             ids.map(|id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor }).collect();
@@ -44,9 +44,6 @@ impl Layout {
         let mut origins = BTreeMap::<_, Origin>::new();
         let anchors_left = |roles: &[Role]| roles.iter().filter(|&&role| role == Role::Anchor).count() as u64;
         let all_anchors = anchors_left(&roles);
-        if let Some(before) = before {
-            (roles, origins) = (before.roles.clone(), before.origins.clone());
-        }
         for _ in 0..THREADING_ROUNDS {
             let before = anchors_left(&roles);
             for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {

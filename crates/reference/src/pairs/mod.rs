@@ -83,11 +83,10 @@ fn join<const W: usize>(
     let extender = Extender { anchors, index: &index, library: &library, recruited: &recruited };
 
     let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
-    let mut layout = Layout::of(anchors, &ends, None);
+    let mut layout = Layout::of(anchors, &ends);
     for _ in 0..MOST_LATER_EXTENSIONS {
         ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
-        let new = Layout::of(anchors, &ends, Some(&layout));
-        let before = std::mem::replace(&mut layout, new);
+        let before = std::mem::replace(&mut layout, Layout::of(anchors, &ends));
         if !is_worth_extending_again(before.open_ends(), layout.open_ends()) {
             break;
         }
