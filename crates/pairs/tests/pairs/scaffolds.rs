@@ -105,16 +105,17 @@ fn an_end_with_two_neighbours_is_not_joined() {
 }
 
 #[test]
-fn the_copies_of_two_chimeric_fragments_make_no_join() {
+fn the_copies_of_two_fragments_make_no_join_and_nor_do_a_few_from_one_place() {
     let rng = &mut Rng::with_seed(1);
     let [left, right] = [(); 2].map(|()| random(rng, 4000));
     let pairs = [Sequencer::USUAL.pairs(rng, &left), Sequencer::USUAL.pairs(rng, &right)].concat();
-    let with_chimeras = |fragments: usize| {
-        let chimera = |at: usize| [left[3850 - at..][..100].to_vec(), reverse_complement(&right[50 + at..][..100])];
-        let chimeras = (0..30).map(|copy| chimera(7 * (copy % fragments)));
+    let with_chimeras = |(fragments, spacing): (usize, usize)| {
+        let chimera = |at: usize| [left[3880 - at..][..100].to_vec(), reverse_complement(&right[160 - at..][..100])];
+        let chimeras = (0..30).map(|copy| chimera(spacing * (copy % fragments)));
         scaffolds(pairs.iter().cloned().chain(chimeras).collect()).len()
     };
-    assert_eq!([2, 3].map(with_chimeras), [2, 1]);
+    // A few fragments must be spread over a read's length.
+    assert_eq!([(2, 120), (3, 60), (9, 7), (10, 7)].map(with_chimeras), [2, 1, 2, 1]);
 }
 
 #[test]

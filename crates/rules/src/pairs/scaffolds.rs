@@ -24,6 +24,9 @@ use crate::{Coverage, UnitigEnd};
 
 /// A join needs so many different fragments.
 const LEAST_FRAGMENTS: usize = 3;
+/// With fewer than this, its reads must start over a stretch of a read's length in each contig. Those of a false join mostly
+/// crowd into one short anchor, which is a repeat of two copies that was taken for one.
+const AMPLE_FRAGMENTS: usize = 10;
 /// Another neighbour is a rival if it has at least two fragments, and more than one for every so many of the best.
 const RIVAL_RATIO: usize = 3;
 /// A contig is joined only if it is this many of the longest inserts long. Most false joins are to shorter ones.
@@ -110,6 +113,8 @@ struct Link {
     /// The length of the end's own contig, and that of the neighbour.
     lens: [i32; 2],
     fragments: usize,
+    /// The length of the stretch in which their reads start, in the contig where it is shorter.
+    spread: usize,
     /// It is negative if the contigs overlap.
     gap: i32,
 }
@@ -143,6 +148,11 @@ impl ScaffoldRules {
         let others = mate_pairs.map(|library| library.map_or(Vec::new(), |library| library.sizes.clone()));
         let all = std::iter::once(sizes.map(|(size, reads)| (size as i32, reads)).collect()).chain(others);
         Self { rules: *rules, longest_insert, libraries: all.map(InsertSizes::new).collect() }
+    }
+
+    /// About the length of a read.
+    fn read_len(&self) -> usize {
+        self.rules.k + self.rules.kmers_per_read as usize - 1
     }
 
     fn has_mate_pairs(&self) -> bool {
@@ -201,7 +211,7 @@ impl ScaffoldRules {
         let (end, flank) = outer_end(reach.end, location);
         let distance = flank + usize::from(reach.distance);
         // A mate needs only k bases in its anchor, unless no read hangs over the end. Then all of it must lie there.
-        let nearest = distance.min(flank + self.rules.k + self.rules.kmers_per_read as usize - 1);
+        let nearest = distance.min(flank + self.read_len());
         let [distance, nearest, contig_len] = [distance, nearest, location.contig_len].map(saturated);
         (i32::from(distance) < self.longest_insert).then_some(ContigReach {
             end,
@@ -224,7 +234,10 @@ impl ScaffoldRules {
             let mut strong = links.iter().take_while(|other| RIVAL_RATIO * other.fragments > link.fragments);
             strong.any(|other| other.neighbour != link.neighbour && (!has_mate_pairs || other.conflicts_with(link)))
         };
-        let best = links.iter().find(|link| link.fragments >= LEAST_FRAGMENTS && !has_rival(link))?;
+        let is_supported = |link: &Link| {
+            link.fragments >= if link.spread >= self.read_len() { LEAST_FRAGMENTS } else { AMPLE_FRAGMENTS }
+        };
+        let best = links.iter().find(|link| is_supported(link) && !has_rival(link))?;
         Some(Gap { neighbour: best.neighbour, estimate: best.gap })
     }
 
@@ -244,7 +257,7 @@ impl ScaffoldRules {
         before.reverse();
         let mut overlaps =
             (CHANCE_OVERLAP..before.len().min(after.len())).filter(|&len| before.ends_with(&after[..len]));
-        let least = LEAST_OVERLAP.max(self.rules.k + self.rules.kmers_per_read as usize + 10);
+        let least = LEAST_OVERLAP.max(self.read_len() + 10);
         match [overlaps.next(), overlaps.next()] {
             [Some(len), None] if len >= least && (gap.estimate + len as i32).abs() <= MOST_ERROR => -(len as isize),
             _ => written,
@@ -276,7 +289,17 @@ impl ScaffoldRules {
             let weight = (count << 32) / i128::from(sizes.variance);
             (weighted_gaps, weights) = (weighted_gaps + weight * i128::from(gap), weights + weight);
         }
-        Some(Link { neighbour: spans[0][1].end, lens, fragments, gap: (weighted_gaps / weights) as i32 })
+        let spread = |side: usize| {
+            let starts = || spans.iter().map(|span| usize::from(span[side].distance));
+            starts().fold(0, usize::max) - starts().fold(usize::MAX, usize::min)
+        };
+        Some(Link {
+            neighbour: spans[0][1].end,
+            lens,
+            fragments,
+            spread: spread(0).min(spread(1)),
+            gap: (weighted_gaps / weights) as i32,
+        })
     }
 }
 
