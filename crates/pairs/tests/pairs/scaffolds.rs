@@ -124,8 +124,8 @@ fn any_team_gives_the_scaffolds_of_the_reference() {
         let gaps = Vec::from_iter((0..12).map(|_| rng.usize(1..150)));
         let (linear, circle) =
             (with_gaps(&mut rng, &gaps), [with_gaps(&mut rng, &gaps[..3]), b"N".repeat(80)].concat());
-        let mut pairs = pairs_around_gaps(&mut rng, &linear, &Sequencer::USUAL);
-        pairs.extend(pairs_around_gaps(&mut rng, &circle.repeat(8), &Sequencer { coverage: 5, ..Sequencer::USUAL }));
+        let mut pairs = pairs_around_gaps(&mut rng, &linear, &Sequencer { coverage: 80, ..Sequencer::USUAL });
+        pairs.extend(pairs_around_gaps(&mut rng, &circle.repeat(8), &Sequencer { coverage: 10, ..Sequencer::USUAL }));
         let batches: Vec<_> = pairs.chunks(500).map(|pairs| Batch::from_pairs(pairs.to_vec(), false)).collect();
         let (reads, options) = (Reads::from_batches(batches.clone()), options(K));
         let (graph, _) = thresh_reference::cleaned_graph(&reads, &options, K);
