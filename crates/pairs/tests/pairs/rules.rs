@@ -259,6 +259,20 @@ fn what_only_one_haplotype_has_is_in_the_contigs_or_the_alternates() {
 }
 
 #[test]
+fn an_allele_with_as_many_kmers_as_a_contig_has_bases_is_an_alternate() {
+    for mut rng in SEEDS.map(Rng::with_seed) {
+        let (mut one, half) = (random(&mut rng, 20_000), Sequencer { coverage: 20, ..Sequencer::USUAL });
+        let (mut other, own) = (mutated(&mut rng, &one, 400), [230, 230].map(|len| random(&mut rng, len)));
+        one.splice(10_000..10_000, own[0].clone());
+        other.splice(10_000..10_000, own[1].clone());
+        let pairs = [half.pairs(&mut rng, &one), half.pairs(&mut rng, &other)].concat();
+        let assembly = assemble(&Reads::from_pairs(pairs), &Options { min_contig_len: 250, ..options(K) });
+        let written = [assembly.contigs, assembly.alternates.unwrap()].concat();
+        assert!(own.iter().all(|own| occurs_in(own, &written)));
+    }
+}
+
+#[test]
 fn faint_relatives_do_not_break_deep_sequence() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         // Pieces of a plastid lie in another genome too, slightly changed and at a sixth of the depth.

@@ -33,11 +33,11 @@ impl PairRules {
     }
 
     /// Whether a unitig is written to `alternates.fa`. That is so if it has been set aside as the other allele, and has
-    /// as many bases of its own as a contig must have. The k-1 at each end are also its neighbour's. An allele of
-    /// at most 2k k-mers may differ by just one or two substitutions, and is never sequence of its own.
+    /// as many k-mers as a contig must have bases. Its ends count too, because repeats often cut a long insertion into
+    /// several such alleles. One of at most 2k k-mers may differ by just one or two substitutions, and is left out.
     pub fn is_alternate(&self, unitig: Coverage, role: Role) -> bool {
         let k = self.k as u64;
-        role == Role::Allele && unitig.kmers > 2 * k && unitig.kmers + 1 - k >= self.min_contig_len as u64
+        role == Role::Allele && unitig.kmers > 2 * k && unitig.kmers >= self.min_contig_len as u64
     }
 
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
