@@ -101,6 +101,6 @@ anchors are not indexed, so no rule that looks at one pair can find them. A whol
 reads with room ahead of them face their mate, and in one of mate pairs a quarter do. Such a lane now recruits nothing, which leaves 1.0
 cuts a Mb, against 0.7 without it at that commit. The rest comes from the greater k that its reads allow.
 
-That is the one case in which the contigs depend on how reads are divided into files. The alternative was to use no pair at all
+That made the contigs depend on how reads are divided into files, and has [since been replaced](mate-pairs.md#among-ordinary-reads). The alternative was to use no pair at all
 once mate pairs are seen, which costs most of the contigs' length. Long reads were never placed, but their k-mers count. At 6x of
 accurate ones, k rises from 103 to 117, auNG by 9%, and the cuts from 0.7 to 1.9 a Mb.

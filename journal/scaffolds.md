@@ -29,6 +29,28 @@ had a contig of under 1 kb on one side. The six that are left in `plant` are 0.3
 QUAST gives *A. lyrata* an NGA50 of 212,569 against 157,661 for its contigs, with no misassembly. `wheat` at 20 Mb gets 21
 joins, all right.
 
+## The wrong joins
+
+Six samples of `plant` had 28 wrong joins among 945. I looked up nine of the inbred ones in the genome. In six, the reads on one
+side lay in sequence that the genome has twice, though its depth had passed for one copy. In two others, the tip of a contig was itself
+from elsewhere. Nearly all rested on one short anchor, so their reads start close together.
+
+| A join needs | `plant`: right, wrong | *A. thaliana* with *A. arenosa*: right, wrong |
+|---|---|---|
+| 3 fragments | 917, 28 | 85, 2 |
+| 5 fragments | 479, 13 | 81, 1 |
+| An anchor of 300 bases on each side | 150, 5 | 59, 0 |
+| Reads that start over 160 bases on each side | 191, 2 | 48, 0 |
+| 10 fragments | 102, 1 | 65, 1 |
+
+Either of the last two is now enough, with a read's length for 160 (`e12a658`). That takes two of those samples from three wrong
+joins each to none, but it is no proof: a tip that is wrong still misleads. It costs `plant` at 0.5% most of its gain in N50, which
+falls from 11% to 2%, and the tetraploid's falls from 17% to 12%. The real wheat keeps its eleven joins.
+
+The contigs have meanwhile taken over most of what the scaffolds did. At `1315d55`, by QUAST, *A. lyrata* has an NGA50 of 223,234
+in contigs and 249,124 in scaffolds, and the tetraploid 303,252 and 353,428. Those are ratios of 1.12 and 1.17, where the aim was 1.2.
+Scaffolds add no misassembly to either, and 23 of the 24 gaps that have a size are within 100 bases of the truth.
+
 ## Gaps
 
 Most gaps are negative: the two contigs were extended over the same few hundred bases, but were not merged. The median in
@@ -41,9 +63,11 @@ A size allows for the bias towards long inserts. The first version took it that 
 true gap in the coverage no read hangs over the end, and sizes came out 60 to 110 bases short. The nearest mate that is seen now
 says how near one can be.
 
-Mate pairs are not used. Only the last 1,600 k-mers of an anchor are in the index, and a position has 11 bits.
+[Mate pairs](mate-pairs.md) came later.
 
 ## The cost
 
 On `plant` at 20 Mb, with 8 nodes and `--parts`, scaffolds raise the bytes sent from 1.523 to 1.561 for each base, or by 2.5%.
 Two thirds of that is the second copy of `scaffolds.fa`. Spelling and publishing take 0.2 to 0.3 CPU seconds more, of about 23.
+At `1315d55`, on inbred `plant`, the bytes are 1.137 without scaffolds and 1.168 with them, or 2.8% more. The CPU time is 3.3% more,
+by the medians of five runs. The wall times, on a busy machine, were too uneven to compare.
