@@ -81,11 +81,49 @@ That drops the short alignments of a long contig to its second haplotype. With t
 A 2% diploid of 3 Mb, given its size, comes out at 1.15 times that, with 16 cuts a Mb. *A. lyrata* is unchanged, and so are the
 [four samples in which ABySS leads](pairs-quality.md), which stop at tandem repeats.
 
+## Heterozygous stretches of an inbred sample
+
+One thing was still decided for the whole sample: whether it is heterozygous. So a stretch at 0.5% within inbred megabases came
+out twice, in pieces. The stretch here is 1 Mb, assembled with the k and the rules of an inbred sample. The other column is the
+price, on 8 Mb of inbred `plant`.
+
+| Design | The stretch | Inbred |
+|---|---|---|
+| Nothing is collapsed | 1,571 | 24,418 / 1.4 |
+| Bubbles are merged where their odds are high | 5,898 | 24,138 / 1.5 |
+| Alleles are also expected everywhere (`bench/prototypes/looser-rules.patch` at `b7cdb7f`) | 21,184 | 22,720 / 1.7 |
+| They are expected only in and beside unitigs that have a merged bubble (**kept**) | 15,155 | 24,125 / 1.5 |
+| The same, and also around any anchor of half depth or of a marked source | 18,898 | 24,125 / 1.5 |
+| For comparison, the rules of a heterozygous sample | 24,356 | |
+
+The last design but one needs two more rules, for little gain on a second stretch. At 20 Mb, the kept one at first gave inbred `plant`
+2.4 and 2.7 cuts, against 1.9 and 2.1. The false bubbles had arms of nearly a copy each, and were outvoted by a long flank. Now the
+arms must also speak for alleles by themselves, which leaves 2.1 and 2.3.
+
+Looking for bubbles costs about 4% of the CPU time. So it is skipped if under a sixteenth of the substitutions have half depth, as in
+`wheat`, or if the reads are thin. A very small stretch can be missed that way. A sample that is heterozygous throughout still
+expects alleles everywhere: the local rule alone gave `plant` at 0.5% an auNG of 11,006, against 14,694.
+
+## What is absent from the rice hybrid
+
+By minimap2 with `-p 0.3`, against both haplotypes at once, 1.41% is absent, and **the aim of 0.5% is missed.** But that aligner
+drops a contig's alignment to its second haplotype if it has under three tenths of the best score. So the longer a contig is, the
+more seems absent. The longest such stretch has 9.4 kb, and 95% of its 21-mers are in the output.
+
+| Measure | `bb507ec` | `ecedba6` |
+|---|---|---|
+| Both haplotypes at once | 1.55% | 1.41% |
+| Each haplotype alone | 0.50%, 0.41% | 0.41%, 0.20% |
+| Both, with the contigs cut into overlapping pieces of 2 kb | | 0.08% |
+| Absent stretches that also lack most of their 21-mers | 3,606 bases | 1,154 bases |
+| Alternates, as a share of the contigs | 21% | 23% |
+
+What was really lost were insertions that repeats had cut into several alleles, each just too short to be an alternate. An allele is
+now measured by its k-mers. Giving the alternates flanks from the contigs does not help. With 200 bases the figure went from
+1.63% to 1.43%, and the alternates to 26%. Keeping only the most novel ones, with flanks of 1 to 5 kb, gave 1.75% to 3.24%.
+
 ## What is left
 
-- **One thing is still decided for the whole sample:** whether it is heterozygous. That sets the odds that a place needs, and
-  whether an extension may differ a little from a long anchor. So 200 kb at 0.5% within 8 inbred megabases has an auNG of
-  1,689, or 5,544 under `--haplotypes collapse`, against 72,965 alone.
 - **Thin and heterozygous reads:** 0.5% at 15x scores 4,196 / 20.1. Depth says too little there.
 - **`graph.gfa` lacks the merged alleles,** since the paths of the contigs run through the merged unitigs.
-- **An allele with under 200 bases of its own is no alternate,** even if several in a row make up a longer insertion.
+- **An allele of under 200 k-mers is no alternate,** even if several in a row make up a longer insertion.

@@ -31,6 +31,7 @@ The aim was an exact auNG at least that of the best other assembler, with no mor
 wrong base or a misassembly. **The aim for auNG is missed four times, always to ABySS:** by 9% on *H. pylori*, by 10% on
 *S. aureus*, and on *Plasmodium* by 33% at 2x150 and 13% at 2x250. In those three genomes at 2x150, ABySS correctly crosses 15 gaps
 between contigs of ours of more than 4 kb. Of those, 14 are tandem repeats with units of up to 102 bases, where we stop by rule.
+[Later rules](repeats-in-real-genomes.md) cross those that a read spans, and the [present figures](quality-table.md) are level with ABySS or ahead, but for *S. aureus*.
 The other assemblers' many cuts at 2x250 were not examined.
 
 With `--real`, the suite also takes real reads. These differ from their references, so exact auNG says little, and each cell

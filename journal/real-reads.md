@@ -13,7 +13,8 @@ simulated reads. Scores are genome fraction / exact auNG / cuts per Mb, and ever
 | Baxter | 3,697 (0) | 5,915 (0) | 5,754 (3), SPAdes |
 | PAO1 | 5,905 (0) | 29,410 (0) | 55,421 (0), SPAdes |
 
-The geometric mean of the ratios rose from 0.36 to 0.82. **The aim of 0.9 is missed,** because of PAO1. HG002's gain comes from
+The geometric mean of the ratios rose from 0.36 to 0.82. [Closing loops](repeats-in-real-genomes.md) later took PAO1 to 55,397,
+and the mean to 1.01. HG002's gain comes from
 the rules for alleles. Baxter's lead is a single join: several variants below gave 4,594 to 5,528.
 
 ## The census
@@ -33,7 +34,7 @@ Each open end was mapped to the reference, with its last votes and the pile-up o
 | A deep mixture of viral strains | The spectrum has no peak, so errors that recur 10 to 30 times stay solid | **Not cured.** The longest contig has 1.6 of 10 kb, and 2.9 with `--min-count 30` |
 
 No mapped pair spans PAO1's repeat. Both of its copies lie within 5 kb, so there is only one way to pass through both, and I
-suppose that SPAdes takes it. We join nothing without reads. Overlapping mates and short inserts caused no break.
+suppose that SPAdes takes it. So do we, now. Overlapping mates and short inserts caused no break.
 
 ## Tails
 

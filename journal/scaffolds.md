@@ -57,7 +57,7 @@ Most gaps are negative: the two contigs were extended over the same few hundred 
 *A. lyrata* is -500. The AGP could leave the overlap out of one contig, but then a contig would not be whole in its scaffold. So
 such gaps are of type `U` with 100 letters, as AGP 2.1 asks. That is 39 of 46 in *A. lyrata*, and 151 of 181 in `plant`. All 39
 gaps that have a size, in the three samples, are within 100 bases of the truth. Merging those overlaps would lengthen the contigs
-themselves, and is the next thing to try.
+themselves. [Curing their causes](repeats-in-real-genomes.md) did that instead.
 
 A size allows for the bias towards long inserts. The first version took it that a mate needs only k bases in its anchor. At a
 true gap in the coverage no read hangs over the end, and sizes came out 60 to 110 bases short. The nearest mate that is seen now
