@@ -71,6 +71,9 @@ Comparing each team only with the one before is not enough. The leader gives up 
 most of the last, though none ever meets. So a view lists the earlier teams until a member reports that all have met. That needs no
 further record on disk, which I had expected.
 
+At first I told hosts apart by their addresses. A random schedule (2420004) then stopped after the loss of one host, whose three nodes each had an
+address of their own. The manifest now records each member's host.
+
 `most_voters_form_no_team_without_most_of_the_last` failed 24 of 24 seeds before. Three tests on real processes had relied on the hole.
 The two in which three voters finish alone now have files in place of a stream, and a new one forbids that with a stream.
 `two_groups_that_exist_at_once_lose_no_acknowledged_batch` now lets the team of five meet before it kills two more, and has the same checks.

@@ -38,6 +38,8 @@ pub(crate) struct Arguments {
     pub inputs: BTreeMap<usize, Vec<SourceId>>,
     /// The OUT of each node that has been a member since all nodes were last restarted together.
     pub outs: BTreeMap<usize, Out>,
+    /// A digest of the name of the host on which each node last was a member. One host may have several addresses.
+    pub hosts: BTreeMap<usize, u64>,
 }
 
 /// What a node's command says about its OUT.
@@ -100,7 +102,7 @@ pub(crate) enum Command {
     /// Ends a stream, unless it has been ended.
     Close(SourceId, SourceChecksum),
     /// Starts an epoch.
-    ChangeView(ViewChange),
+    ChangeView(Box<ViewChange>),
     /// Has a job that serves lookups confirm its contigs and end.
     Stop,
     /// Ends the run.
@@ -113,6 +115,7 @@ pub(crate) struct ViewChange {
     pub view: View,
     pub incarnations: BTreeMap<usize, u64>,
     pub outs: BTreeMap<usize, Out>,
+    pub hosts: BTreeMap<usize, u64>,
     pub broken_links: BTreeSet<Link>,
     pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,
@@ -135,7 +138,9 @@ impl JobState {
                 (manifest.view, self.incarnations, self.broken_links) =
                     (change.view, change.incarnations, change.broken_links);
                 self.quarantine = change.quarantine;
-                Arc::make_mut(&mut manifest.arguments).outs = change.outs;
+                let arguments = Arc::make_mut(&mut manifest.arguments);
+                arguments.outs = change.outs;
+                arguments.hosts.extend(change.hosts);
                 manifest.faults.extend(change.faults);
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
@@ -180,7 +185,7 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        hash_of(&(self.job, Vec::from_iter(self.closings()), &self.arguments.outs))
+        hash_of(&(self.job, Vec::from_iter(self.closings()), &self.arguments.outs, &self.arguments.hosts))
     }
 
     /// Says how `inputs` differ from those that are listed under `node`, if they do.

@@ -249,7 +249,7 @@ impl Coordinator {
         let change = if roster.manifest().job == 0 {
             adoption.command(roster, now).ok()
         } else {
-            adoption.forgotten_command(roster).or_else(|| self.view_change(now).map(Command::ChangeView))
+            adoption.forgotten_command(roster).or_else(|| self.view_change(now).map(Box::new).map(Command::ChangeView))
         };
         let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };
         let pause = if change.is_none() { ending::reason_to_pause(roster, adoption, now) } else { None };

@@ -186,8 +186,9 @@ impl Roster {
     /// takes two hosts.
     pub fn may_have_rival(&self, is_member: impl Fn(usize) -> bool) -> bool {
         let (peers, is_outside) = (&self.config.spec.peers, |node| !is_member(node));
-        let hosts =
-            || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(|it| host_part(&peers[it])));
+        let known = &self.manifest().arguments.hosts;
+        let host_of = |node| known.get(&node).ok_or_else(|| host_part(&peers[node]));
+        let hosts = || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(host_of));
         let are_most =
             |absent: &Vec<usize>| majority::of_team(&all_but(absent, peers.len()), peers.len(), is_outside).is_gt();
         self.manifest().sources.iter().any(Source::is_stream)

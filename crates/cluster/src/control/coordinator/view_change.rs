@@ -20,6 +20,7 @@ use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
 use crate::protocol::view::{View, next_epoch};
+use crate::source::hash_of;
 
 impl Coordinator {
     /// Whether a node on standby may join a team that has these members so far.
@@ -104,11 +105,14 @@ impl Coordinator {
             roster.manifest().arguments.outs.clone()
         };
         outs.extend(team.keys().filter_map(|&node| Some((node, roster.followers.get(&node)?.hello.out))));
+        let host_of = |&node| Some((node, hash_of(&roster.followers.get(&node)?.hello.location.host)));
+        let hosts = team.keys().filter_map(host_of).collect();
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(now, kept));
         Some(ViewChange {
             view,
             incarnations: team,
             outs,
+            hosts,
             broken_links,
             quarantine: self.quarantine.stays(now),
             faults,

@@ -33,7 +33,8 @@ fn random_schedules_keep_every_promise() {
         let faults = Vec::from_iter(Schedule::draw(*seed).steps.into_iter().flat_map(|step| step.faults));
         faults.iter().any(|it| it.disk == Disk::Old) && faults.iter().any(|it| it.kind == Kind::OneWayPartition)
     };
-    let seeds = [0, 1, 2, 3, (4..1000).find(has_both).unwrap()];
+    // The last loses a host that has most of the nodes, each at an address of its own.
+    let seeds = [0, 1, 2, 3, (4..1000).find(has_both).unwrap(), 2_420_004];
     for (seed, failure) in seeds.map(|seed| std::thread::spawn(run(seed))).map(|it| it.join().unwrap()) {
         assert!(failure.is_empty(), "`scripts/faults random --seeds {seed}` runs this schedule again:\n{failure}");
     }
