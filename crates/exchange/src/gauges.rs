@@ -35,7 +35,7 @@ impl Gauges {
         self.waiting.load(Relaxed) > 0
     }
 
-    /// Rises whenever a task is finished or a frame is sent. If it stands still, the program may hang.
+    /// Rises whenever a task is finished or a frame is sent, and while one arrives. If it stands still, the program may hang.
     pub fn activity(&self) -> u64 {
         self.tasks.load(Relaxed) + self.frames.load(Relaxed)
     }

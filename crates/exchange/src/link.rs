@@ -100,6 +100,10 @@ impl Link {
                 Ok(Ok(count)) => {
                     transit.hear(count, is_body);
                     self.switch.gauges.count_received(count);
+                    // On a slow link, frames may go on arriving for minutes after the last was sent. A ping is shorter.
+                    if len > frame::OVERHEAD {
+                        self.switch.gauges.count_task();
+                    }
                 }
                 Ok(Err(error)) => return Err(self.broken(error)),
                 Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.link_timeout))),

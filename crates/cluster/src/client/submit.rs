@@ -17,6 +17,8 @@ use crate::source::{BatchDigests, BatchId, Source};
 
 /// The first time limit on saving a batch, which waits for two disks.
 const SAVING_LIMIT: Duration = Duration::from_secs(4);
+/// A primary that still answers in the same epoch gets this many of those limits.
+const LIMITS_WHILE_THERE: u32 = 4;
 
 /// One stream of a job. A batch may be submitted any number of times, by any number of clients.
 pub struct Submission<'a> {
@@ -64,7 +66,19 @@ impl Submission<'_> {
             let members = job_update.view.members(client.nodes);
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
             let node = members[primary(id, members.len())];
-            match client.routes.call(retries.limit(SAVING_LIMIT), node, &request).await {
+            // To send the batch again would only crowd a slow link further, so a primary that is still there gets longer.
+            let limit = retries.limit(SAVING_LIMIT);
+            let is_lost = async {
+                loop {
+                    tokio::time::sleep(limit / 2).await;
+                    let answer = client.routes.call_by_known_route(limit / 2, node, &Request::JobUpdate).await;
+                    if !matches!(answer, Ok(Response::JobUpdate(it)) if it.view.epoch == job_update.view.epoch) {
+                        return Ok(Response::Later(format!("node {node} has not saved a batch in time")));
+                    }
+                }
+            };
+            let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
+            match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
                 Ok(Response::Done) => return Ok(()),
                 answer => retries.after(answer).await?,
             }

@@ -91,7 +91,7 @@ impl EffortMeter {
     /// links to one host only the busiest counts.
     fn links(&self, first: &Reading, now: &Reading, seconds: f32) -> (Option<(usize, LinkUse)>, LinkUse) {
         let mut by_host = BTreeMap::<_, (usize, LinkUse)>::new();
-        for (&node, after) in now.links.iter().filter(|(it, _)| self.hosts[**it] != self.hosts[self.node]) {
+        for (&node, after) in &now.links {
             let before = first.links.get(&node).copied().unwrap_or_default();
             let (_, link) = by_host.entry(self.hosts[node]).or_insert((node, LinkUse::default()));
             // Nobody waits for a ping. But pings on the links that a step leaves idle show which end of a slow one is sick.
@@ -99,9 +99,12 @@ impl EffortMeter {
             link.busy = link.busy.max(busy(after).saturating_sub(busy(&before)).as_secs_f32() / seconds);
             link.speed += after.bytes.saturating_sub(before.bytes) as f32 / seconds;
         }
+        // A slow link within this host can only be its own fault. Its speed says nothing of the network.
+        let within = by_host.remove(&self.hosts[self.node]).map_or(0.0, |(_, link)| link.busy);
         let mut links = Vec::from_iter(by_host.into_values());
         links.sort_by(|a, b| a.1.busy.total_cmp(&b.1.busy));
-        let (slowest, sum) = (links.pop(), |figure: fn(&LinkUse) -> f32| links.iter().map(|(_, it)| figure(it)).sum());
-        (slowest, LinkUse { busy: sum(|it| it.busy), speed: sum(|it| it.speed) })
+        let (slowest, sum) =
+            (links.pop(), |figure: fn(&LinkUse) -> f32| links.iter().map(|(_, it)| figure(it)).sum::<f32>());
+        (slowest, LinkUse { busy: within + sum(|it| it.busy), speed: sum(|it| it.speed) })
     }
 }

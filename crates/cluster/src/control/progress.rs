@@ -82,7 +82,11 @@ impl Progress {
             let (report, (sent, received)) = (self.report(), self.traffic.bytes());
             let mut links = BTreeMap::from_iter(self.inflows());
             let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
-            for (node, owed, taken) in self.traffic.calls.totals() {
+            // Calls to former members may stay open for a while, but nobody waits for them.
+            let members = self.team.lock().1.clone();
+            for (node, owed, taken) in
+                self.traffic.calls.totals().into_iter().filter(|it| members.binary_search(&it.0).is_ok())
+            {
                 let link = links.entry(node).or_default();
                 (link.busy, link.bytes) = (link.busy + owed, link.bytes + taken);
             }

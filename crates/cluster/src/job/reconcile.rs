@@ -36,7 +36,7 @@ enum Order {
     Scan,
     /// The member of this rank scans it. If that member is slow, this one may take the batch over.
     Assist(usize),
-    /// Send a replica to another member, since no other host holds one.
+    /// Send a replica to another member, since no other host holds one, or only suppliers do.
     Replicate,
     /// Stop using it, since the file has been read again and gave other reads.
     Forget,
@@ -86,6 +86,7 @@ pub(super) fn reconcile_replicas(
     team: &Team,
     store: &Store,
     locations: &[Location],
+    suppliers: &[usize],
     sources: &[Source],
     replicas: &[Replica],
 ) -> Result<Reconciled> {
@@ -100,7 +101,8 @@ pub(super) fn reconcile_replicas(
     // They count as even if no member has more than about 5% above the mean.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = sources.iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
-    let Primary { versions, totals, orders, .. } = Primary::new(locations, streams, firsts_are_even).decide(holders);
+    let Primary { versions, totals, orders, .. } =
+        Primary::new(locations, suppliers, streams, firsts_are_even).decide(holders);
 
     let mut reconciled = Reconciled { versions, ..Reconciled::default() };
     for (order, version) in exchange(team, orders)? {
@@ -119,6 +121,8 @@ pub(super) fn reconcile_replicas(
 /// The decisions of one primary.
 struct Primary<'a> {
     locations: &'a [Location],
+    /// The ranks that will be left out as soon as their reads have been saved elsewhere.
+    suppliers: &'a [usize],
     spans_hosts: bool,
     streams: BTreeSet<SourceId>,
     /// Whether the first replicas are spread so evenly that each batch may as well be scanned where its first one is.
@@ -132,10 +136,15 @@ struct Primary<'a> {
 }
 
 impl<'a> Primary<'a> {
-    fn new(locations: &'a [Location], streams: BTreeSet<SourceId>, firsts_are_even: bool) -> Self {
+    fn new(
+        locations: &'a [Location],
+        suppliers: &'a [usize],
+        streams: BTreeSet<SourceId>,
+        firsts_are_even: bool,
+    ) -> Self {
         let (spans_hosts, scans) = (Location::span_hosts(locations), vec![0; locations.len()]);
         let (versions, totals, orders) = Default::default();
-        Self { locations, spans_hosts, streams, firsts_are_even, scans, versions, totals, orders }
+        Self { locations, suppliers, spans_hosts, streams, firsts_are_even, scans, versions, totals, orders }
     }
 
     fn decide(mut self, mut holders: Vec<Holder>) -> Self {
@@ -176,7 +185,8 @@ impl<'a> Primary<'a> {
 
         let host = |rank: usize| &self.locations[rank].host;
         let is_apart = |it: &Holder| it.rank != scanner && (!self.spans_hosts || host(it.rank) != host(scanner));
-        if self.locations.len() > 1 && !holders.iter().any(is_apart) {
+        let would_be_lost = holders.iter().all(|it| self.suppliers.contains(&it.rank));
+        if self.locations.len() > 1 && (would_be_lost || !holders.iter().any(is_apart)) {
             self.orders.push((scanner, (Order::Replicate, version)));
         }
     }
@@ -209,7 +219,7 @@ mod tests {
             Holder { rank, version, is_first: rank == 0, is_last: false }
         };
         let streams = is_stream.then_some(SOURCE).into_iter().collect();
-        let primary = Primary::new(&locations, streams, true).decide(replicas.iter().map(holder).collect());
+        let primary = Primary::new(&locations, &[], streams, true).decide(replicas.iter().map(holder).collect());
         primary.orders.into_iter().map(|(rank, (order, version))| (rank, order, version.digest)).collect()
     }
 

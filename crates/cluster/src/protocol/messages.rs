@@ -58,7 +58,7 @@ pub(crate) struct Effort {
     pub writing: f32,
     /// A node of the other host whose link to this node was busy for the longest time, and that link.
     pub slowest_link: Option<(usize, LinkUse)>,
-    /// Its links to the remaining hosts.
+    /// Its links to the remaining hosts, and within its own.
     pub other_links: LinkUse,
     /// The processor time that it has used, for each second.
     pub cores: f32,

@@ -38,7 +38,7 @@ fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
 pub(crate) fn fit_partners(rank: usize, locations: &[Location], is_unfit: impl Fn(usize) -> bool) -> Vec<usize> {
     let fit: Vec<usize> = (0..locations.len()).filter(|&other| other == rank || !is_unfit(other)).collect();
     let fit_locations: Vec<Location> = fit.iter().map(|&other| locations[other].clone()).collect();
-    if !Location::span_hosts(&fit_locations) {
+    if fit.len() < 2 || Location::span_hosts(locations) && !Location::span_hosts(&fit_locations) {
         return partners(rank, locations);
     }
     partners(fit.partition_point(|&other| other < rank), &fit_locations).into_iter().map(|place| fit[place]).collect()
@@ -147,6 +147,7 @@ mod tests {
         let on = |hosts: &str| Vec::from_iter(hosts.chars().map(|host| Location { host: host.into(), rack: None }));
         assert_eq!([0, 1, 2].map(|rank| fit_partners(rank, &on("abc"), |it| it == 1)), [vec![2], vec![2, 0], vec![0]]);
         assert_eq!(fit_partners(0, &on("aab"), |it| it == 2), [2]);
+        assert_eq!(fit_partners(0, &on("aaa"), |it| it < 2), [2]);
     }
 
     #[test]

@@ -114,9 +114,9 @@ fn seeds_that_once_failed_pass() {
 fn seeds_that_once_blamed_the_wrong_host_pass() {
     let scripted = |name: &str| Run::Scripted(name.to_owned());
     for (how, seeds) in [
-        (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184][..]),
-        (Run::Paired, &[200_015, 200_529, 301_380]),
-        (Run::AimedAtPairs, &[8_880_084, 9_910_799, 9_911_881]),
+        (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372][..]),
+        (Run::Paired, &[200_015, 200_529, 301_380, 311_518]),
+        (Run::AimedAtPairs, &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220]),
         (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88]),
         (scripted("a_sick_host_stays_if_it_is_the_second_of_two"), &[9_920_037]),

@@ -61,10 +61,10 @@ impl Workload {
         workload
     }
 
-    /// Repeats the reads, and makes the smallest batches as many times as large, so that the job's traffic can fill a link.
+    /// Repeats the reads, and makes the batches as many times as large, so that the job's traffic can fill a link.
     pub fn enlarge(&mut self, times: usize) {
         let reads = Vec::from_iter((0..times * self.reads.len()).map(|_| pick(&self.reads)));
-        self.inputs = vec![Input::draw(0, &reads, &self.spec, true, Some(300 * times as u64))];
+        self.inputs = vec![Input::draw(0, &reads, &self.spec, true, times as u64)];
         self.spec.options.min_count = Some(times as u64 * 3 / 2);
         (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 64 << 20);
     }
@@ -94,7 +94,7 @@ impl Workload {
         let reads = draw_reads(has_adapters);
         let shares = reads.chunks(reads.len().div_ceil(if is_one_stream { 1 } else { fastrand::usize(1..=3) }));
         let inputs =
-            shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec, is_one_stream, None)).collect();
+            shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec, is_one_stream, 1)).collect();
         let expected = assemble(&reads, &spec.options);
         let workload = Self {
             spec,
@@ -170,9 +170,9 @@ impl Workload {
 }
 
 impl Input {
-    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool, batch_size: Option<u64>) -> Self {
+    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool, scale: u64) -> Self {
         let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
-        let (name, batch_size) = (format!("reads-{number}"), batch_size.unwrap_or_else(|| pick(&[300, 700, 2000])));
+        let (name, batch_size) = (format!("reads-{number}"), scale * pick(&[300, 700, 2000]));
         let batches = Mutex::new(Vec::new());
         let kind = if must_stream || spec.peers.len() > 1 && one_in(2) {
             let keep = |_, batch| {

@@ -30,6 +30,8 @@ pub(super) enum Cause {
 pub(super) struct Blame {
     /// For which the others wait for this member, even if that is excused.
     pub waited: f32,
+    /// What its links have cost, but is excused.
+    pub excused_links: f32,
     /// What is not excused. It adds up to 1 at most.
     pub lost: Vec<(Cause, f32)>,
 }
@@ -95,6 +97,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             (blame.waited, left) = (blame.waited + part * others_waiting, left - lost);
             blame.lost.extend((lost > 0.0).then_some((cause, lost)));
         }
+        blame.excused_links = (beyond(busy, usual_links) * others_waiting - (others_waiting - left)).max(0.0);
         blames.insert(node, blame);
     }
     blames

@@ -64,10 +64,13 @@ impl Holdups {
         for (node, _) in roster.reports() {
             *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
         }
+        let cost = cost(roster, deadline).as_secs_f32();
         self.accounts.retain(|node, _| roster.members.contains(node) && roster.followers.contains_key(node));
         for (node, blame) in blame(roster, &mut self.slow_links, passed) {
-            let (account, lost) =
-                (self.accounts.entry(node).or_default(), blame.lost.iter().map(|it| it.1).sum::<f32>());
+            let account = self.accounts.entry(node).or_default();
+            // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
+            let doubted = blame.excused_links * (account.debt / cost).min(1.0).powi(2);
+            let lost = doubted + blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
                 if parts_of_team.len() < 2 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
             if let Some(it) = roster.report_of(node) {
@@ -118,9 +121,7 @@ impl Holdups {
 
     /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if it can be spared.
     pub fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, deadline: &Deadline) -> Vec<Order> {
-        let view = &roster.manifest().view;
-        // A link's time-out grows with the team and with the load on its machines, as the time to form a team does.
-        let cost = deadline.stretch(view.link_timeout * 3 / 4 + Duration::from_secs_f32(repeated(roster)));
+        let (view, cost) = (&roster.manifest().view, cost(roster, deadline));
         let debtors = || self.accounts.iter().filter(|(_, account)| account.debt > cost.as_secs_f32());
         let worst = self.debtor().filter(|&(_, debt)| debt > cost.as_secs_f32());
         if let Some((worst, debt)) = worst
@@ -189,6 +190,12 @@ impl Account {
         };
         format!("{what}, which has kept the others waiting for {:.1} s", all.max(self.debt))
     }
+}
+
+/// The time that a new epoch is taken to cost. A link's time-out grows with the team and with the load on its machines, as
+/// the time to form a team does.
+fn cost(roster: &Roster, deadline: &Deadline) -> Duration {
+    deadline.stretch(roster.manifest().view.link_timeout * 3 / 4 + Duration::from_secs_f32(repeated(roster)))
 }
 
 /// The seconds of work that a new epoch would repeat.

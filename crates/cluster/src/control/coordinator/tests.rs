@@ -365,6 +365,23 @@ fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_no
 }
 
 #[test]
+fn a_host_that_writes_is_left_out_only_if_it_stands_out_and_the_others_wait() {
+    let team_at = |writing, usual_writing, usual_running| {
+        let mut leader = Leader::in_first_epoch();
+        leader.run(60, |leader, node| {
+            let (writing, running) = if node == 1 { (writing, 0.0) } else { (usual_writing, usual_running) };
+            let effort = Effort { writing, running, ..Effort::default() };
+            Report { effort, phase: Phase::INGEST, activity: leader.now.as_secs(), ..Report::default() }
+        });
+        leader.team().1
+    };
+    assert_eq!(team_at(1.0, 0.01, 0.0), [0, 2, 3]);
+    for (writing, usual_writing, usual_running) in [(1.0, 0.01, 1.0), (0.07, 0.001, 0.0), (1.0, 0.6, 0.0)] {
+        assert_eq!(team_at(writing, usual_writing, usual_running), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
 fn a_host_that_holds_the_others_up_now_and_then_is_named_but_stays() {
     let mut leader = Leader::in_first_epoch();
     leader.run(60, |leader, node| {
@@ -381,7 +398,7 @@ fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
     let mut leader = Leader::in_first_epoch();
     for team in [(2, vec![0, 1, 2, 3]), (3, vec![0, 2, 3])] {
         let epoch = leader.team().0;
-        leader.run(10, |leader, node| {
+        leader.run(8, |leader, node| {
             let is_slow = node == 2 && leader.team().0 == epoch;
             let slowest_link = is_slow.then_some((1, LinkUse { busy: 1.0, speed: 0.0 }));
             let effort = Effort {

@@ -86,7 +86,9 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &Tail
         let mut ambiguity = None;
         // Replicas are reconciled before anything is added to them, and again once nothing is missing.
         if is_complete || !is_checked {
-            let mut reconciled = reconcile_sources(team, store, &context.locations, &sources, &inventories, &replicas)?;
+            let (locations, suppliers) = (&context.locations, &members.suppliers);
+            let mut reconciled =
+                reconcile_sources(team, store, locations, suppliers, &sources, &inventories, &replicas)?;
             if !std::mem::replace(&mut is_accepting, true) {
                 accept_submissions(context, &mut reconciled);
             }
@@ -161,6 +163,7 @@ fn reconcile_sources(
     team: &Team,
     store: &Store,
     locations: &[Location],
+    suppliers: &[usize],
     sources: &[Source],
     inventories: &[BatchInventory],
     replicas: &[Replica],
@@ -168,7 +171,7 @@ fn reconcile_sources(
     if !sources.iter().any(Source::is_stream) && inventories.iter().all(BatchInventory::is_blank) {
         return Ok(Reconciled::default());
     }
-    reconcile::reconcile_replicas(team, store, locations, sources, replicas)
+    reconcile::reconcile_replicas(team, store, locations, suppliers, sources, replicas)
 }
 
 /// Starts to take batches from clients.
