@@ -26,13 +26,34 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
   debt, so that a lossy leader does not take its own with it when it loses an election.
 - **Cost.** An epoch is taken to cost three quarters of a link time-out, which grows with the team, plus an eighth of the time that the job has
   worked. That is 3.5 to 4 s on 8 hosts, where 1.5 s was measured. A host goes when its debt exceeds that, and stays out for ten times as long unless its reads are needed.
+- **Doubt.** The greater a host's debt, the less its busy links are excused.
 - **One link.** A debt from a single link may grow twice as high, and its ends then first get a new connection.
 - **Silence.** A silent member is given up after 2.5 s (4.4 s at 240 hosts) only if at least two others have not heard it on their own
   links. Otherwise it gets four times as long, since the fault may be with the leader's link.
 
 The root of a reduction takes turns. With a fixed root, a fault of its link looks exactly like a network that is bad for all.
 
-@ROWS@
+## On 8 hosts
+
+`40e89f8` on virtual machines of 4 cores, each with 0.33 Gbases of `plant` as gzip pairs. Seconds run from the last start to the
+publisher's exit. All runs on the same reads gave the same checksum. The host with the slow disk had no reads, and those three runs were compared only with each other.
+
+| Fault | Three runs | Bar |
+|---|---|---|
+| None | 5.7, 5.3, 5.7; no debt of 1 s | no eviction |
+| 1 Gbit/s and 0.1% loss for all | 9.8, 9.7, 9.8; no debt of 1 s | no eviction |
+| One host is stopped for 2 s in every 2.3 | 14.7, 14.7, 14.7; left out | 21.1 |
+| One host loses 20% of its packets, and has a lane | 23.2, 19.0, 22.1; named in all, left out in the first two | 21.1, plus its lane, whose ingest took 2 to 5 s longer |
+| One disk does 20 operations a second | 17.5, 19.7, 16.5; left out while publishing | 21.1 |
+| *Three jobs side by side:* none | 12.2, 12.8, 12.7 | |
+| The only host with a file fills its state disk | 17.0, 17.1, 16.8; three faults each | a few epochs |
+| One host is cut off | 14.7, 14.7, 14.5 | 35 |
+| That host exits, after it can ask again | 12.9, 13.7, 13.7 | 15 |
+| Four and four, for 15 s | 27.5, 28.4, 28.3; only the far side is lost | nobody else |
+| One broken link | 17.7, 17.6, 17.8; one end is left out | |
+
+The probes still found a lossy host sooner: they took 13 s. A job this short is mostly over before the host has cost an epoch.
+A state disk that is full before the start is refused by its node, and the job then waits for that node.
 
 ## Tests that had been eased, and are put back
 
@@ -41,14 +62,15 @@ While the first design was built, these tests were changed after they had failed
 | Test | How it was eased | Now |
 |---|---|---|
 | `a_host_with_a_thin_link_is_named_and_left_out` | A link 8 times as thin | As at `8f81d83`, but under load |
-| `a_sick_host_is_named_and_left_out_until_it_recovers` | A link 40 times as thin, messages made quicker, and the load ended early | The slow disk, the loss, the 10 s and the load are as first written. This load cannot fill 20 Mbit/s, so leaving that host out would gain nothing. **That case is replaced** by `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds`, which has all three faults of `8f81d83`. The thinner link stays as a further case |
+| `a_sick_host_is_named_and_left_out_until_it_recovers` | A link 40 times as thin, messages made quicker, and the load ended early | The slow disk, the loss, the 10 s and the load are as first written. With small batches this load cannot fill 20 Mbit/s, so leaving that host out would gain nothing. **That case is replaced** by `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds`, which has all three faults of `8f81d83`. The thinner link stays as a further case |
 | `a_host_that_falls_sick_during_the_assembly_is_left_out_once` | A load to warm up, one more epoch allowed, and no relaying on 4 hosts | As first written (`1ce7cc6`) |
 | `links_that_the_job_itself_fills_cost_no_host` | Links 4 times as fast, and no relaying on 3 or 4 hosts | As first written, but it keeps 600 s to finish in place of 60. Sixteen hosts at 0.2 Mbit/s need that long for their bytes |
 | `no_node_is_blamed_for_its_partners_beyond_a_partition` | The load ended after 12 s | As first written |
+| All scenarios with large batches | Batches of 30 KB only, in place of 30, 70 or 200 | As first written |
 | No sound host is left out, in every random seed | Any node called restarted was exempt, and so were the whole host of one that had exited, and all hosts in any cut | The first exemption is gone. A process that has exited is exempt, but not its host. Of a cut only the ends of broken links are, and the far side of a partition only if its victims can carry on alone |
 
-The coordinator's unit tests now play totals in place of awaited nodes, with the same outcomes. The one for a slow connection waits 10 s
-in place of 8, since its debt may now grow twice as high. The exchange's test that waiting leads to the late member went with that mechanism.
+The coordinator's unit tests now play totals in place of awaited nodes, with the same outcomes.
+The exchange's test that waiting leads to the late member went with that mechanism.
 
 ## Wrong guesses in the second design
 
@@ -58,6 +80,8 @@ in place of 8, since its debt may now grow twice as high. The exchange's test th
 - **Half a core excused a lossy host** on real machines, where every host used that much. It now takes a whole one.
 - **A slow node got no help** if it was late for a pass over the reads, since it refused the requests for its batches (seed 9920037). It now answers once it has begun.
 - **A node that slept through a crash gave up,** although others had seen the crash (seed 9911062). They now tell it.
+- **Batches that only two suppliers held** counted as safe, so the two were left out and taken back for ever (seed 320372).
+- **A client sent a batch again after 4 s,** which choked a link that was only slow. It now waits up to four times as long for a primary that is still there.
 
 ## The first design on 64 hosts
 
@@ -125,11 +149,13 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 |---|---|---|---|
 | Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 |
 | Time constants | 12 | 8 | 9 |
-| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,903** |
+| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,935** |
 
 - The aim was fewer lines, and it is missed by more than before. The second design has fewer holes, but it is not shorter.
 - A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. So
   `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes up to 25 s against its 20 in about 1 of 150 fresh seeds (70, 182, 308).
+- A node that was away while all others that it reaches were killed cannot tell that from the end of the job. If they stay down for 12 s it
+  gives up, and the simulator fails that seed (330900). To wait longer would miss the 15 s within which a node that has missed the end must exit.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
 - A program that spins for ever counts as computing, so it is neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.

@@ -5,7 +5,7 @@
 //! are waiting. Trouble that all hosts share is therefore blamed on none.
 //!
 //! Blame is *excused* as far as leaving the member out would not end the waiting: while it computes, or moves data as fast
-//! as a usual member can, and while it reads a source or gathers the contigs. A hot shard would be as hot elsewhere, and a
+//! as a usual member can and as it has itself, and while it reads a source or gathers the contigs. A hot shard would be as hot elsewhere, and a
 //! host at half speed is given less work instead.
 
 use std::collections::BTreeMap;
@@ -41,6 +41,7 @@ struct Host {
     cores: f32,
     writing: f32,
     speed: f32,
+    best_speed: f32,
 }
 
 /// A disk that seems idle may have written between two looks at it, for about this part of the time.
@@ -58,7 +59,15 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
         let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;
         let speed = mean(|it| it.speed).max(networks[&host].delivered / efforts.len() as f32);
-        (host, Host { cores: mean(|it| it.cores), writing: mean(|it| it.writing), speed })
+        (
+            host,
+            Host {
+                cores: mean(|it| it.cores),
+                writing: mean(|it| it.writing),
+                speed,
+                best_speed: mean(|it| it.best_speed),
+            },
+        )
     }));
 
     let usual = |figure: fn(&Effort) -> f32| median(efforts.values().flatten().map(figure));
@@ -75,7 +84,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
         let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
         // One whole core excuses everything, since one thread may be all that can take a link's frames.
-        let excuse_at = |usual: f32| excuse((host.cores / 2.0).max(host.speed / usual).max(is_publishing.into()));
+        let excuse_at = |usual: f32| {
+            excuse((host.cores / 2.0).max(host.speed / usual.max(host.best_speed)).max(is_publishing.into()))
+        };
         let own_work = excuse(effort.computing().max((report.phase == Phase::INGEST).into()));
         // A host gets no more than its share from a partner that has many to serve.
         let partner = effort.slowest_link.and_then(|(partner, _)| hosts.get(host_of.get(&partner)?));

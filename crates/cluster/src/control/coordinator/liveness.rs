@@ -84,12 +84,19 @@ impl Liveness {
         Duration::ZERO
     }
 
+    /// The nodes that have fallen silent, if they are many.
+    pub fn silent_together(&self, now: Duration) -> Vec<usize> {
+        let silent = self.heard.iter().filter(|(_, heard)| now.saturating_sub(**heard) > self.timeout() / 2);
+        let silent = Vec::from_iter(silent.map(|(&node, _)| node));
+        if silent.len() > (self.heard.len() / 4).max(1) { silent } else { Vec::new() }
+    }
+
     /// The nodes that have been silent for too long, each with that time. `is_missed` says whether the other members do
     /// not hear a node either, if they can tell.
     pub fn silent(&self, now: Duration, is_missed: impl Fn(usize) -> Option<bool>) -> Vec<(usize, Duration)> {
         let silences = || self.heard.iter().map(|(&node, &heard)| (node, now.saturating_sub(heard)));
         let (timeout, longest) = (self.timeout(), self.timeout() * TIMEOUTS_IN_DOUBT);
-        if silences().filter(|&(_, silence)| silence > timeout / 2).count() > (self.heard.len() / 4).max(1) {
+        if !self.silent_together(now).is_empty() {
             // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
             let is_any_due = silences().any(|(_, silence)| silence > longest);
             let slack = (2 * self.heartbeat_interval).min(timeout / 2);

@@ -171,8 +171,11 @@ impl Coordinator {
             }
             self.holdups.tick(&self.roster, &self.deadline, passed);
             self.effects.extend(self.holdups.mention(&self.roster));
-            let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
-            self.carry_out(now, orders);
+            // A node beyond a partition goes with the rest of its side, in one epoch.
+            if self.holdups.debtor().is_none_or(|(node, _)| !self.liveness.silent_together(now).contains(&node)) {
+                let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
+                self.carry_out(now, orders);
+            }
         }
     }
 
