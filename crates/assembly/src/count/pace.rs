@@ -31,6 +31,8 @@ const TRIAL_PARTS: usize = 3;
 /// A node is slow if it has less than this fraction of the median speed. Trials on equal hosts differ by a quarter.
 const SLOW_IN_TRIAL: f64 = 0.75;
 const SLOW_IN_COUNTING: f64 = 0.9;
+/// Among 64 equal hosts, a few receive at 0.6 of the median speed in any one trial, and they are others each time.
+const SLOW_IN_RECEIVING: f64 = 0.55;
 /// The network is tried so many times, and the best counts. The first burst on a connection is often held up.
 const NETWORK_TRIALS: usize = 2;
 /// Each trial of the network sends one byte for so many of the scatter, within the limits below. Fewer bytes would
@@ -80,7 +82,7 @@ impl Trial {
         );
 
         let (cutting, receiving): (Vec<_>, Vec<_>) = team.all_gather((cutting, receiving))?.into_iter().unzip();
-        let receiving = relative(&receiving, SLOW_IN_TRIAL);
+        let receiving = relative(&receiving, SLOW_IN_RECEIVING);
         let shares = shares_at(&relative(&cutting, SLOW_IN_TRIAL), &receiving);
         let percent = 100 * shares[team.rank()] / FULL_SHARE;
         if percent < 100 {
@@ -220,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_node_that_receives_slowly_gets_fewer_hashes_however_fast_it_counts() {
-        let receiving = relative(&[3e8, 3e8, 1.5e8, 2.8e8, 3e8], SLOW_IN_TRIAL);
+        let receiving = relative(&[3e8, 3e8, 1.5e8, 2.8e8, 3e8], SLOW_IN_RECEIVING);
         assert_eq!(
             slots_at(&[Some(1.0), Some(1.0), Some(2.0), Some(1.0), Some(1.0)], &receiving),
             Some(vec![32, 32, 16, 32, 32])
