@@ -57,3 +57,10 @@ made the job wait two minutes for a node that names the pipe. That is now refuse
 
 The first version also failed under a umask of 002, since it refused an empty folder that the user had made for a node. Such a
 folder is now closed to others, and looked at again.
+
+## With pairs
+
+The sequences now also assemble pairs that make a scaffold, compare all seven files of results, and fail if the reference writes one that they do not compare.
+Of seeds 2430000 to 2430499, one failed. A job with an empty pipe was interrupted, and left the pipe's note but not its batch. The same command then
+paused for two minutes and exited with 75, where it should have refused the empty input again. An empty pipe is now submitted again. One that had reads
+is used up by comparing it with its note, so if all copies of one of its batches are gone, the job still fails. It now says to remove the state.

@@ -167,3 +167,20 @@ fn check_accepts_unitigs_that_were_made_from_saved_pairs() {
     sandbox.write("1.fq", sandbox.read("2.fq"));
     assert!(sandbox.fail(&args.replace("assemble", "check")).contains("1.fq has changed"));
 }
+
+/// A job that is killed while it clears its state away may leave the note of a pipe, and none of its batches.
+#[test]
+fn an_empty_pipe_whose_batch_is_gone_is_refused_as_empty_again() {
+    let sandbox = Sandbox::new();
+    for _ in 0..2 {
+        let mut command = sandbox.command("assemble -k 21 --nodes 2 -t 2 --keep-state --pause-limit 5 -o out -");
+        let output = command.stdin(std::process::Stdio::piped()).output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && log.contains("holds no reads"), "{log}");
+        for folder in ["out/state/node-0", "out/state/node-1"] {
+            let batches = Vec::from_iter(sandbox.list(folder).into_iter().filter(|name| name.starts_with("batches-")));
+            assert!(!batches.is_empty());
+            batches.iter().for_each(|name| std::fs::remove_file(sandbox.path(folder).join(name)).unwrap());
+        }
+    }
+}

@@ -174,6 +174,11 @@ impl Feeder {
     fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
         if let Some(saved) = &self.saved {
+            // The pipe has been used up, so lost batches cannot be sent again. That of an empty pipe can.
+            let nothing = || self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty()));
+            if measure(self.pipe.batch_size, nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
+                submit_all(runtime, &stream, nothing(), |_, _| Ok(()))?;
+            }
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = stream.source().closed {
