@@ -77,6 +77,8 @@ The exchange's test that waiting leads to the late member went with that mechani
 - **The best speed seen is not what a host can do.** A sick host holds all others to its own speed from the start, and so excused itself.
   The speed of the others' links while they are busy tells more. Its greatest value ever is too high, though, and left out sound hosts in 4 of 60 congested seeds.
 - **The sum of a host's busy links** blames the head of a row for its lossy member, since the head has more links. Squares do not.
+- **Sound heads of rows were left out** in a phase of many small steps, since they have far more frames than others (seed 743 with mate pairs).
+  A host is now allowed the usual time for each of its frames. Teams of over 100 nodes have such heads, and this design has not run on so many hosts.
 - **Half a core excused a lossy host** on real machines, where every host used that much. It now takes a whole one.
 - **A slow node got no help** if it was late for a pass over the reads, since it refused the requests for its batches (seed 9920037). It now answers once it has begun.
 - **A node that slept through a crash gave up,** although others had seen the crash (seed 9911062). They now tell it.
@@ -149,7 +151,7 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 |---|---|---|---|
 | Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 |
 | Time constants | 12 | 8 | 9 |
-| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,935** |
+| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,958** |
 
 - The aim was fewer lines, and it is missed by more than before. The second design has fewer holes, but it is not shorter.
 - A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. So

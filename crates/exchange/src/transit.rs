@@ -26,6 +26,8 @@ pub struct Inflow {
     pub pinging: Duration,
     /// The bytes that have arrived.
     pub bytes: u64,
+    /// The frames that have arrived.
+    pub frames: u64,
     /// For how long the reader has now been waiting without getting a byte.
     pub silence: Duration,
 }
@@ -89,6 +91,7 @@ impl Transit {
         let (mut state, apparent) = (self.state.lock(), self.clock(arrived).wrapping_sub(stamp.written));
         let least = state.least(arrived).map_or(apparent, |least| least.min(apparent));
         state.least = Some((least, arrived));
+        state.inflow.frames += 1;
         let offset = stamp.least_delay.map_or(least.into(), |back| (i64::from(least) - i64::from(back)) / 2);
         let total = if is_ping { &mut state.inflow.pinging } else { &mut state.inflow.busy };
         *total += Duration::from_micros((i64::from(apparent) - offset).max(0) as u64).min(ready);

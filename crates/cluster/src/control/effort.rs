@@ -62,7 +62,7 @@ impl EffortMeter {
         }
         let (first, passed) = (self.readings.front().unwrap_or(&now), self.readings.back().map_or(0.0, age));
         let (seconds, interval) = (age(first).max(SECONDS_AVERAGED), self.interval().as_secs_f32());
-        let rate = |total: fn(&Reading) -> u64| (total(&now) - total(first)) as f32 / seconds;
+        let rate = |total: fn(&Reading) -> u64| total(&now).saturating_sub(total(first)) as f32 / seconds;
         let (receiving, sending) = (rate(|it| it.bytes_received), rate(|it| it.bytes_sent));
         let (slowest_link, other_links) = self.links(first, &now, seconds);
         let mut effort = Effort {
@@ -70,6 +70,7 @@ impl EffortMeter {
             speed: receiving.max(sending),
             // What is sent may only have reached a buffer, so it says nothing of what the network can carry.
             best_speed: receiving.max(self.effort.best_speed),
+            frames: rate(|it| it.links.values().map(|link| link.frames).sum()),
             slowest_link,
             other_links,
             ..Effort::default()

@@ -60,6 +60,8 @@ pub(crate) struct Effort {
     pub slowest_link: Option<(usize, LinkUse)>,
     /// Its links to the remaining hosts, and within its own.
     pub other_links: LinkUse,
+    /// The frames that it has received in a second.
+    pub frames: f32,
     /// The processor time that it has used, for each second.
     pub cores: f32,
     /// The bytes that it has sent in a second, or those that it has received if they are more.

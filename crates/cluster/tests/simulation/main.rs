@@ -116,6 +116,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     for (how, seeds) in [
         (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372][..]),
         (Run::Paired, &[200_015, 200_529, 301_380, 311_518]),
+        (Run::MatePairs, &[743]),
         (Run::AimedAtPairs, &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220]),
         (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88]),

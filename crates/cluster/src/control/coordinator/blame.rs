@@ -42,6 +42,8 @@ struct Host {
     writing: f32,
     speed: f32,
     best_speed: f32,
+    /// Those of the node that gets the most.
+    frames: f32,
 }
 
 /// A disk that seems idle may have written between two looks at it, for about this part of the time.
@@ -58,6 +60,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let networks = slow_links.networks(&efforts, &host_of, passed / roster.manifest().view.link_timeout.as_secs_f32());
     let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
         let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;
+        let frames = efforts.iter().map(|it| it.frames).fold(0.0, f32::max);
         let speed = mean(|it| it.speed).max(networks[&host].delivered / efforts.len() as f32);
         (
             host,
@@ -66,6 +69,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
                 writing: mean(|it| it.writing),
                 speed,
                 best_speed: mean(|it| it.best_speed),
+                frames,
             },
         )
     }));
@@ -76,6 +80,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.writing + UNSEEN_WRITING)));
     // What all links into a usual host come to, if the busiest is like the rest.
     let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
+    let usual_frames = usual(|it| it.frames);
+    let time_of_frame =
+        usual(|it| (it.other_links.busy + it.slowest_link.map_or(0.0, |it| it.1.busy)) / it.frames.max(1.0));
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
 
@@ -96,6 +103,8 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             (Cause::Disk, beyond(host.writing, usual_writing), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
+        // The head of a row takes part in every reduction with many links, each of which is as quick as any.
+        let usual_links = usual_links + time_of_frame * (host.frames - usual_frames).max(0.0);
         let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
         let links = network.links.iter().map(|&(partner, part)| {
             (Cause::Network(partner), beyond(busy, usual_links) * part / busy, serving.max(excuse_at(usual_speed)))
