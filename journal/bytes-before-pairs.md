@@ -109,7 +109,7 @@ Nor did these, in turns on one set of 64 hosts, whose exchange alone moved 250 M
 So the scatter takes 1.7 times as long as its bytes need. Our guess is that the slowest host's cores are full with receiving, and
 hold up every sender.
 
-**Counting while sending was not built.** The median host has about 1.5 cores to spare in the scatter. But the slowest needs
+**Counting while sending was not built** ([it was later](counting-while-sending.md)). The median host has about 1.5 cores to spare in the scatter. But the slowest needs
 about 9.5 s of all its cores for the scatter, its tunnel and counting, which now take 11.3, and a second wave costs another scan.
 
 ## On one machine

@@ -40,7 +40,7 @@ it sent 1.80 bytes a base. **So the bytes are within their aim, and the time is 
 3. **Ingest waits for the slowest host's two inflating threads,** since only that host has its files: 13 s against a median of 8.
 
 **A hazard that this showed.** In the first run, 24 hosts had no answer from the leader for 10 s of the scatter, presumably because their heartbeats
-queued behind the bulk. They carried on. With the small buffers none did. That is one run of each, so thresh does not limit its buffers yet.
+queued behind the bulk. They carried on. With the small buffers none did. That is one run of each, and thresh [now limits its buffers](counting-while-sending.md).
 
 ## Fresh memory again, and ingest
 
