@@ -37,7 +37,6 @@ use thresh_table::{Counter, Plan, Shard, Tally};
 use tokio::time::Instant;
 
 pub(crate) use self::input::Input;
-use self::pace::Trial;
 use self::placement::{FULL_SHARE, InboxInventory, Inventory, ShardSource};
 use self::scatter::Inbox;
 use self::seal::{Sealed, Sealer};
@@ -119,9 +118,9 @@ impl Table {
         let (plan, inventories) = self.take_inventory(input, k)?;
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
-        let trial = Trial::run(context, &plan, &inventories)?;
-        let placement = match &trial {
-            Some(trial) => placement::place(&inventories, &weights, &trial.shares, &WAVE_OF_SHARD),
+        let shares = pace::shares(context, &plan, &inventories)?;
+        let placement = match &shares {
+            Some(shares) => placement::place(&inventories, &weights, shares, &WAVE_OF_SHARD),
             None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
         };
         context.progress.note_room(context.node.workload.room(context.node.memory));
@@ -140,7 +139,7 @@ impl Table {
         };
         let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
         let scattered =
-            scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes.clone(), trial.is_some(), send_held);
+            scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes.clone(), shares.is_some(), send_held);
         let sent = team.gauges().sent();
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
@@ -148,7 +147,7 @@ impl Table {
         let timings = sealing.seal_the_rest()?;
         self.inboxes.clear();
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
-        pace::share_hashes(context, timings, trial.as_ref())?;
+        pace::share_hashes(context, timings)?;
         Ok(placement.into_iter().map(|(owner, _)| owner).collect())
     }
 
