@@ -1,7 +1,7 @@
 # Counting while sending, and the rest of the way to the clean graph
 
 **The problem.** On [240 hosts](sixteen-gigabases.md), ingest to cleaning took 54 of 97.5 s, and the cores were idle for most of it.
-The aim was to take a quarter off those phases. **That aim is missed: on 64 hosts they are 4 to 8% shorter,** and 10% on a network of
+The aim was to take a quarter off those phases. **That aim is missed: on 64 hosts they are 4 to 7% shorter,** and 11% on a network of
 1 Gbit/s. Nothing here has run on 240 hosts.
 
 The hosts are virtual machines of 4 cores, whose network is tunnelled through those cores. Each has 1.67 Gbases of `plant` as one
@@ -30,7 +30,8 @@ Seconds on the slower set, in turns. The new build is `42f767c`, which also has 
 | **These together** | 21.0, 22.3, 22.5 | **19.8, 21.5, 21.0** | 28.1 | **25.0** | 1.01 | |
 | The job | 36.8, 40.4, 39.0 | 33.2, 35.8, 34.4 | 53.2 | 46.4 | 1.58 | |
 
-The largest memory fell from 1.91 to 1.80 GB a host. The runs are `plant-064-waves-*` in `bench/results/`.
+The mean peak of memory fell from 1.91 to 1.80 GB a host. With one host frozen, once at each place, the job took 38.0 s (among the waves), 42.4 (extending),
+44.4 (spelling) and 45.4 (publishing), which is 1.10 to 1.32 times the median. With one file instead of `--parts` it took 39.3 s. These had the same checksum. The runs are `plant-064-waves-*` in `bench/results/`.
 
 ## What was kept
 
@@ -43,11 +44,6 @@ there is none: the same build without waves took 9.6 and 11.2 s. They gain where
 The first version lost: 6.6 to 6.9 s against 6.2 on the faster set. It held each batch's messages in an allocation of their own. Those of different waves
 lay mixed in memory, so the bins could not reuse what was freed, and page faults took 2 CPU seconds a host. They are now held in chunks of the bins' size.
 Before that, all threads also waited at the end of the scatter for one heavy shard.
-
-**A trial of the network** (`4be7af1`). Each host times two short all-to-alls, and one that receives slowly gets fewer shards and fewer hashes.
-It adds 0.014 bytes a base. CAPPED
-Among equal hosts the trial is noisy: six to eight of 64 fell below 0.75 of the median, and others each time. So the limit is now 0.55 (`e2de531`),
-which came after these runs. A host that is only a little slower, as the one above may have been, is not found.
 
 **A thread for each file of mates** (`093a9e2`). Four threads took turns at the two files, so each wait for the disk or for a core
 held up both. Short queues now lie between them. This is most of the gain in the table.
@@ -64,6 +60,11 @@ times as long as the median, presumably with the partitions of a deep repeat.
 heartbeats that queued for 10 s on 240 hosts. On 64 it changed no time.
 
 ## What lost, or was not built
+
+**A trial of the network** (`4be7af1`, since removed). Each host timed two all-to-alls of 12 MB, and one that received slowly got fewer shards and
+hashes. It was in the build of the table above, and cost 0.014 bytes a base. Among equal hosts it marked six to eight of 64, and others each time.
+A host that was capped at 700 Mbit/s measured the full speed, presumably because its cap lets such a burst through, and the job took 49.2 s with
+the trial and 49.3 without. So one slow link still costs a job 40%. The remedy has to measure the real traffic.
 
 | | |
 |---|---|
