@@ -72,7 +72,7 @@ most of the last, though none ever meets. So a view lists the earlier teams unti
 further record on disk, which I had expected.
 
 At first I told hosts apart by their addresses. A random schedule (2420004) then stopped after the loss of one host, whose three nodes each had an
-address of their own. The manifest now records each member's host.
+address of their own. The manifest now records each member's host. That schedule and 50 fresh ones then passed.
 
 `most_voters_form_no_team_without_most_of_the_last` failed 24 of 24 seeds before. Three tests on real processes had relied on the hole.
 The two in which three voters finish alone now have files in place of a stream, and a new one forbids that with a stream.

@@ -64,3 +64,4 @@ The sequences now also assemble pairs that make a scaffold, compare all seven fi
 Of seeds 2430000 to 2430499, one failed. A job with an empty pipe was interrupted, and left the pipe's note but not its batch. The same command then
 paused for two minutes and exited with 75, where it should have refused the empty input again. An empty pipe is now submitted again. One that had reads
 is used up by comparing it with its note, so if all copies of one of its batches are gone, the job still fails. It now says to remove the state.
+On `4a937bf`, seeds 2450000 to 2450499 pass.
