@@ -3,7 +3,7 @@
 use thresh_cluster::Phase;
 use thresh_report::Run;
 
-use crate::harness::{Assembly, Job, Setup};
+use crate::harness::{Assembly, Job, Setup, eventually};
 use crate::rig::{Event, Spot};
 
 macro_rules! in_every_step {
@@ -61,11 +61,26 @@ fn a_loss_among_the_pairs_does_not_undo_the_graph() {
     assert!(!job.events().iter().any(|(_, event)| is_redone(event)));
 }
 
-/// Every third wait, so that losses fall before, within and after the saving of a pass.
+/// Every third wait to the end of the phase, so that losses fall before, within and after the saving of each pass.
 #[test]
 fn a_node_is_lost_around_the_saving_of_each_pass() {
-    for steps in (4..40).step_by(3) {
-        a_node_is_lost_with_its_disk(Spot { steps, ..Spot::EXTEND });
+    for steps in (4..).step_by(3) {
+        let mut job = start(4);
+        let victim = job.followers()[2];
+        job.change(|script| script.holds = [(victim, Spot { steps, ..Spot::EXTEND })].into());
+        let is_held = eventually("the victim is held, or has begun to spell", || {
+            job.events().into_iter().filter(|(node, _)| *node == victim).find_map(|(_, event)| match event {
+                Event::Held(at) if at.phase == Spot::EXTEND.phase => Some(true),
+                Event::Entered(at) if at.phase == Spot::SPELL.phase => Some(false),
+                _ => None,
+            })
+        });
+        if !is_held {
+            assert!(steps > 28, "the phase has fewer than {steps} waits, which is too few for a second pass");
+            return assert_pairs_were_used(&job.succeeds());
+        }
+        job.destroy(victim);
+        assert_pairs_were_used(&job.survives_losing(&[victim]));
     }
 }
 
