@@ -73,6 +73,6 @@ The run of 36.9 s was meant to have a host destroyed while it published, and fin
 
 ## What to try next
 
-- Make a layout from the one before, or skip the passes that join few ends, and fold the reductions of a threading round into its exchanges.
+- Make a layout from the one before. That has [since been done](steps-of-the-pairs.md).
 - Let a host that inflates slowly hand the rest of its files, compressed, to hosts that have finished.
 - Let the first of two exchanges of the scatter be the second copy of the reads ([an estimate](bytes-before-pairs.md#why-the-scatter-stays-at-055)).

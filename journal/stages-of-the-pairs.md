@@ -19,7 +19,8 @@ bytes and on scaffolds would all have had to change the same few functions.
 
 - **The evidence does not know of the layout.** The second extension needs the anchors behind each open end, which only a
   layout knows. So the layout gives requests, and the evidence answers them. A layout borrows the evidence and is made afresh when
-  that has grown, which replaced a method that reset half of a shared structure.
+  that has grown, which replaced a method that reset half of a shared structure. It has since come to own the evidence, and is
+  [renewed from the one before](steps-of-the-pairs.md).
 - **The counts are added up once, at the end.** A reduction after each stage would stop a faulty job a few seconds sooner, and
   would cost every other job a barrier for each.
 - **Lists that grow with the input went into the pool:** the sources of connections, the requests of open ends, the labels of
