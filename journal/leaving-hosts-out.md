@@ -155,10 +155,17 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 
 - The aim was fewer lines, and it is missed by more than before. The second design has fewer holes, but it is not shorter.
 - A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. So
-  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes up to 25 s against its 20 in about 1 of 150 fresh seeds (70, 182, 308).
+  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes 21 to 29 s against its 20 in 6 of 80 fresh seeds from 1000, at `461a9d3`.
+  `a_sick_host_is_named_and_left_out_until_it_recovers` takes 10.2 to 12.3 s against its 10 in 4 of them. In two earlier such seeds, large batches on the
+  thinner link had starved the heartbeats. Three other scenarios with large batches pass all 80.
+- **7 of 23,000 fresh random runs fail at `461a9d3`,** none with a wrong result. With pairs: in 350496 one link is reset twice and its other end goes, in
+  351929 the leader goes after two nodes have been deaf, in 351093 two jobs are founded across partitions at the start and a node is refused, and
+  352077 makes no progress, also when aimed at pairs. With single reads: in 353562 the leader goes for two nodes that were restarted, and in 361158 it gives
+  itself up as silent. The two leaders that could not reach others probably checked over connections that had gone stale.
 - A node that was away while all others that it reaches were killed cannot tell that from the end of the job. If they stay down for 12 s it
   gives up, and the simulator fails that seed (330900). To wait longer would miss the 15 s within which a node that has missed the end must exit.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
 - A program that spins for ever counts as computing, so it is neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
+- A node with a slow disk once took 34 s to join on 64 hosts. With a warm page cache it takes 2 s, so that was probably the reading of its own program and folders.
 - Heartbeats share the network's queues with the job's data. At 240 hosts, 24 nodes once found no leader for 10 s. That cost no epoch, and is not mended.
