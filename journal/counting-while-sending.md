@@ -1,7 +1,7 @@
 # Counting while sending, and the rest of the way to the clean graph
 
 **The problem.** On [240 hosts](sixteen-gigabases.md), ingest to cleaning took 54 of 97.5 s, and the cores were idle for most of it.
-The aim was to take a quarter off those phases. **That aim is missed: on 64 hosts they are 4 to 7% shorter,** and 11% on a network of
+The aim was to take a quarter off those phases. **That aim is missed: on 64 hosts they are 6% shorter,** and 11% on a network of
 1 Gbit/s. Nothing here has run on 240 hosts.
 
 The hosts are virtual machines of 4 cores, whose network is tunnelled through those cores. Each has 1.67 Gbases of `plant` as one
@@ -61,7 +61,7 @@ heartbeats that queued for 10 s on 240 hosts. On 64 it changed no time.
 
 ## What lost, or was not built
 
-**A trial of the network** (`4be7af1`, since removed). Each host timed two all-to-alls of 12 MB, and one that received slowly got fewer shards and
+**A trial of the network** (`4be7af1`, removed in `f1d39c6`). Each host timed two all-to-alls of 12 MB, and one that received slowly got fewer shards and
 hashes. It was in the build of the table above, and cost 0.014 bytes a base. Among equal hosts it marked six to eight of 64, and others each time.
 A host that was capped at 700 Mbit/s measured the full speed, presumably because its cap lets such a burst through, and the job took 49.2 s with
 the trial and 49.3 without. So one slow link still costs a job 40%. The remedy has to measure the real traffic.
