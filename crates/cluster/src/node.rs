@@ -171,9 +171,10 @@ impl Node {
     }
 
     /// A node that was left out for its slow network needs longer than the others to hear of the end. So the leader
-    /// stays until those on standby have gone.
+    /// stays until those on standby have gone. A node that has given up by itself has no end to tell, even if it has been
+    /// elected since.
     async fn await_exits_on_standby(&self) {
-        for node in self.status().iter().flat_map(|status| &status.nodes) {
+        for node in self.status().iter().filter(|status| status.outcome.is_some()).flat_map(|status| &status.nodes) {
             while node.role == Role::Standby
                 && node.node != self.context.config.node
                 && self.follower.rpc.call(node.node, &Request::Ping).await.is_ok()
@@ -273,7 +274,7 @@ impl Node {
 
     /// It makes a new connection, because an old one may lead to a process that has since been replaced.
     async fn check_link(&self, to: usize, limit: Duration) -> Response {
-        let rpc = RpcClient::new(self.platform.network.clone(), &self.context.config.spec.peers);
+        let rpc = self.follower.rpc.unconnected();
         rpc.call_within(limit, to, &Request::Ping).await.unwrap_or_else(|error| Response::Later(error.to_string()))
     }
 

@@ -104,6 +104,11 @@ impl RpcClient {
         Self { network, peers: peers.into(), connections: Mutex::default(), calls: AtomicU64::new(0) }
     }
 
+    /// A client for the same nodes that shares none of this one's connections.
+    pub fn unconnected(&self) -> Self {
+        Self::new(self.network.clone(), &self.peers)
+    }
+
     /// Sends a request and waits for its response, for as long as the connection lasts.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
         let connection = self.connection(node)?;

@@ -142,10 +142,11 @@ impl Leader {
             Effect::Probe(node) => {
                 drop(tasks.spawn(async move { Event::Probed { node, is_gone: is_gone(&rpc, node).await } }))
             }
-            Effect::CheckLink { from, to, limit } => drop(tasks.spawn(async move {
-                let answer = rpc.call_within(2 * limit, from, &Request::CheckLink { to, limit }).await;
-                Event::LinkChecked { from, to, works: answer.ok().map(|answer| matches!(answer, Response::Done)) }
-            })),
+            Effect::CheckLink { from, to, limit } => {
+                drop(tasks.spawn(async move {
+                    Event::LinkChecked { from, to, works: check_link(&rpc, from, to, limit).await }
+                }))
+            }
         }
     }
 
@@ -317,6 +318,24 @@ impl Term {
         {
             upkeep.spawn(async move { group.change_voters(wanted).await });
         }
+    }
+}
+
+/// Whether one node can connect to another within `limit`, or `None` if the first cannot be asked.
+///
+/// The usual connection to it may have died silently with a former process, or still wait for TCP to retry after a fault that
+/// is over. That must not pass for a broken link, so a late answer is also asked for over a new connection.
+async fn check_link(rpc: &RpcClient, from: usize, to: usize, limit: Duration) -> Option<bool> {
+    let request = Request::CheckLink { to, limit };
+    let anew = async {
+        sleep(limit / 2).await;
+        rpc.unconnected().call_within(limit * 3 / 2, from, &request).await
+    };
+    tokio::select! {
+        biased;
+        Ok(answer) = rpc.call_within(2 * limit, from, &request) => Some(matches!(answer, Response::Done)),
+        Ok(answer) = anew => Some(matches!(answer, Response::Done)),
+        else => None,
     }
 }
 

@@ -3,12 +3,17 @@
 //! Drawing a new job by mistake would strand the streamed reads that the old one has acknowledged. So the leader first
 //! lets the nodes gather. And it draws a job with streams only when it hears from two hosts, if there are two, because
 //! after the loss of one host, only the other has the manifest.
+//!
+//! It must also hear from most nodes. A founder has seen that many, but the network may have split since, and the other side
+//! may have a group of its own. Both jobs would acknowledge reads, and only one would survive their meeting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
 use crate::config::host_part;
+use crate::control::majority;
+use crate::control::raft::voters::seeds;
 use crate::protocol::job_state::{Command, JobManifest, Outcome};
 use crate::protocol::messages::{GATHERING, Hello};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
@@ -208,13 +213,17 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
     let has_stream = named().any(|(_, it)| it.hello.inputs.iter().any(|input| input.kind == SourceKind::Stream));
     let hosts: BTreeSet<_> = present().map(|(&node, _)| host_part(&spec.peers[node])).collect();
     let lacks_second_host = hosts.len() < 2 && spec.peers.iter().any(|peer| !hosts.contains(host_part(peer)));
+    let is_here = |node| roster.followers.get(&node).is_some_and(is_usable);
+    let are_most = majority::of_team(&[], roster.nodes(), is_here).then(majority::among(&seeds(&spec.peers), is_here));
 
-    let missing = (0..roster.nodes()).filter(|node| !roster.followers.get(node).is_some_and(is_usable));
+    let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
     if present().count() < if spec.own_inputs { roster.nodes() } else { spec.copies() } {
         Err(format!("nodes {missing} have not joined and named their inputs; start them"))
     } else if has_stream && lacks_second_host {
         Err(format!("nodes {missing} have not joined, and a stream's batches need a second host; start them"))
+    } else if has_stream && !are_most.is_gt() {
+        Err(format!("nodes {missing} have not joined, and a job with streams needs most nodes to begin; start them"))
     } else {
         let job = hash_of(&roster.config.incarnation).max(1);
         Ok(JobManifest::new(job, named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs[..]))))

@@ -110,6 +110,28 @@ pub fn most_voters_form_no_team_without_most_of_the_last() -> Script {
     job
 }
 
+/// A silent node holds up the polls of two founders, and the network splits meanwhile. They have seen different nodes, so
+/// they choose different voters, and each has most of its own on its side.
+pub fn two_groups_that_are_founded_at_the_start_draw_one_job() -> Script {
+    let (mut job, few, many) = (Script::new(&Vec::from_iter(0..8)), [0, 5, 6], [1, 2, 3, 4]);
+    job.partition(&[7]);
+    for (nodes, millis) in [(&[1, 2, 5, 6, 7][..], 30), (&[0], 90), (&[3, 4], 280)] {
+        job.start(nodes.iter().copied());
+        job.wait(Duration::from_millis(millis));
+    }
+    let sides = [&few[..], &many, &[7]];
+    job.trouble(sides.iter().map(|side| Trouble::Cut(side.to_vec(), job.others(side))).collect());
+    job.wait_until("there are two leaders", |job| job.leaders().len() == 2);
+    job.wait_until("the many are at work", |job| many.iter().all(|&node| job.epoch_at_work(node).is_some()));
+    job.wait(seconds(15));
+    assert!(few.iter().all(|&node| job.epoch_at_work(node).is_none()), "the few have a job of their own");
+    job.save_half();
+    job.heal();
+    job.wait_until("there is one leader", |job| job.leaders().len() == 1);
+    job.await_whole_team();
+    job
+}
+
 /// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
 pub fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));
