@@ -175,11 +175,11 @@ impl Roster {
     }
 
     /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this
-    /// epoch, all have heard of it.
+    /// epoch, all have heard of it. Before the first team, all nodes stand for the last.
     pub fn last_teams(&self) -> BTreeSet<Vec<usize>> {
         let (view, have_met) = (&self.manifest().view, self.reports().any(|(_, it)| it.phase != Phase::START));
         let earlier = view.predecessors.iter().filter(|_| !have_met);
-        earlier.chain((view.epoch > 0).then_some(&view.absent)).cloned().collect()
+        earlier.chain([&view.absent]).cloned().collect()
     }
 
     /// Whether the nodes outside a team could found a group of their own, and have it acknowledge a client's reads. That

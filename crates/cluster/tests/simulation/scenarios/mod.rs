@@ -52,6 +52,7 @@ scenarios! {
     partitions::a_minority_of_the_last_team_founds_no_second_group: 12,
     partitions::most_voters_form_no_team_without_most_of_the_last: 24,
     partitions::two_groups_that_are_founded_at_the_start_draw_one_job: 12,
+    partitions::a_node_that_changes_sides_at_the_start_makes_no_second_team: 12,
     partitions::two_groups_that_coexist_lose_no_batch_and_become_one: 12,
     partitions::a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,

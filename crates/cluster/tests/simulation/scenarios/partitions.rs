@@ -132,6 +132,24 @@ pub fn two_groups_that_are_founded_at_the_start_draw_one_job() -> Script {
     job
 }
 
+/// As above, but one node is heard by the first leader and then goes over to the second, so that both count most nodes and
+/// draw a job. Only the second side, which has the client, may begin it.
+pub fn a_node_that_changes_sides_at_the_start_makes_no_second_team() -> Script {
+    let (mut job, first, second) = (Script::new(&Vec::from_iter(0..9)), [0, 5, 6, 7], [1, 2, 3, 4]);
+    job.partition(&[8]);
+    for (nodes, millis) in [(&[1, 2, 5, 6, 7, 8][..], 30), (&[0], 90), (&[3, 4], 280)] {
+        job.start(nodes.iter().copied());
+        job.wait(Duration::from_millis(millis));
+    }
+    job.partition(&second);
+    job.wait_until("there are two leaders", |job| job.leaders().len() == 2);
+    job.wait(millis(3500..=4000));
+    job.cut_links(&first, &[1, 2, 3, 4, 8, 9]);
+    job.wait(seconds(40));
+    assert!(first.iter().all(|&node| job.epoch_at_work(node).is_none()), "both sides are at work");
+    job
+}
+
 /// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
 pub fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));
