@@ -158,10 +158,20 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
   `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes 21 to 29 s against its 20 in 6 of 80 fresh seeds from 1000, at `461a9d3`.
   `a_sick_host_is_named_and_left_out_until_it_recovers` takes 10.2 to 12.3 s against its 10 in 4 of them. In two earlier such seeds, large batches on the
   thinner link had starved the heartbeats. Three other scenarios with large batches pass all 80.
-- **7 of 23,000 fresh random runs fail at `461a9d3`,** none with a wrong result. With pairs: in 350496 one link is reset twice and its other end goes, in
-  351929 the leader goes after two nodes have been deaf, in 351093 two jobs are founded across partitions at the start and a node is refused, and
-  352077 makes no progress, also when aimed at pairs. With single reads: in 353562 the leader goes for two nodes that were restarted, and in 361158 it gives
-  itself up as silent. The two leaders that could not reach others probably checked over connections that had gone stale.
+- **7 of 23,000 fresh random runs failed at `461a9d3`,** none with a wrong result. Four are mended, and are regression seeds. 9,000 further runs then passed.
+
+  | Seed | Cause | Now |
+  |---|---|---|
+  | 351093, pairs | [Two jobs were drawn at the start](one-assembly-for-each-job.md#two-groups-at-the-start) | Mended |
+  | 351929, pairs, and 353562 | The leader asked for the check of a link over its usual connection, which an earlier fault had left silent, and took its own links for broken | A late answer is also asked for over a new connection |
+  | 361158 | A node that had given up was elected as it lingered, stayed for those on standby, and found itself silent | A leader stays for them only if the job has an outcome |
+  | 350496, pairs | One link is reset twice in a team of three. Every check passes, so nothing tells its ends apart | **Still fails** |
+  | 352077, pairs, in two kinds of run | See below | **Still fails** |
+
+- **352077 is slow, and does not hang.** The second of two hosts takes 250 ms for each read of its disk, for good. It is named, but such a host is never
+  left out. Other nodes take over its batches in a scan, but not in the sample for the plan or in the passes over the pairs, which take over 30 s each.
+  Time limits on the sample and on the trial of speed cut a round from 41 s to 6, but `anchor` alone still took 33 s, so they were not kept. It would take
+  work stealing in the pairs, or leaving out the second host of a job that has no streams.
 - A node that was away while all others that it reaches were killed cannot tell that from the end of the job. If they stay down for 12 s it
   gives up, and the simulator fails that seed (330900). To wait longer would miss the 15 s within which a node that has missed the end must exit.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.

@@ -82,7 +82,22 @@ On 8 hosts of 2 cores, once with each build: three voters were cut off and sent 
 again and sent another. `bb507ec` published two different `contigs.fa`, and all exited with 0. At `10dc4e7` the three acknowledged no closing,
 and only the five published. The first case of this entry held there too. The firewall was tried only in the simulator.
 
+## Two groups at the start
+
+A poll waits a second for a silent node, so its other answers are that old. In seed 351093 the network split meanwhile, and two founders
+each had most of their own voters on their side. Each drew a job and formed a team. Both could acknowledge batches, and when they met, the nodes
+of one were refused as left over. In a script of this, 58 of 200 seeds took other reads under an acknowledged name, and the rest had nodes refused.
+
+- A job with streams is now drawn only by a leader that hears most nodes, with ties broken as in founding. All 200 seeds of
+  `two_groups_that_are_founded_at_the_start_draw_one_job` then pass.
+- A node may be counted by one leader and then go over to the other, so two jobs can still be drawn. It joins only one team, though. So until a team has
+  met, all nodes stand for the last team. `a_node_that_changes_sides_at_the_start_makes_no_second_team` failed 100 of 100 seeds without that, and now passes them.
+
 ## What remains
+
+That second script leaves the network split to its end. It first healed it, and 49 of 100 seeds then never became one team. The likely cause is that the group
+whose job has never begun can be the later one, and then refuses the others as left over, with their acknowledged batches. Such a group should adopt the running job instead.
+And if both sides are exactly half of the nodes once the one that changed sides is lost, both may still begin.
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
 files can also be finished by both sides of a firewall, with the same bytes.
