@@ -95,8 +95,8 @@ of one were refused as left over. In a script of this, 58 of 200 seeds took othe
 
 ## What remains
 
-That second script leaves the network split to its end. It first healed it, and 49 of 100 seeds then never became one team. The likely cause is that the group
-whose job has never begun can be the later one, and then refuses the others as left over, with their acknowledged batches. Such a group should adopt the running job instead.
+That second script leaves the network split to its end. As first written it healed the network, and **49 of 100 seeds failed**: the group whose job has never
+begun prevails, and refuses the others as left over. Their acknowledged batches are stranded, and the job does not finish. Such a group should adopt the running job instead.
 And if both sides are exactly half of the nodes once the one that changed sides is lost, both may still begin.
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
