@@ -93,11 +93,14 @@ of one were refused as left over. In a script of this, 58 of 200 seeds took othe
 - A node may be counted by one leader and then go over to the other, so two jobs can still be drawn. It joins only one team, though. So until a team has
   met, all nodes stand for the last team. `a_node_that_changes_sides_at_the_start_makes_no_second_team` failed 100 of 100 seeds without that, and now passes them.
 
+- When the network heals in that script, the group whose job has never begun may prevail. It refused the others as left over, which stranded their acknowledged
+  batches, in 49 of 100 seeds. (`2b4a44e` took the healing out of the script for that reason; it is back.) Now a leader none of whose followers has begun its job
+  leaves its group when it meets a process that runs another job with streams, and the next group chooses between the manifests as usual. 2,000 of 2,000 seeds pass.
+  Two narrower rules failed: only in the first epoch (8 of 1,000 seeds), and only once the leader has heard from itself (476 of 2,000).
+
 ## What remains
 
-That second script leaves the network split to its end. As first written it healed the network, and **49 of 100 seeds failed**: the group whose job has never
-begun prevails, and refuses the others as left over. Their acknowledged batches are stranded, and the job does not finish. Such a group should adopt the running job instead.
-And if both sides are exactly half of the nodes once the one that changed sides is lost, both may still begin.
+By reading only: if both sides of that script are exactly half of the nodes once the one that changed sides is lost, both may still begin.
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
 files can also be finished by both sides of a firewall, with the same bytes.

@@ -119,7 +119,7 @@ impl Leader {
                 }
                 _ = ticks.tick() => {
                     self.in_office(|term| term.feed(self.now(), Event::Tick));
-                    if self.in_office(|term| term.coordinator.has_lost_quorum(&group.voters().0)) == Some(true) {
+                    if self.in_office(|term| term.coordinator.is_group_useless(&group.voters().0)) == Some(true) {
                         self.raft.leave(group.id);
                     } else if upkeep.try_join_next().is_some() || upkeep.is_empty() {
                         self.in_office(|term| term.keep_up_group(self.now(), &mut upkeep));

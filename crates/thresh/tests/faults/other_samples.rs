@@ -209,7 +209,7 @@ fn a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late() 
 /// The other fault tests give `--use-saved-pipes` once half of the nodes have been down.
 #[test]
 fn up_to_half_of_the_nodes_may_restart_after_a_closing_without_any_option() {
-    for nodes in [2, 3, 5] {
+    for nodes in [2, 3, 4, 5] {
         let mut job = Setup { resumes_streams: false, ..Setup::nodes(nodes) }.start();
         job.run_until(job.all(), Spot::SCATTER);
         let leader = job.leader();

@@ -130,6 +130,18 @@ impl Adoption {
         }
     }
 
+    /// Whether no follower has begun this group's job, while some run another that may have acknowledged a client's
+    /// reads. Two partitions at the start can bring that about. The group must then give way to one that chooses again.
+    pub fn has_rival(&self, roster: &Roster) -> bool {
+        let ours = roster.manifest();
+        let mut running = roster.followers.values().filter_map(|it| it.report.job);
+        let has_stream = |job| self.manifests.get(&job).is_some_and(|it| it.sources.iter().any(Source::is_stream));
+        ours.job != 0
+            && roster.state.outcome.is_none()
+            && running.clone().all(|job| job != ours.job)
+            && running.any(|job| has_stream(job) && !self.is_left_over(roster, job))
+    }
+
     /// Whether the processes that still run `job` are outnumbered by new ones that were started for something else.
     pub fn is_left_over(&self, roster: &Roster, job: u64) -> bool {
         let Some(manifest) = self.manifests.get(&job) else { return false };

@@ -47,7 +47,8 @@ pub(crate) enum Effect {
 pub(crate) enum Rejection {
     /// The process has yet to introduce itself to this leader.
     Unknown,
-    /// This job has succeeded, and the process has been started for the next one. It must wait until this one is gone.
+    /// The process must wait until this group is gone. Either its job has succeeded and the process has been started for
+    /// the next one, or the group is about to give way.
     Early,
     Refused(String),
 }

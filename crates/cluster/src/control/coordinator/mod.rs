@@ -128,6 +128,9 @@ impl Coordinator {
             self.liveness.expect(node, now);
         }
         self.liveness.hear(node, now);
+        if self.adoption.has_rival(&self.roster) {
+            return Err(Rejection::Early);
+        }
         if let Some(reason) = admission::refusal(&self.roster, &self.adoption, now, node) {
             self.lose(node, "it was started for another job");
             return Err(Rejection::Refused(reason));

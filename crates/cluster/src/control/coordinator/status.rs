@@ -82,8 +82,13 @@ impl Coordinator {
         voters.iter().filter(|_| is_left_out).find(is_suitable).copied()
     }
 
+    /// Whether this node should leave the group, so that another can be founded.
+    pub fn is_group_useless(&self, voters: &BTreeSet<VoterId>) -> bool {
+        self.has_lost_quorum(voters) || self.adoption.has_rival(&self.roster)
+    }
+
     /// Whether so many voters have been restarted that the group can never commit again.
-    pub fn has_lost_quorum(&self, voters: &BTreeSet<VoterId>) -> bool {
+    fn has_lost_quorum(&self, voters: &BTreeSet<VoterId>) -> bool {
         let is_replaced =
             |id: &&VoterId| self.roster.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
         self.roster.state.outcome.is_none() && 2 * voters.iter().filter(is_replaced).count() >= voters.len()

@@ -147,6 +147,10 @@ pub fn a_node_that_changes_sides_at_the_start_makes_no_second_team() -> Script {
     job.cut_links(&first, &[1, 2, 3, 4, 8, 9]);
     job.wait(seconds(40));
     assert!(first.iter().all(|&node| job.epoch_at_work(node).is_none()), "both sides are at work");
+    job.save_half();
+    job.heal();
+    job.wait_until("there is one leader", |job| job.leaders().len() == 1);
+    job.await_whole_team();
     job
 }
 
