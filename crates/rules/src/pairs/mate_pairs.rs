@@ -231,7 +231,8 @@ impl NoMatePairs {
                 "too few of them lie within one contig to measure their inserts; check that they are of this sample"
             }
             Self::Short => {
-                "nearly all of their inserts are short; if they are paired-end reads, give them with -1 and -2"
+                "nearly all of their inserts are short, or the contigs are too short to hold the long ones; if they are \
+                 paired-end reads, give them with -1 and -2"
             }
         };
         format!("the mate pairs in {name} make no join, because {reason}")
