@@ -55,6 +55,23 @@ publisher's exit. All runs on the same reads gave the same checksum. The host wi
 The probes still found a lossy host sooner: they took 13 s. A job this short is mostly over before the host has cost an epoch.
 A state disk that is full before the start is refused by its node, and the job then waits for that node.
 
+## On 64 and 128 hosts
+
+`a4e3b68`, with 1.67 Gbases on each host. The runs are `totals-*` in `bench/results/`. The lossy host and the one with the slow disk had no reads, and
+those two runs gave one checksum. So did all the others on 64 hosts.
+
+| Fault | Seconds | Bar |
+|---|---|---|
+| None | 37.2, 37.9, 37.9, 36.7, 36.8, 38.2; no eviction, and no debt of 1 s in the three runs that logged debts | no eviction |
+| None, at `8f81d83`, in turn with those | 64.1, 69.1, 102.8, with 5, 8 and 11 faults | |
+| None, on 128 hosts | 37.1, 37.0, 37.0; no debt of 1 s | |
+| 1 Gbit/s and 0.1% loss for all | 52.7, 65.4, 52.1; no eviction | no eviction |
+| One host loses 20% of its packets, once | 66.3; named, and not left out | 85 |
+| One disk does 20 operations a second, once | 60.4; named, and left out while publishing | 85 |
+| One host is destroyed while spelling, once, on other hosts | 38.8 against 32.2; named | 74 |
+
+The slow run at 1 Gbit/s spent 23 s in the scatter instead of 9. We do not know why.
+
 ## Tests that had been eased, and are put back
 
 While the first design was built, these tests were changed after they had failed. That is against the project's rules.
@@ -78,7 +95,7 @@ The exchange's test that waiting leads to the late member went with that mechani
   The speed of the others' links while they are busy tells more. Its greatest value ever is too high, though, and left out sound hosts in 4 of 60 congested seeds.
 - **The sum of a host's busy links** blames the head of a row for its lossy member, since the head has more links. Squares do not.
 - **Sound heads of rows were left out** in a phase of many small steps, since they have far more frames than others (seed 743 with mate pairs).
-  A host is now allowed the usual time for each of its frames. Teams of over 100 nodes have such heads, and this design has not run on so many hosts.
+  A host is now allowed the usual time for each of its frames. Teams of over 100 nodes have such heads, and 128 hosts then had no eviction.
 - **Half a core excused a lossy host** on real machines, where every host used that much. It now takes a whole one.
 - **A slow node got no help** if it was late for a pass over the reads, since it refused the requests for its batches (seed 9920037). It now answers once it has begun.
 - **A node that slept through a crash gave up,** although others had seen the crash (seed 9911062). They now tell it.

@@ -68,8 +68,27 @@ These were not timed apart from the other changes. On 64 hosts the scatter took 
 | One host frozen late in cleaning, one run | | 48.2 | 1.23 | 1.25 |
 | One file instead of `--parts`, with no shared filesystem | | 58.3 | 1.48 | |
 
-The run of 36.9 s was meant to have a host destroyed while it published, and finished first. So the loss that should cost most, at about
-1.3 times, has not been measured. Before [passes were saved](default-recovery.md), a loss late in extending cost 1.39 times.
+The run of 36.9 s was meant to have a host destroyed while it published, and finished first. So the loss that should cost most was measured only later. Before [passes were saved](default-recovery.md), a loss late in extending cost 1.39 times.
+
+## The same at `a4e3b68`
+
+This has [fewer bytes after cleaning](steps-of-the-pairs.md) and [counts while it sends](counting-while-sending.md). It ran on another 64 hosts, with
+another fresh seed. The runs are `totals-*` in `bench/results/`.
+
+| | `8f81d83` | `a4e3b68` | Ratio | Aim |
+|---|---|---|---|---|
+| Undisturbed, in turn | **64.1**, 69.1, 102.8 | 37.9, **37.9**, 36.7 | 0.59, median against best | 0.65 |
+| Bytes a base, by the interfaces | 3.0, 3.2, 5.4 | 1.57 | | |
+| 8 hosts, in eight groups, twice each | | 23.3 to 28.2, median 24.7 | 64 hosts take 1.53 times as long | 1.25, missed |
+| 128 hosts, half of them those 64 | | 37.1, 37.0, 37.0, at 1.59 bytes a base | As long as 64 | |
+| One host destroyed while spelling, on the other 64, one run each | | 38.8 against 32.2 | 1.20 | 1.25 |
+
+**The first ratio flatters us.** Every old run had needless evictions, five in the best, where the best run above had none. Against an old run without
+any, it would be about 0.65: the 0.74 above, times the 0.88 that was measured since. The loss is not at its worst moment either. A host that was frozen while
+publishing cost 1.32 times.
+
+From 8 hosts to 64, the CPU time for each base grows by only 12%. The rest is waiting: the slowest group of 8 takes 14% longer than the median one, and a team of 64 contains it.
+The full job has not been run again.
 
 ## What to try next
 
