@@ -58,3 +58,9 @@ the client's 5 s between lines, and it now waits for those itself.
 
 The other tests that wait for a line or sleep were read for the same kind of luck. Each waits for a state that lasts until the
 test ends it, such as a pause or an open stream. Three sleep, and would only test less if the machine were slow.
+
+## A lock that outlived its process
+
+`force_does_not_discard_acknowledged_reads_because_a_file_was_touched` failed once on a busy machine. It kills a job and starts it again at once, and one new
+node found its folder "in use by a running job". Presumably the killed node had already left the list of processes while its last thread still held the lock. A
+user's script can meet the same, so a node now waits up to 2 s for a lock. The test is unchanged.

@@ -134,7 +134,7 @@ impl StateDir {
     pub fn remove_job(&self, mark: Mark) {
         self.marked_nodes().into_par_iter().filter(|&(_, found)| found == mark).for_each(|(id, _)| {
             let node = self.node(id);
-            if let Ok(_lock) = FolderLock::exclusive(&[node.path()]) {
+            if let Ok(_lock) = FolderLock::exclusive_at_once(&[node.path()]) {
                 node.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
             }
         });
