@@ -35,3 +35,10 @@ draft is still checked only for gaps.
 
 The last does not demand that reads were direct, since that depends on the filesystem and on how far it reads ahead. On
 one that is in memory it proves nothing, and passes.
+
+## A false alarm at 2.56 Gb
+
+On 64 hosts, `plant` with seed 9061 failed twice at `db0a54b`, because the checksum of the contigs did not match. Three other large seeds and all small ones had passed.
+The check was wrong, and not the contigs. Two neighbours may differ in three bases of their overlap, and the second is then not read back there. But it was compared
+with the contig, which can hold the bases of a third anchor, so the differences added up. A trace found one such place in the whole genome, with four. At 16 Gb most
+jobs would have met one. The anchor is now compared with its neighbour, as it was when they were joined. That seed and one more then passed on 64 hosts, and the case is a unit test.

@@ -85,3 +85,8 @@ A pair with a mate in no anchor cannot be judged, and stays. In a genome with fe
 indexed, so the sample may pass for clean. Lanes are therefore still looked at, but only for a warning. I also expected fewer cuts than
 I got. In the first version *A. lyrata* had 1.2 a Mb, as without any remedy, but it had 1.9 when the long pairs were given as single
 reads. So most of that harm was never their joins.
+
+## On 64 hosts
+
+At `db0a54b`, 2.56 Gb of heterozygous `plant` with mate pairs at 12x, as one library on each host, took 32.7 s twice and gave one checksum (`mate-pairs-064` in
+`bench/results/`). Spelling and scaffolding took 4.7 s of that. The N50 was 12,208 for the contigs and 82,957 for the scaffolds, which were not checked against the genome. No host was lost.

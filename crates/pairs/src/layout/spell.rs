@@ -214,7 +214,13 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
         let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry.opposite()));
         // Where two anchors differ in their overlap, only the first is written, so the second cannot be read back there.
         let mismatches = contig.sequence().part(start..start + overlap).sequence().mismatches(sequence);
-        let hidden = if mismatches > 0 && rules.may_overlap(mismatches) { overlap } else { 0 };
+        // The contig may differ from it in more bases than its neighbour does, if that neighbour has given way to a third.
+        let agrees_with_neighbour = || {
+            let facing = side(entry).neighbour.expect("only a neighbour overlaps");
+            let before = member(facing).unitig.sequence.reversed_if(!facing.is_last());
+            rules.may_overlap(before.part(before.len() - overlap..before.len()).sequence().mismatches(sequence))
+        };
+        let hidden = if mismatches > 0 && agrees_with_neighbour() { overlap } else { 0 };
         places.push((sequence.part(0..hidden), start + hidden..start + sequence.len(), is_reversed));
         contig.append(sequence, overlap..sequence.len());
         // An anchor whose first bases have given way to another's is not a step of the path.
@@ -243,4 +249,36 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
         unitig.sequence().reversed_if(is_reversed).checksum()
     };
     places.into_iter().map(read_back).fold(0, u64::wrapping_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_rules::Options;
+    use thresh_rules::pairs::DepthSurvey;
+
+    use super::*;
+
+    #[test]
+    fn an_anchor_is_read_back_though_two_before_it_each_differ_from_it() {
+        let rules = DepthSurvey::default().rules(&Options::DEFAULT, 21, 100, 10_000, Some(300));
+        assert!(rules.may_overlap(1) && !rules.may_overlap(2));
+        // All three have the bases from 80 to 100, and the first and the last each have an error.
+        let anchors = [(0..100, 90), (60..120, 0), (80..200, 110)].map(|(span, error)| {
+            SequenceBuf::from_bases(&Vec::from_iter(span.map(|at| (mix(at) + u64::from(at == error)) as u8 % 4)))
+        });
+        let nothing = SequenceBuf::default();
+        let members = Vec::from_iter((0..3).zip(&anchors).map(|(id, anchor): (UnitigId, _)| {
+            let before = id.checked_sub(1).map(|id| UnitigEnd::both(id)[1]);
+            let after = (id < 2).then(|| UnitigEnd::both(id + 1)[0]);
+            let side = |neighbour: Option<_>| Side {
+                neighbour,
+                overlap: neighbour.map_or(0, |_| 40),
+                bases: nothing.sequence(),
+            };
+            let unitig = Unitig { id, sequence: anchor.sequence(), total_count: 3000, has_alleles: false };
+            Member { label: 0, unitig, sides: [before, after].map(side) }
+        }));
+        let expected = anchors.iter().map(|anchor| anchor.sequence().checksum()).fold(0, u64::wrapping_add);
+        assert_eq!(spell_chain(&rules, &members, &mut ContigList::new(rules.k), &mut 0), expected);
+    }
 }
