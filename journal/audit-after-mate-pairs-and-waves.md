@@ -46,3 +46,5 @@ With a byte added to the reference's files, the driver failed every job that use
   node of that host, or of a shared OUT, exits with 0 and then fails the check. The guide speaks of the host.
 - When `thresh check` refuses other reads, it prints them as raw JSON.
 - True mate pairs beside contigs that are too short to hold them draw the advice to give them with `-1` and `-2`.
+
+After the last fix, at `68477e7`, the same driver was run again with fresh seeds. All 284 schedules kept every promise.
