@@ -91,7 +91,8 @@ impl Host {
         let peers: Vec<(String, u16)> = peers.split(',').map(parse).collect::<Option<_>>().ok_or("a bad address")?;
         let (secure, plain) = (listen(("0.0.0.0", peers[rank].1))?, listen(("0.0.0.0", peers[rank].1 + 1))?);
         plain.set_nonblocking(true)?;
-        let (endpoint, plain) = (Endpoint::new(&Secret::from_bytes(b"benchmark")), TcpListener::from_std(plain)?);
+        let endpoint = Endpoint::new(&Secret::from_bytes(b"benchmark")).for_links(peers.len() - 1);
+        let plain = TcpListener::from_std(plain)?;
         let (admit, accepted) = mpsc::unbounded_channel::<Stream>();
         let (server, admit_secure) = (endpoint.clone(), admit.clone());
         tokio::spawn(async move { server.serve(secure, move |stream| drop(admit_secure.send(stream))).await });

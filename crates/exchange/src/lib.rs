@@ -26,7 +26,7 @@
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
-//! says which node owns a hash, and `transit` measures how long frames take.
+//! says which node owns a hash, `transit` measures how long frames take, and `steps` logs the time of each step.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -42,6 +42,7 @@ mod scheduler;
 mod sequence;
 mod setup;
 mod shares;
+mod steps;
 mod switch;
 mod team;
 mod termination;

@@ -14,6 +14,7 @@ use crate::{Result, Team};
 impl Team {
     /// For each key of `values`, returns the merge of what lower ranks have given under that key, in the order of
     /// their ranks. A key that no lower rank has given is left out. `merge` must be associative. This is a barrier.
+    #[track_caller]
     pub fn exclusive_scan<K, T>(&self, values: BTreeMap<K, T>, merge: impl Fn(&T, &T) -> T) -> Result<BTreeMap<K, T>>
     where
         K: Copy + Ord + Serialize + DeserializeOwned,
@@ -46,6 +47,7 @@ impl Team {
             send(child, &before_child.into_iter().filter_map(with_outside).collect());
         }
         outside.retain(|key, _| own_keys.contains(key));
+        self.end_step("scan");
         Ok(outside)
     }
 }

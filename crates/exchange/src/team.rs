@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use crate::frame::{Envelope, Kind};
 use crate::light::LightRouter;
 use crate::link::Link;
 use crate::outgoing::Outgoing;
+use crate::steps::Steps;
 use crate::switch::Switch;
 use crate::termination::Event;
 use crate::writer::Writer;
@@ -33,8 +34,7 @@ pub struct Team {
     pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
-    steps: AtomicU32,
-    barrier_nanos: AtomicU64,
+    steps: Steps,
     _tasks: JoinSet<()>,
 }
 
@@ -123,8 +123,7 @@ impl Team {
             pool: setup.pool,
             scheduler: setup.scheduler,
             runtime: Handle::current(),
-            steps: AtomicU32::new(0),
-            barrier_nanos: AtomicU64::new(0),
+            steps: Steps::default(),
             _tasks: tasks,
         }
     }
@@ -172,7 +171,7 @@ impl Team {
 
     /// The time that this node has spent at barriers.
     pub fn time_at_barriers(&self) -> Duration {
-        Duration::from_nanos(self.barrier_nanos.load(Relaxed))
+        self.steps.time_at_barriers()
     }
 
     /// What has come from each of the [peers](Team::peers), with its rank. Any thread may ask.
@@ -186,6 +185,7 @@ impl Team {
     }
 
     /// One all-to-all step, which is also a barrier. Gives the messages sent to this node, in no particular order.
+    #[track_caller]
     pub fn exchange(&self, produce: impl FnOnce(&Post) -> Result<()>) -> Result<Vec<Message>> {
         let inbox = Arc::new(Mutex::new(Vec::new()));
         self.exchange_into(inbox.clone(), produce)?;
@@ -194,12 +194,14 @@ impl Team {
 
     /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`] as the
     /// sink, for any data that grows with the input.
+    #[track_caller]
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
         Ok(self.exchange_counted(false, sink, produce)?.0)
     }
 
     /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent. All nodes
     /// must agree on whether it [`is_small`](Team::is_small). If that is wrong, it costs only time.
+    #[track_caller]
     pub fn exchange_counted<T>(
         &self,
         is_small: bool,
@@ -216,6 +218,7 @@ impl Team {
             Ok((produced, self.switch.team_bytes()))
         });
         self.switch.close();
+        self.end_step(if is_small { "small" } else { "full" });
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
     }
 
@@ -239,6 +242,7 @@ impl Team {
     /// the rank of its receiver. One node holds the messages of a whole row of the grid, so they must be few.
     ///
     /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
+    #[track_caller]
     pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
@@ -258,11 +262,13 @@ impl Team {
             self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
             receive(&mut router, grid.head(rank))?;
         }
+        self.end_step("light");
         Ok((router.arrived, router.posted_bytes))
     }
 
     /// An all-to-all step for messages that are already in memory, each given with the rank of its receiver. It adds up
     /// their sizes, and then uses whichever kind of exchange is cheaper.
+    #[track_caller]
     pub fn exchange_listed(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<Vec<Message>> {
         let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
         let team_bytes = self.all_reduce(own_bytes as u64, |a, b| a + b)?;
@@ -276,6 +282,7 @@ impl Team {
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
+    #[track_caller]
     pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
@@ -295,10 +302,12 @@ impl Team {
             value = decode(parent, &encoded)?;
         }
         grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
+        self.end_step("reduce");
         Ok(value)
     }
 
     /// Gives every node the value of every node, in the order of their ranks.
+    #[track_caller]
     pub fn all_gather<T: Serialize + DeserializeOwned>(&self, value: T) -> Result<Vec<T>> {
         self.all_reduce(vec![value], |mut first, rest| {
             first.extend(rest);
@@ -404,7 +413,7 @@ impl Team {
     fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let start = Instant::now();
         let result = self.wait(future);
-        self.barrier_nanos.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        self.steps.add_time_at_barrier(start.elapsed());
         result
     }
 
@@ -414,7 +423,12 @@ impl Team {
 
     pub(crate) fn begin_step(&self) -> Result<u32> {
         self.check()?;
-        Ok(self.steps.fetch_add(1, Relaxed) + 1)
+        Ok(self.steps.begin())
+    }
+
+    #[track_caller]
+    pub(crate) fn end_step(&self, kind: &str) {
+        self.steps.end(kind, self.rank(), self.gauges(), &*self.scheduler);
     }
 
     pub(crate) fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {

@@ -83,6 +83,7 @@ impl BucketLayout {
     }
 
     /// Chooses a layout for these records and those of the other nodes. This takes one reduction.
+    #[track_caller]
     pub(crate) fn for_sources(team: &Team, sources: &[Source]) -> Result<Self> {
         Ok(Self::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?))
     }
@@ -100,6 +101,7 @@ impl BucketLayout {
 }
 
 /// Adds up one number from each node, and returns the sum on all of them.
+#[track_caller]
 pub fn total(team: &Team, own: usize) -> Result<u64> {
     team.all_reduce(own as u64, |left, right| left + right)
 }
@@ -184,6 +186,7 @@ pub(crate) fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Resu
 ///
 /// All nodes must call this together, and it is a barrier. It returns what `produce` returned, in the order of the
 /// items, and the records that were sent to this node.
+#[track_caller]
 pub fn all_to_all<I: Send, T: Send>(
     team: &Team,
     layout: BucketLayout,
@@ -209,6 +212,7 @@ pub fn all_to_all<I: Send, T: Send>(
 }
 
 /// Gives the bytes that the whole team has sent.
+#[track_caller]
 fn deliver(
     team: &Team,
     layout: BucketLayout,

@@ -48,6 +48,7 @@ impl Streams<'_> {
 /// buckets. `unpack` reads one record, appends its words to a list, and says which bucket it belongs in.
 ///
 /// All nodes must call this together, and it is a barrier.
+#[track_caller]
 pub(crate) fn all_to_all_packed<I: Send>(
     team: &Team,
     items: Vec<I>,

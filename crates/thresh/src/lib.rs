@@ -73,7 +73,7 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
 
-    /// How much to log: error, warn, info or debug
+    /// How much to log: error, warn, info, debug or trace
     #[arg(long, global = true, env = "THRESH_LOG", default_value = "info", value_name = "LEVEL", display_order = 100)]
     log: Level,
 }
