@@ -87,15 +87,21 @@ impl<const W: usize> Counter<W> {
         self.inserts += earlier_inserts?;
         self.limit_partitions(&mut quota, &mut overflow, pool)?;
 
-        let mut kept = Shard::new(self.k, shard, min_count, keep, pool);
+        let (mut kept, mut each_once) = (Shard::new(self.k, shard, min_count, keep, pool), Vec::new());
         for partition in 0..self.partitions.len() {
             self.merge_partition(partition, overflow.as_ref(), pool)?;
             let records = &mut self.partitions[partition];
             let _reservation = overflow.as_ref().map(|_| pool.reserve(records.len())).transpose()?;
             records.extend_from_slice(&[0; SLACK]);
             let slice = RecordSlice { padded: records, k: self.k };
-            let all_solids = self.kmer_counter.count(slice, min_count, pool, &mut tallier, &mut on_partition)?;
-            kept.iter_mut().try_for_each(|kept| kept.push(records, all_solids))?;
+            each_once.clear();
+            let wanted = (keep == Keep::RareCounts).then_some(&mut each_once);
+            let all_solids =
+                self.kmer_counter.count(slice, min_count, pool, &mut tallier, wanted, &mut on_partition)?;
+            let is_shorter = (1..slice.len()).contains(&each_once.len());
+            each_once.extend_from_slice(&[0; SLACK]);
+            kept.iter_mut()
+                .try_for_each(|kept| kept.push(if is_shorter { &each_once } else { records }, all_solids))?;
             if overflow.is_some() {
                 *records = Vec::new();
             }

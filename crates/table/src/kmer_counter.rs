@@ -80,12 +80,15 @@ impl<const W: usize> KmerCounter<W> {
 
     /// Tallies all k-mers of a partition, and calls `visit` with those that are carried or seen `min_count` times, if
     /// there are any. It also returns those k-mers, unless the partition had to be divided into parts.
+    ///
+    /// If `each_once` is given and the k-mers were counted in runs, it gets the records of [`Keep::RareCounts`](crate::Keep).
     pub fn count(
         &mut self,
         records: RecordSlice,
         min_count: u64,
         pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
+        each_once: Option<&mut Vec<u8>>,
         mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<Option<&[Solid<W>]>> {
         self.release(pool);
@@ -107,7 +110,7 @@ impl<const W: usize> KmerCounter<W> {
             #[inline(always)]
             || {
                 if Self::USES_RUNS {
-                    self.sift_runs(records, min_count, tallier)
+                    self.sift_runs(records, min_count, tallier, each_once)
                 } else {
                     self.sift(0, min_count, tallier)
                 }
@@ -257,9 +260,15 @@ impl<const W: usize> KmerCounter<W> {
 
     /// Moves the solid k-mers from the runs to `solids`, and returns their number.
     #[inline(always)]
-    fn sift_runs(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+    fn sift_runs(
+        &mut self,
+        records: RecordSlice,
+        min_count: u64,
+        tallier: &mut Tallier<W>,
+        each_once: Option<&mut Vec<u8>>,
+    ) -> usize {
         self.solids.clear();
-        self.runs.sift(records, min_count, tallier, &mut self.solids);
+        self.runs.sift(records, min_count, tallier, &mut self.solids, each_once);
         tallier.add_solids(&self.solids);
         self.solids.len()
     }

@@ -6,11 +6,13 @@
 //! bases that follow tells how many of the next k-mers follow it there. Counts are stored as differences between
 //! neighbours, so one addition and one subtraction count the whole overlap.
 
+use std::ops::Range;
+
 use thresh_dna::{Kmer, Solid, reverse_complement_word};
 use thresh_pool::Pages;
 
 use crate::hash_table::STAGE;
-use crate::record::{CARRIED, Entry, HEADER_BASES, RecordSlice, bases_at};
+use crate::record::{CARRIED, Entry, HEADER_BASES, Header, Record, RecordSlice, bases_at, kmers_max};
 use crate::tally::Tallier;
 
 /// A run has at most as many k-mers as a word has bases, so that comparing one word tells how far two sequences agree.
@@ -178,17 +180,29 @@ impl<const W: usize> KmerRuns<W> {
     }
 
     /// Empties the table. It adds every k-mer to the tally, and appends to `solids` those that are carried or were seen
-    /// at least `min_count` times.
+    /// at least `min_count` times. If `each_once` is given, it gets the records of [`Keep::RareCounts`](crate::Keep).
     #[inline(always)]
-    pub fn sift(&mut self, records: RecordSlice, min_count: u64, tallier: &mut Tallier<W>, solids: &mut Vec<Solid<W>>) {
+    pub fn sift(
+        &mut self,
+        records: RecordSlice,
+        min_count: u64,
+        tallier: &mut Tallier<W>,
+        solids: &mut Vec<Solid<W>>,
+        each_once: Option<&mut Vec<u8>>,
+    ) {
+        let mut each_once = each_once.map(|out| StretchWriter::<W> { records, out, bases: 0..0, weight: 0 });
         let (counts, mut count) = (&mut self.rises[..=std::mem::take(&mut self.len)], 0u64);
         for run in self.runs.drain(..) {
             let counts = &mut counts[run.first_kmer as usize..][..run.kmers.into()];
-            let mut solid = run.carried;
+            let (mut solid, mut changed) = (run.carried, 0);
             for (place, rise) in counts.iter_mut().enumerate() {
+                changed |= u32::from(*rise != 0) << place;
                 count = count.wrapping_add(*rise);
                 *rise = count;
                 solid |= u32::from(count >= min_count) << place;
+            }
+            if let Some(writer) = &mut each_once {
+                writer.add_run(run, counts, solid, changed);
             }
             let disowned = run.disowned::<W>(records);
             while solid != 0 {
@@ -199,9 +213,47 @@ impl<const W: usize> KmerRuns<W> {
             counts[0] *= u64::from(!disowned[0]);
             counts[counts.len() - 1] *= u64::from(!disowned[1]);
         }
+        each_once.iter_mut().for_each(StretchWriter::flush);
         *counts.last_mut().expect("there is one more") = 0;
         counts.iter_mut().map(std::mem::take).for_each(|count| tallier.add_count(count, count > 0));
         self.slots[..SLOTS_PER_KMER * self.capacity].fill(0);
+    }
+}
+
+/// Writes a record for each stretch of consecutive k-mers that are all solid, or that are rare and have the same count.
+struct StretchWriter<'a, const W: usize> {
+    records: RecordSlice<'a>,
+    out: &'a mut Vec<u8>,
+    /// Where the k-mers of the latest stretch begin. The next run may continue it.
+    bases: Range<usize>,
+    weight: u64,
+}
+
+impl<const W: usize> StretchWriter<'_, W> {
+    /// Takes a run, with a bit for each k-mer that is solid, and one for each whose count is not that of the one before.
+    #[inline(always)]
+    fn add_run(&mut self, run: KmerRun, counts: &[u64], solid: u32, changed: u32) {
+        let (first, end) = (run.first_base as usize, 1_u64 << run.kmers);
+        let (mut place, mut stops) = (0, u64::from((solid ^ solid << 1 | changed & !solid) & !1) | end);
+        while place < counts.len() {
+            let stop = stops.trailing_zeros() as usize;
+            let weight = if solid >> place & 1 == 1 { CARRIED } else { counts[place] };
+            let fits = first + stop <= self.bases.start + kmers_max(self.records.k);
+            if !((self.bases.end == first + place) & (self.weight == weight) & fits) {
+                self.flush();
+                (self.bases.start, self.weight) = (first + place, weight);
+            }
+            (self.bases.end, place, stops) = (first + stop, stop, stops & (stops - 1));
+        }
+    }
+
+    #[inline(always)]
+    fn flush(&mut self) {
+        if !self.bases.is_empty() {
+            let header = Header::new(self.bases.len(), [false; 2], 0);
+            let record = Record::<W>::untrimmed(self.records.padded, self.bases.start, header);
+            record.encode(self.weight, self.records.k, self.out);
+        }
     }
 }
 

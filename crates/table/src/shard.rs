@@ -1,6 +1,7 @@
 //! What is kept of a counted shard in order to answer lookups.
 //!
-//! Each partition keeps its distinct super-k-mers, from which the count of any k-mer can be recomputed exactly. It may
+//! Each partition keeps its distinct super-k-mers, from which the count of any k-mer can be recomputed exactly, or only
+//! [what walks need](Keep::RareCounts) in records of the same form. It may
 //! also keep its solid k-mers, which answer faster but can take several times the memory. Singletons are never stored
 //! as k-mers. Both lists are plain bytes that spill to disk when memory is short. Each is indexed when it is first
 //! needed, and the index is kept if the pool has room for it.
@@ -25,6 +26,9 @@ use crate::tally::Tallier;
 pub enum Keep {
     /// Nothing is kept, and no [`Shard`] is made.
     Nothing,
+    /// Only what a walk over rare k-mers needs is kept: the counts below the threshold. The other k-mers may be given as
+    /// carried, with no count. A partition then holds each k-mer once, in less than half as many records.
+    RareCounts,
     /// The distinct super-k-mers are kept.
     Records,
     /// The distinct super-k-mers and the solid k-mers are kept.
@@ -104,7 +108,7 @@ impl Shard {
                 }
             } else {
                 let records = RecordSlice { padded: &partition.records.bytes.read()?, k: self.k };
-                kmer_counter.count(records, min_count, &self.pool, &mut tallier, &mut on_partition)?;
+                kmer_counter.count(records, min_count, &self.pool, &mut tallier, None, &mut on_partition)?;
             }
         }
         let tally = tallier.finish(self.k);

@@ -268,6 +268,39 @@ fn check_each_k(seed: u64, pool_bytes: u64, min_count: u64, plan: impl Fn(&[Batc
     }
 }
 
+/// Gives how many of the solid k-mers were kept without their counts.
+fn check_rare_counts<const W: usize>(plan: &Plan, batches: &[Batch], min_count: u64) -> usize {
+    let (k, twin, mut counter) = (plan.k(), twin_of::<W>(batches, plan.k()), Counter::<W>::new(plan));
+    let all_bins = scatter::<W>(plan, batches, &Pool::unlimited());
+    let count = |(shard, bins): (u32, &Arc<Bins>)| counter.count(bins, shard, min_count, Keep::RareCounts, |_| Ok(()));
+    let shards: Vec<_> = (0..).zip(&all_bins).map(count).map(|counted| counted.unwrap().kept.unwrap()).collect();
+    let if_rare = |(count, carried): (u64, bool)| (count < min_count && !carried).then_some(count);
+    let mut without_counts = 0;
+    for junction in twin.keys().flat_map(|kmer| [kmer.suffix(), kmer.reverse_complement(k).suffix()]) {
+        let place = plan.locate_junction(junction);
+        let around = shards[place.shard as usize].around(place, junction).unwrap();
+        for at in 0..8 {
+            let entering = junction.predecessor(at as u8 % 4, k);
+            let kmer = if at < 4 { entering } else { entering.successor(at as u8 % 4, k) };
+            let expected = twin.get(&kmer.canonical(k)).copied().unwrap_or_default();
+            assert_eq!(if_rare((around.counts[at], around.carried[at])), if_rare(expected), "k = {k}");
+            without_counts += usize::from(around.counts[at] != expected.0);
+        }
+    }
+    without_counts
+}
+
+#[test]
+fn the_counts_below_the_threshold_are_exact_when_no_others_are_kept() {
+    let rng = &mut Rng::with_seed(10);
+    for (k, min_count) in KS.into_iter().flat_map(|k| [(k, 2), (k, 5)]) {
+        let batches = hostile_batches(k, rng);
+        let plan = plan_from(&batches, k, [0, 30_000_000][rng.usize(..2)], 3, Remedies::default());
+        let without_counts = with_width!(k, W => check_rare_counts::<W>(&plan, &batches, min_count));
+        assert_eq!(without_counts > 0, k > 32);
+    }
+}
+
 #[test]
 fn counts_are_exact_in_few_partitions() {
     check_each_k(1, u64::MAX, 2, |batches, k| plan_from(batches, k, 0, 1, Remedies::default()));

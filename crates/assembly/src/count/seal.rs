@@ -44,7 +44,7 @@ impl<'a> Sealer<'a> {
     pub fn new(options: &'a Options, k: usize, pool: &'a Arc<Pool>, is_served: bool) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
-            (false, false) => Keep::Records,
+            (false, false) => Keep::RareCounts,
             (false, true) => Keep::Nothing,
         };
         Self { options, k, pool, keep, seen: Mutex::default() }
@@ -101,7 +101,9 @@ impl<'a> Sealer<'a> {
         sealed.is_settled = true;
         match self.keep {
             Keep::Nothing => sealed.resident = None,
-            Keep::Records => Arc::get_mut(shard).expect("only served shards are shared").forget_solids(),
+            Keep::RareCounts | Keep::Records => {
+                Arc::get_mut(shard).expect("only served shards are shared").forget_solids()
+            }
             Keep::RecordsAndSolids => {}
         }
         Ok(())
