@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -15,7 +16,7 @@ use super::coordinator::{Coordinator, Effect, Event, Rejection};
 use super::follower::Contact;
 use super::raft::{Group, RaftNode, failover_time};
 use crate::config::Config;
-use crate::protocol::job_state::Command;
+use crate::protocol::job_state::{Command, Link, link};
 use crate::protocol::messages::{Heartbeat, JobUpdate, heartbeat_interval};
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
@@ -42,7 +43,7 @@ pub(crate) struct Leader {
 struct Term {
     group: Arc<Group>,
     coordinator: Coordinator,
-    /// Holds at most one proposal, and one probe and one check for each accusation.
+    /// Holds at most one proposal, and one probe for each accusation and one list of links to check.
     effects: mpsc::UnboundedSender<Effect>,
 }
 
@@ -112,24 +113,24 @@ impl Leader {
                 biased;
                 Ok(()) = state.changed() => {}
                 Some(effect) = queue.recv() => self.carry_out(group, effect, &mut tasks),
-                Some(Ok(event)) = tasks.join_next() => {
+                Some(Ok(event)) = tasks.join_next() => if let Some(event) = event {
                     // The coordinator must see what it proposed before it proposes again.
                     self.refresh();
                     self.term.lock().as_mut().expect("this node leads").feed(self.now(), event);
-                }
+                },
                 _ = ticks.tick() => {
                     self.in_office(|term| term.feed(self.now(), Event::Tick));
                     if self.in_office(|term| term.coordinator.is_group_useless(&group.voters().0)) == Some(true) {
                         self.raft.leave(group.id);
                     } else if upkeep.try_join_next().is_some() || upkeep.is_empty() {
-                        self.in_office(|term| term.keep_up_group(self.now(), &mut upkeep));
+                        self.in_office(|term| term.keep_up_group(&mut upkeep));
                     }
                 }
             }
         }
     }
 
-    fn carry_out(&self, group: &Arc<Group>, effect: Effect, tasks: &mut JoinSet<Event>) {
+    fn carry_out(&self, group: &Arc<Group>, effect: Effect, tasks: &mut JoinSet<Option<Event>>) {
         let (group, rpc) = (group.clone(), self.rpc.clone());
         match effect {
             Effect::Warn(warning) => tracing::warn!("{warning}"),
@@ -137,15 +138,19 @@ impl Leader {
                 if !group.propose(command).await {
                     sleep(group.id.heartbeat_interval).await;
                 }
-                Event::Answered
+                Some(Event::Answered)
             })),
             Effect::Probe(node) => {
-                drop(tasks.spawn(async move { Event::Probed { node, is_gone: is_gone(&rpc, node).await } }))
+                drop(tasks.spawn(async move { is_gone(&rpc, node).await.then_some(Event::Gone(node)) }))
             }
-            Effect::CheckLink { from, to, limit } => {
-                drop(tasks.spawn(async move {
-                    Event::LinkChecked { from, to, works: check_link(&rpc, from, to, limit).await }
-                }))
+            Effect::CheckLinks { ordered, links, limit } => {
+                let own = self.config.node;
+                tasks.spawn(async move {
+                    let checks = join_all(links.into_iter().map(|link| check_link(&rpc, own, link, limit))).await;
+                    let [working, broken] =
+                        [true, false].map(|works| checks.iter().filter(|it| it.1 == works).map(|it| it.0).collect());
+                    Some(Event::LinksChecked { ordered, working, broken })
+                });
             }
         }
     }
@@ -210,7 +215,7 @@ impl Leader {
         // With no news in time, the same job update shows that the leader is alive.
         let _ = timeout(interval, async { drop(news.await) }).await;
         let answer = self.in_office(|term| {
-            let Some(admitted) = term.coordinator.admission(self.now(), node, incarnation) else {
+            let Some(admitted) = term.coordinator.admission(node, incarnation) else {
                 return Some(Response::Introduce);
             };
             let mut latest = job_update.borrow().clone()?;
@@ -226,7 +231,7 @@ impl Leader {
     pub fn status(&self) -> Response {
         let status = self.in_office(|term| {
             let (voters, are_settled) = term.group.voters();
-            term.coordinator.status(self.now(), &voters, are_settled)
+            term.coordinator.status(&voters, are_settled)
         });
         status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
     }
@@ -305,7 +310,7 @@ impl Term {
     }
 
     /// Starts to hand over the leadership, or to replace voters, if the coordinator wants either.
-    fn keep_up_group(&self, now: Duration, upkeep: &mut JoinSet<()>) {
+    fn keep_up_group(&self, upkeep: &mut JoinSet<()>) {
         let (group, (voters, are_settled)) = (self.group.clone(), self.group.voters());
         if let Some(successor) = self.coordinator.successor(&voters) {
             upkeep.spawn(async move {
@@ -313,19 +318,20 @@ impl Term {
                 let _ = group.raft.trigger().transfer_leader(successor).await;
                 sleep(failover_time(group.id)).await;
             });
-        } else if let Some(wanted) =
-            self.coordinator.wanted_voters(now, &voters).filter(|it| *it != voters || !are_settled)
+        } else if let Some(wanted) = self.coordinator.wanted_voters(&voters).filter(|it| *it != voters || !are_settled)
         {
             upkeep.spawn(async move { group.change_voters(wanted).await });
         }
     }
 }
 
-/// Whether one node can connect to another within `limit`, or `None` if the first cannot be asked.
+/// Has one end of a link connect to the other within `limit`, and gives the link and whether it works. If the leader, `own`,
+/// cannot ask that end, it gives its link to that one instead.
 ///
 /// The usual connection to it may have died silently with a former process, or still wait for TCP to retry after a fault that
 /// is over. That must not pass for a broken link, so a late answer is also asked for over a new connection.
-async fn check_link(rpc: &RpcClient, from: usize, to: usize, limit: Duration) -> Option<bool> {
+async fn check_link(rpc: &RpcClient, own: usize, (a, b): Link, limit: Duration) -> (Link, bool) {
+    let (from, to) = if b == own { (b, a) } else { (a, b) };
     let request = Request::CheckLink { to, limit };
     let anew = async {
         sleep(limit / 2).await;
@@ -333,9 +339,9 @@ async fn check_link(rpc: &RpcClient, from: usize, to: usize, limit: Duration) ->
     };
     tokio::select! {
         biased;
-        Ok(answer) = rpc.call_within(2 * limit, from, &request) => Some(matches!(answer, Response::Done)),
-        Ok(answer) = anew => Some(matches!(answer, Response::Done)),
-        else => None,
+        Ok(answer) = rpc.call_within(2 * limit, from, &request) => ((a, b), matches!(answer, Response::Done)),
+        Ok(answer) = anew => ((a, b), matches!(answer, Response::Done)),
+        else => (link(own, from), from == own),
     }
 }
 

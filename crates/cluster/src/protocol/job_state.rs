@@ -80,6 +80,10 @@ pub(crate) struct Stay {
 /// Two node numbers, the lesser first.
 pub(crate) type Link = (usize, usize);
 
+pub(crate) fn link(a: usize, b: usize) -> Link {
+    (a.min(b), a.max(b))
+}
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -170,6 +174,10 @@ impl JobManifest {
 
     pub fn source(&self, id: SourceId) -> Option<&Source> {
         self.sources.iter().find(|source| source.id == id)
+    }
+
+    pub fn has_stream(&self) -> bool {
+        self.sources.iter().any(Source::is_stream)
     }
 
     pub fn close(&mut self, id: SourceId, checksum: SourceChecksum) {

@@ -1,7 +1,5 @@
 //! Turns away the processes that do not belong to this job.
 
-use std::time::Duration;
-
 use super::adoption::Adoption;
 use super::events::Rejection;
 use super::roster::Roster;
@@ -27,18 +25,15 @@ pub(super) fn check_newcomer(roster: &Roster, heartbeat: &Heartbeat, hello: &Hel
 }
 
 /// Why a follower cannot take part in this job, if it cannot.
-pub(super) fn refusal(roster: &Roster, adoption: &Adoption, now: Duration, node: usize) -> Option<String> {
+pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Option<String> {
     let (follower, manifest) = (&roster.followers[&node], roster.manifest());
     let left_over = || format!("node {node} is left over from an earlier job; start it again");
     if manifest.job == 0 {
-        if follower.report.job.is_some_and(|job| adoption.is_left_over(roster, job))
-            && !adoption.is_gathering(roster, now)
-        {
+        if follower.report.job.is_some_and(|job| adoption.is_left_over(roster, job)) && !adoption.is_gathering(roster) {
             return Some(left_over());
         }
         // A job that is resumed may have saved all that was in the file.
-        let file =
-            follower.absent_file().filter(|_| !adoption.has_manifests() && !adoption.is_gathering(roster, now))?;
+        let file = follower.absent_file().filter(|_| !adoption.has_manifests() && !adoption.is_gathering(roster))?;
         Some(format!("node {node} cannot find `{file}`; check the path"))
     } else if follower.report.job.is_some_and(|job| job != manifest.job) {
         Some(left_over())

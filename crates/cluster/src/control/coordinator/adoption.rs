@@ -33,8 +33,8 @@ impl Adoption {
     }
 
     /// Notes that a process has arrived, and merges its manifest into those of the same job.
-    pub fn note_arrival(&mut self, roster: &Roster, now: Duration, manifest: Option<JobManifest>) {
-        self.last_arrival = now;
+    pub fn note_arrival(&mut self, roster: &Roster, manifest: Option<JobManifest>) {
+        self.last_arrival = roster.now;
         let Some(mut manifest) = manifest else { return };
         let Some(mut known) = self.manifests.remove(&manifest.job) else {
             return drop(self.manifests.insert(manifest.job, manifest));
@@ -79,13 +79,13 @@ impl Adoption {
 
     /// Whether more nodes may be about to arrive. Those that are running already find a new leader much sooner, and if
     /// they are most of the nodes, no latecomer can change which job it is.
-    pub fn is_gathering(&self, roster: &Roster, now: Duration) -> bool {
+    pub fn is_gathering(&self, roster: &Roster) -> bool {
         let wait = if roster.is_cold_start() { GATHERING } else { GATHERING / 5 };
         let job = roster.followers.values().find_map(|follower| follower.report.job);
         let running = roster.followers.values().filter(|follower| job.is_some() && follower.report.job == job).count();
         roster.followers.len() < roster.nodes()
             && 2 * running <= roster.nodes()
-            && now < self.last_arrival + wait
+            && roster.now < self.last_arrival + wait
             && !self.is_last_team_here(roster)
     }
 
@@ -102,11 +102,8 @@ impl Adoption {
             && !roster.is_cold_start()
     }
 
-    /// Adopts the job to run, or refuses to. The error says why there is none yet, unless the nodes are merely gathering.
-    pub fn command(&self, roster: &Roster, now: Duration) -> Result<Command, Option<String>> {
-        if self.is_gathering(roster, now) {
-            return Err(None);
-        }
+    /// Adopts the job to run, or refuses to. The error says why there is none yet.
+    pub fn command(&self, roster: &Roster) -> Result<Command, String> {
         if let Some(reason) = &self.contradiction {
             return Ok(Command::End(Outcome::Refused(reason.clone())));
         }
@@ -119,13 +116,13 @@ impl Adoption {
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|it| support(it));
         match candidates[..] {
-            [] => new_job(roster).map(Command::Adopt).map_err(Some),
-            [.., second, first] if support(second) == support(first) && first.sources.iter().any(Source::is_stream) => {
+            [] => new_job(roster).map(Command::Adopt),
+            [.., second, first] if support(second) == support(first) && first.has_stream() => {
                 let remedy = "start the other nodes, or remove the folders of the job that is not wanted";
-                Err(Some(format!("the nodes' state folders belong to two different jobs; {remedy}")))
+                Err(format!("the nodes' state folders belong to two different jobs; {remedy}"))
             }
-            [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt).map_err(Some),
-            [.., first] if is_being_resumed(roster) => resumption(roster, first).map_err(Some),
+            [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt),
+            [.., first] if is_being_resumed(roster) => resumption(roster, first),
             [.., first] => Ok(Command::Adopt(first.clone())),
         }
     }
@@ -135,7 +132,7 @@ impl Adoption {
     pub fn has_rival(&self, roster: &Roster) -> bool {
         let ours = roster.manifest();
         let mut running = roster.followers.values().filter_map(|it| it.report.job);
-        let has_stream = |job| self.manifests.get(&job).is_some_and(|it| it.sources.iter().any(Source::is_stream));
+        let has_stream = |job| self.manifests.get(&job).is_some_and(JobManifest::has_stream);
         ours.job != 0
             && roster.state.outcome.is_none()
             && running.clone().all(|job| job != ours.job)
@@ -213,7 +210,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
 fn is_superseded(roster: &Roster, manifest: &JobManifest) -> bool {
     let is_forced = |it: &Follower| it.hello.out.force && it.report.job.is_none() && it.absent_file().is_none();
     roster.followers.values().filter(|it| is_forced(it)).count() == roster.nodes()
-        && !manifest.sources.iter().any(Source::is_stream)
+        && !manifest.has_stream()
         && roster.followers.iter().any(|(&node, it)| roster.misfit(manifest, node, &it.hello.inputs).is_some())
 }
 

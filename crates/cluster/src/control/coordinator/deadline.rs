@@ -27,7 +27,7 @@ pub(super) struct Deadline {
 
 impl Deadline {
     pub fn begin_epoch(&mut self) {
-        *self = Self { retries: self.retries, ..Self::default() };
+        self.stillness = Duration::ZERO;
     }
 
     /// The job has got further than it has ever been.
@@ -88,7 +88,7 @@ impl Deadline {
         } else if can_spare && stillness > limit {
             self.retries += 1;
             let why = |host| format!("it held up all the others, and may hang on a file or on the disk of {host}");
-            busy.iter().map(|&node| Order::Evict(node, why(&roster.followers[&node].hello.location.host))).collect()
+            busy.iter().map(|&node| Order::Evict(node, why(roster.host_of(node)), None)).collect()
         } else if retries == 0 && stillness > long_limit(2) {
             self.retries += 1;
             vec![Order::Rebuild(complaint())]

@@ -8,10 +8,10 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::admission::doubt_under_force;
-use super::adoption::Adoption;
 use super::roster::Roster;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::State;
+use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
 /// A broken team is repaired within this many link time-outs, so it gets them however short the pause limit is.
@@ -42,24 +42,21 @@ impl Ending {
         self.client_seen = now;
     }
 
-    pub fn pause(&self) -> Option<&String> {
-        self.pause.as_ref()
+    pub fn is_paused(&self) -> bool {
+        self.pause.is_some()
+    }
+
+    pub fn pause(&self, roster: &Roster) -> Option<Pause> {
+        Some(Pause { reason: self.pause.clone()?, seconds_left: self.time_left(roster).as_secs() })
     }
 
     /// Notes what keeps the job from going on, if anything does. It gives a warning if that is a new pause.
-    pub fn note_trouble(
-        &mut self,
-        roster: &Roster,
-        now: Duration,
-        pause: Option<String>,
-        faults: &[Fault],
-    ) -> Option<String> {
+    pub fn note_trouble(&mut self, roster: &Roster, pause: Option<String>, faults: &[Fault]) -> Option<String> {
         if pause.is_some() || !faults.is_empty() {
-            self.troubled_since.get_or_insert(now);
+            self.troubled_since.get_or_insert(roster.now);
         }
-        let before = std::mem::replace(&mut self.pause, pause);
-        let reason = self.pause.as_ref().filter(|_| self.pause != before)?;
-        Some(format!("paused for up to {} s: {reason}", self.time_left(roster, now).as_secs()))
+        let is_new = std::mem::replace(&mut self.pause, pause) != self.pause;
+        self.pause(roster).filter(|_| is_new).map(|it| format!("paused for up to {} s: {}", it.seconds_left, it.reason))
     }
 
     /// Gives the job the whole pause limit again.
@@ -68,45 +65,44 @@ impl Ending {
     }
 
     /// Looks at a team that has no known fault, and gives whether it has got further than any before it.
-    pub fn watch(&mut self, roster: &Roster, now: Duration, stands_still: bool) -> bool {
+    pub fn watch(&mut self, roster: &Roster, stands_still: bool) -> bool {
         let position = roster.members.iter().map(|&node| roster.report_of(node).map_or(0, |it| it.position)).min();
         let is_further = self.pause.is_none() && position > Some(self.furthest);
-        let has_lasted = self.pause.is_none() && now - roster.epoch_began > time_to_settle(roster) && !stands_still;
+        let has_lasted =
+            self.pause.is_none() && roster.now - roster.epoch_began > time_to_settle(roster) && !stands_still;
         self.furthest = position.filter(|_| is_further).unwrap_or(self.furthest);
         self.troubled_since.take_if(|_| is_further || has_lasted);
         is_further
     }
 
     /// How the job ends, if it is to end now. `latest_fault` is that of a view change that is about to be proposed.
-    pub fn outcome(&self, roster: &Roster, now: Duration, latest_fault: Option<&Fault>) -> Option<Outcome> {
+    pub fn outcome(&self, roster: &Roster, latest_fault: Option<&Fault>) -> Option<Outcome> {
         let reached = roster.reports().find_map(|(_, report)| match &report.state {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
-        reached
-            .or_else(|| self.failure.clone())
-            .or_else(|| self.exhaustion(roster, now, latest_fault).map(Outcome::Failed))
+        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(Outcome::Failed))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.
-    fn exhaustion(&self, roster: &Roster, now: Duration, latest_fault: Option<&Fault>) -> Option<String> {
+    fn exhaustion(&self, roster: &Roster, latest_fault: Option<&Fault>) -> Option<String> {
         let limit = roster.config.pause_limit.as_secs();
         if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
             let least = if self.pause.is_some() { Duration::ZERO } else { time_to_settle(roster) };
-            let has_had_time = self.troubled_since.is_some_and(|since| now >= since + least);
-            return (has_had_time && self.time_left(roster, now).is_zero())
+            let has_had_time = self.troubled_since.is_some_and(|since| roster.now >= since + least);
+            return (has_had_time && self.time_left(roster).is_zero())
                 .then(|| format!("no progress for {limit} s: {reason}"));
         }
         let open = roster.open_streams();
         let is_awaiting =
             !open.is_empty() && roster.reports().any(|(_, report)| report.state == State::AwaitingStreams);
-        (is_awaiting && now > self.client_seen + roster.config.pause_limit).then(|| {
+        (is_awaiting && roster.now > self.client_seen + roster.config.pause_limit).then(|| {
             format!("no client for {limit} s: streams {open:?} are still open; submit the rest of their reads and close them")
         })
     }
 
-    pub fn time_left(&self, roster: &Roster, now: Duration) -> Duration {
-        (self.troubled_since.unwrap_or(now) + roster.config.pause_limit).saturating_sub(now)
+    fn time_left(&self, roster: &Roster) -> Duration {
+        (self.troubled_since.unwrap_or(roster.now) + roster.config.pause_limit).saturating_sub(roster.now)
     }
 }
 
@@ -114,31 +110,19 @@ fn time_to_settle(roster: &Roster) -> Duration {
     TIMEOUTS_TO_SETTLE * roster.manifest().view.link_timeout
 }
 
-pub(super) fn reason_to_pause(roster: &Roster, adoption: &Adoption, now: Duration) -> Option<String> {
-    if roster.manifest().job == 0 {
-        return adoption.command(roster, now).err()?;
-    }
-    if roster.is_cold_start() && adoption.is_gathering(roster, now) {
-        return None;
-    }
+/// Why a job that has been adopted cannot go on, if it cannot.
+pub(super) fn reason_to_pause(roster: &Roster) -> Option<String> {
     let missing = || {
-        let is_missing = |node: &usize| !roster.members.contains(node) || roster.lost.contains(node);
-        let missing: Vec<usize> = (0..roster.nodes()).filter(is_missing).collect();
+        let missing = Vec::from_iter((0..roster.nodes()).filter(|&node| !roster.stays(node)));
         let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", roster.departures.get(node)?)));
-        let known = known.unwrap_or_default();
         let doubt = missing.iter().find_map(|&node| Some(format!(", and {}", doubt_under_force(roster, node)?)));
-        format!(
-            "nodes {} are missing{known}{}",
-            list_numbers(missing.iter().map(|&it| it as u64)),
-            doubt.unwrap_or_default()
-        )
+        let details = String::from_iter(known.into_iter().chain(doubt));
+        format!("nodes {} are missing{details}", list_numbers(missing.iter().map(|&it| it as u64)))
     };
     if roster.members.len() - roster.lost.len() < roster.config.spec.copies() {
         return Some(format!("too few nodes are left to keep two copies: {}; start them again", missing()));
     }
-    if !roster.is_whole()
-        && roster.may_have_rival(|node| roster.members.contains(&node) && !roster.lost.contains(&node))
-    {
+    if !roster.is_whole() && roster.may_have_rival(|node| roster.stays(node)) {
         return Some(format!("most of the team may be going on elsewhere: {}; start or reconnect them", missing()));
     }
     roster.reports().find_map(|(_, report)| match &report.state {

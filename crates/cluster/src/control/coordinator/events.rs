@@ -1,22 +1,20 @@
 //! What goes into the coordinator, and what comes out of it and of its parts.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::protocol::job_state::{Command, JobState};
+use crate::protocol::job_state::{Command, JobState, Link};
 
 pub(crate) enum Event {
     Tick,
-    /// The result of [`Effect::Probe`].
-    Probed {
-        node: usize,
-        is_gone: bool,
-    },
-    /// The result of [`Effect::CheckLink`]. It is `None` if the leader could not reach the node that was to check.
-    LinkChecked {
-        from: usize,
-        to: usize,
-        works: Option<bool>,
+    /// An [`Effect::Probe`] has found this node's process gone.
+    Gone(usize),
+    /// The results of [`Effect::CheckLinks`]. If the leader could not ask a node, its link to that one is broken.
+    LinksChecked {
+        ordered: Duration,
+        working: BTreeSet<Link>,
+        broken: BTreeSet<Link>,
     },
     /// The job state has changed.
     Committed(Arc<JobState>),
@@ -33,10 +31,10 @@ pub(crate) enum Effect {
     Propose(Command),
     /// See whether this node's process is still there.
     Probe(usize),
-    /// Have one node try to connect to another within this time.
-    CheckLink {
-        from: usize,
-        to: usize,
+    /// See whether a new connection can be made over each of these links within this time.
+    CheckLinks {
+        ordered: Duration,
+        links: BTreeSet<Link>,
         limit: Duration,
     },
     /// Tell the user.
@@ -55,10 +53,8 @@ pub(crate) enum Rejection {
 
 /// What a part of the coordinator wants done. No part changes another's state.
 pub(super) enum Order {
-    /// Leave out this live member, for this reason.
-    Evict(usize, String),
-    /// The same for a member that has kept the others waiting for longer than this cost of an epoch.
-    EvictSick(usize, String, Duration),
+    /// Leave out this live member, for this reason. A sick one has kept the others waiting for longer than this cost of an epoch.
+    Evict(usize, String, Option<Duration>),
     /// Start a new epoch, even if no member is lost.
     Rebuild(String),
     Fail(String),

@@ -5,6 +5,7 @@
 //! It may then grow twice as high, which gives the other links time to tell the two apart, and they first get a new connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::time::Duration;
 
 use super::blame::{Cause, blame, median};
@@ -13,7 +14,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use super::slow_links::SlowLinks;
-use crate::protocol::job_state::Link;
+use crate::protocol::job_state::{Link, link};
 use crate::protocol::messages::{Phase, Report, State};
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
@@ -32,26 +33,24 @@ struct Account {
     lost: BTreeMap<Cause, f32>,
     /// All the time that has ever been lost to it.
     total: f32,
+    /// Whether the user has been told that it is costly, and that it is sick.
+    is_mentioned: bool,
+    is_named: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Holdups {
     accounts: BTreeMap<usize, Account>,
-    /// Debts from before this leader, of members that it has yet to hear from.
-    inherited: BTreeMap<usize, f32>,
     slow_links: SlowLinks,
     /// The pairs of nodes that have been given a new connection.
     reconnected: BTreeSet<Link>,
-    /// The nodes that the user has been told are sick.
-    named: BTreeSet<usize>,
-    /// Those that the user has been told are costly.
-    mentioned: BTreeSet<usize>,
 }
 
 impl Holdups {
     /// Takes over from an earlier leader, which a sick network may have cost its office.
     pub fn resume(debtor: Option<(usize, f32)>) -> Self {
-        Self { inherited: debtor.into_iter().collect(), ..Self::default() }
+        let account = |(node, debt)| (node, Account { debt, ..Account::default() });
+        Self { accounts: debtor.map(account).into_iter().collect(), ..Self::default() }
     }
 
     pub fn debtor(&self) -> Option<(usize, f32)> {
@@ -65,7 +64,7 @@ impl Holdups {
             *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
         }
         let cost = cost(roster, deadline).as_secs_f32();
-        self.accounts.retain(|node, _| roster.members.contains(node) && roster.followers.contains_key(node));
+        self.accounts.retain(|node, _| roster.members.contains(node));
         for (node, blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
@@ -73,22 +72,13 @@ impl Holdups {
             let lost = doubted + blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
                 if parts_of_team.len() < 2 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
-            if let Some(it) = roster.report_of(node) {
-                tracing::trace!(
-                    "node {node} in {}: {:.1} s, {:.2?}, {:.2?}",
-                    it.phase,
-                    account.debt,
-                    blame.lost,
-                    it.effort
-                );
-            }
             let before = account.debt;
             // Excused waiting pays off no debt. Nor does a standstill, since a late frame is known only once it has come.
             let is_still = deadline.stillness() > roster.manifest().view.link_timeout / 4;
             let repaid =
                 (tolerated - lost).max(0.0) * (1.0 - blame.waited + lost).clamp(0.0, 1.0) * f32::from(!is_still);
             let growth = ((lost - tolerated).max(0.0) - repaid) / (1.0 - tolerated);
-            account.debt = (before + self.inherited.remove(&node).unwrap_or(0.0) + growth * passed).max(0.0);
+            account.debt = (before + growth * passed).max(0.0);
             blame.lost.iter().for_each(|&(cause, part)| *account.lost.entry(cause).or_default() += part * passed);
             if account.debt.floor() > before.floor() {
                 let effort = roster.report_of(node).map(|report| (report.phase, report.effort));
@@ -108,22 +98,20 @@ impl Holdups {
 
     /// Tells the user of a host that has cost far more time than the others, even if too seldom to be left out.
     pub fn mention(&mut self, roster: &Roster) -> Option<Effect> {
-        let (&node, &Account { total, .. }) = self.accounts.iter().max_by(|a, b| a.1.total.total_cmp(&b.1.total))?;
         let least = roster.manifest().view.link_timeout.as_secs_f32() / 2.0;
         let limit = least.max(repeated(roster)) + 2.0 * median(self.accounts.values().map(|account| account.total));
-        let host = roster.host_of(node);
-        (total > limit && self.mentioned.insert(node)).then(|| {
-            Effect::Warn(format!(
-                "the others have waited {total:.1} s for node {node}; check the disk and network of {host}"
-            ))
-        })
+        let (&node, worst) = self.accounts.iter_mut().max_by(|a, b| a.1.total.total_cmp(&b.1.total))?;
+        let (total, host) = (worst.total, roster.host_of(node));
+        let is_news = total > limit && !replace(&mut worst.is_mentioned, true);
+        let warning =
+            || format!("the others have waited {total:.1} s for node {node}; check the disk and network of {host}");
+        is_news.then(warning).map(Effect::Warn)
     }
 
     /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if it can be spared.
     pub fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, deadline: &Deadline) -> Vec<Order> {
         let (view, cost) = (&roster.manifest().view, cost(roster, deadline));
-        let debtors = || self.accounts.iter().filter(|(_, account)| account.debt > cost.as_secs_f32());
-        let worst = self.debtor().filter(|&(_, debt)| debt > cost.as_secs_f32());
+        let worst = self.debtor().filter(|&(node, debt)| debt > cost.as_secs_f32() && roster.report_of(node).is_some());
         if let Some((worst, debt)) = worst
             && let (partner, rest) = self.accounts[&worst].apart_from_worst_link()
             && rest < cost.as_secs_f32() / 4.0
@@ -132,19 +120,22 @@ impl Holdups {
             else {
                 return Vec::new();
             };
-            if self.reconnected.insert((worst.min(partner), worst.max(partner))) {
+            if self.reconnected.insert(link(worst, partner)) {
                 self.accounts.clear();
                 let [one, other] = [worst, partner].map(|node| roster.host_of(node));
                 return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];
             }
         }
-        let sick =
-            debtors().filter(|(node, _)| worst.is_some_and(|(it, _)| roster.host_of(it) == roster.host_of(**node)));
-        let mut sick =
-            BTreeMap::from_iter(sick.map(|(&node, account)| (node, account.complaint(roster.host_of(node)))));
-        let unnamed = sick.iter().filter(|(node, _)| self.named.insert(**node));
-        let mut orders =
-            Vec::from_iter(unnamed.map(|(node, it)| Order::Do(Effect::Warn(format!("node {node} is sick: {it}")))));
+        let (host, mut sick, mut orders) = (worst.map(|it| roster.host_of(it.0)), BTreeMap::new(), Vec::new());
+        for (&node, account) in self.accounts.iter_mut().filter(|(_, account)| account.debt > cost.as_secs_f32()) {
+            let Some(complaint) = host.filter(|&it| it == roster.host_of(node)).map(|it| account.complaint(it)) else {
+                continue;
+            };
+            if !replace(&mut account.is_named, true) {
+                orders.push(Order::Do(Effect::Warn(format!("node {node} is sick: {complaint}"))));
+            }
+            sick.insert(node, complaint);
+        }
         // A supplier was taken back for its reads, so it stays until they have been saved elsewhere, and no longer.
         let is_ingesting =
             |it: &Report| [Phase::START, Phase::INGEST].contains(&it.phase) && it.state != State::AwaitingStreams;
@@ -154,11 +145,13 @@ impl Holdups {
             sick.extend(view.suppliers.iter().filter_map(|&node| Some((node, quarantine.sickness(node)?.to_owned()))));
         }
         let rest =
-            Vec::from_iter(self.accounts.keys().filter(|it| !sick.contains_key(it)).map(|&it| roster.host_of(it)));
-        if !sick.is_empty() && rest.len() >= 2 && (!view.spans_hosts || rest.iter().any(|&it| it != rest[0])) {
+            Vec::from_iter(roster.reports().filter(|it| !sick.contains_key(&it.0)).map(|it| roster.host_of(it.0)));
+        // Files can be read again, but a stream's batches must stay on two hosts.
+        let needs_two_hosts = view.spans_hosts && roster.manifest().has_stream();
+        if !sick.is_empty() && rest.len() >= 2 && (!needs_two_hosts || rest.iter().any(|&it| it != rest[0])) {
             // Their partners may have run up debts with them.
             self.accounts.clear();
-            orders.extend(sick.into_iter().map(|(node, complaint)| Order::EvictSick(node, complaint, cost)));
+            orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }
         orders
     }

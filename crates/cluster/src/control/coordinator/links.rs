@@ -1,9 +1,9 @@
 //! Keeps the team a set of nodes that all reach each other.
 //!
 //! A member whose program is interrupted complains, either of itself or of its links to other members. Usually one of
-//! those has died, which a probe or its missing heartbeats will show. If they are all alive, each accuser is asked to
-//! open a new connection to the member that it accused. The links that fail this check are broken, and as few nodes as
-//! possible are left out so that no broken link remains in the team. The leader is not exempt.
+//! those has died, which a probe or its missing heartbeats will show. If they are all alive, the links in question are
+//! checked over new connections. Those that fail are broken, and as few nodes as possible are left out so that no broken
+//! link remains in the team. The leader is not exempt. Broken links are checked again and again, so that those nodes can come back.
 //!
 //! If every check passes, the same team tries again with a longer time-out, since the machines may only be overloaded.
 //! A complaint that keeps coming back is then believed without proof.
@@ -16,43 +16,28 @@ use super::events::{Effect, Order};
 use super::liveness::Liveness;
 use super::quarantine::Quarantine;
 use super::roster::Roster;
-use crate::protocol::job_state::Link;
-use crate::protocol::messages::{Report, State};
+use crate::protocol::job_state::{Link, link};
 use crate::protocol::view::least_link_timeout;
 use crate::source::list_numbers;
 
 /// Complaints about one fault come from many nodes, within about this time of each other.
 const SETTLING: Duration = Duration::from_millis(300);
-/// A complaint that is repeated within this time is not taken for bad luck.
-const REMEMBERED: Duration = Duration::from_secs(120);
 /// The time-out of a link grows to at most this many times its least value.
 const MOST_SLOWDOWN: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Links {
     broken: BTreeSet<Link>,
-    /// When the broken links were last checked again.
-    rechecked: Duration,
-    /// When each link was last complained of without being found broken. A node that fails by itself is both ends.
-    doubted: BTreeMap<Link, Duration>,
-    complaints: Option<Complaints>,
+    /// How often each link has been complained of without being found broken. A node that fails by itself is both ends.
+    doubts: BTreeMap<Link, u32>,
+    /// When the present team first complained.
+    complained: Option<Duration>,
+    /// The members that it has accused, each of which has been probed.
+    accused: BTreeSet<usize>,
+    /// When links were last ordered to be checked, and when the results came.
+    checked: (Duration, Option<Duration>),
     /// Whether the present team has timed out although its links work.
     is_overloaded: bool,
-}
-
-/// The complaints about the present team.
-#[derive(Default)]
-struct Complaints {
-    since: Duration,
-    accused: BTreeSet<usize>,
-    /// The accused whose probes are under way.
-    probing: BTreeSet<usize>,
-    /// The checks that are under way, once they have been ordered.
-    checking: Option<BTreeSet<(usize, usize)>>,
-}
-
-fn link(a: usize, b: usize) -> Link {
-    (a.min(b), a.max(b))
 }
 
 impl Links {
@@ -61,7 +46,7 @@ impl Links {
     }
 
     pub fn begin_epoch(&mut self) {
-        (self.complaints, self.is_overloaded) = (None, false);
+        (self.complained, self.accused, self.is_overloaded) = Default::default();
     }
 
     pub fn broken(&self) -> &BTreeSet<Link> {
@@ -79,7 +64,7 @@ impl Links {
     }
 
     pub fn has_complaints(&self) -> bool {
-        self.complaints.is_some()
+        self.complained.is_some()
     }
 
     /// How long the links of the next team may be silent.
@@ -89,138 +74,85 @@ impl Links {
     }
 
     /// Has the members that a node accuses probed, unless that has been done.
-    pub fn take_complaint(&mut self, roster: &Roster, now: Duration, node: usize) -> Vec<Effect> {
-        let Some(Report { state: State::Broken { accused, .. }, .. }) = roster.report_of(node) else {
-            return Vec::new();
-        };
-        let complaints = self.complaints.get_or_insert_with(|| Complaints { since: now, ..Complaints::default() });
-        let new = Vec::from_iter(accused.iter().copied().filter(|&accused| complaints.accused.insert(accused)));
-        complaints.probing.extend(&new);
-        new.into_iter().map(Effect::Probe).collect()
+    pub fn take_complaint(&mut self, roster: &Roster, node: usize) -> Vec<Effect> {
+        let Some((accused, _)) = roster.complaint_of(node) else { return Vec::new() };
+        self.complained.get_or_insert(roster.now);
+        accused.iter().filter(|&&it| self.accused.insert(it)).map(|&it| Effect::Probe(it)).collect()
     }
 
-    pub fn take_probe(&mut self, node: usize) {
-        self.complaints.iter_mut().for_each(|complaints| _ = complaints.probing.remove(&node));
+    pub fn take_checks(&mut self, now: Duration, ordered: Duration, working: &BTreeSet<Link>, broken: BTreeSet<Link>) {
+        self.broken = &(&self.broken - working) | &broken;
+        self.checked.1 = self.checked.1.or((ordered == self.checked.0).then_some(now));
     }
 
-    pub fn take_check(&mut self, leader: usize, from: usize, to: usize, works: Option<bool>) {
-        let checking = self.complaints.as_mut().and_then(|complaints| complaints.checking.as_mut());
-        let was_complaint = checking.is_some_and(|checking| checking.remove(&(from, to)));
-        match works {
-            Some(true) if !was_complaint => _ = self.broken.remove(&link(from, to)),
-            Some(false) => _ = self.broken.insert(link(from, to)),
-            None if was_complaint && from != leader => _ = self.broken.insert(link(leader, from)),
-            Some(true) | None => {}
-        }
-    }
-
-    pub fn watch(
-        &mut self,
-        roster: &Roster,
-        liveness: &Liveness,
-        quarantine: &Quarantine,
-        now: Duration,
-    ) -> Vec<Order> {
+    pub fn watch(&mut self, roster: &Roster, liveness: &Liveness, quarantine: &Quarantine) -> Vec<Order> {
         // The limit grows with the gaps between heartbeats, so that an overloaded machine does not fail the check.
-        let limit = liveness.timeout() * 2 / 5;
-        let Some(complaints) = &self.complaints else { return self.recheck(roster, now, limit) };
+        let (now, limit) = (roster.now, liveness.timeout() * 2 / 5);
+        let are_members = |(a, b): &Link| roster.members.contains(a) && roster.members.contains(b);
+        let in_team = BTreeSet::from_iter(self.broken.iter().copied().filter(are_members));
         // A heartbeat that comes just after a complaint proves little, since its sender may have died meanwhile.
-        let are_alive =
-            complaints.accused.iter().all(|&node| liveness.has_heard_since(node, complaints.since + SETTLING / 2));
-        if !roster.is_whole() || now < complaints.since + SETTLING || !are_alive {
-            return Vec::new();
-        }
-        let is_still_heard = |node| liveness.has_heard_since(node, now.saturating_sub(limit / 2));
-        let mut in_question = self.broken_within(roster).into_iter().flat_map(|(a, b)| [a, b]);
-        match &complaints.checking {
-            None => {
-                let presumed = self.broken_within(roster);
-                let accusations = accusations(roster).filter(|(from, to)| from != to);
-                let checks: BTreeSet<_> = accusations.chain(presumed.iter().copied()).collect();
-                self.broken.retain(|link| !presumed.contains(link));
-                self.complaints.as_mut().expect("there are complaints").checking = Some(checks.clone());
-                checks.into_iter().map(|(from, to)| Order::Do(Effect::CheckLink { from, to, limit })).collect()
+        let are_accused_alive =
+            |since| self.accused.iter().all(|&it| liveness.has_heard_since(it, since + SETTLING / 2));
+        // Nor is a link to blame if one of its ends has died or stopped during the check.
+        let are_ends_alive =
+            |since| in_team.iter().all(|&(a, b)| [a, b].iter().all(|&it| liveness.has_heard_since(it, since)));
+        let mut links = match (self.complained, self.checked) {
+            (None, (ordered, _)) if now > ordered + 2 * limit => self.broken.clone(),
+            (Some(since), _) if !roster.is_whole() || now < since + SETTLING || !are_accused_alive(since) => {
+                return Vec::new();
             }
-            Some(checking)
-                if checking.is_empty() && complaints.probing.is_empty() && in_question.all(is_still_heard) =>
-            {
-                self.judge_complaints(roster, quarantine, now)
+            (Some(since), (ordered, _)) if ordered <= since => in_team.into_iter().chain(accusations(roster)).collect(),
+            (Some(_), (_, Some(answered))) if are_ends_alive(answered) => {
+                return self.judge(roster, quarantine, in_team);
             }
-            Some(_) => Vec::new(),
-        }
-    }
-
-    /// Notices when a broken link has been repaired, so that the node that was left out for it can come back.
-    fn recheck(&mut self, roster: &Roster, now: Duration, limit: Duration) -> Vec<Order> {
-        if now <= self.rechecked + 2 * limit {
-            return Vec::new();
-        }
-        self.rechecked = now;
-        let live =
-            self.broken.iter().filter(|(a, b)| roster.followers.contains_key(a) && roster.followers.contains_key(b));
-        let checks = live.map(|&(a, b)| if b == roster.config.node { (b, a) } else { (a, b) });
-        checks.map(|(from, to)| Order::Do(Effect::CheckLink { from, to, limit })).collect()
-    }
-
-    fn broken_within(&self, roster: &Roster) -> BTreeSet<Link> {
-        self.broken.iter().copied().filter(|(a, b)| roster.members.contains(a) && roster.members.contains(b)).collect()
-    }
-
-    fn judge_complaints(&mut self, roster: &Roster, quarantine: &Quarantine, now: Duration) -> Vec<Order> {
-        let cause_of = |(node, report): (usize, &Report)| match &report.state {
-            State::Broken { cause, .. } => Some((node, cause.clone())),
-            _ => None,
+            _ => return Vec::new(),
         };
-        let causes: BTreeMap<usize, String> = roster.reports().filter_map(cause_of).collect();
-        let (own, others): (BTreeSet<Link>, _) =
-            accusations(roster).map(|(a, b)| link(a, b)).partition(|(a, b)| a == b);
-        let mut guilty = self.broken_within(roster);
+        links.retain(|(a, b)| a != b && roster.followers.contains_key(a) && roster.followers.contains_key(b));
+        self.checked = (now, None);
+        vec![Order::Do(Effect::CheckLinks { ordered: now, links, limit })]
+    }
+
+    /// Answers the complaints of a team in which these links have been found broken.
+    fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, mut guilty: BTreeSet<Link>) -> Vec<Order> {
+        let (own, others): (BTreeSet<Link>, _) = accusations(roster).partition(|(a, b)| a == b);
+        let view = &roster.manifest().view;
         if guilty.is_empty() {
-            let timeout = roster.manifest().view.link_timeout;
-            self.is_overloaded = own.is_empty() && now >= roster.epoch_began + timeout;
-            let may_wait_longer = self.is_overloaded && self.timeout(timeout, roster.members.len()) > timeout;
+            self.is_overloaded = own.is_empty() && roster.now >= roster.epoch_began + view.link_timeout;
+            let may_wait_longer =
+                self.is_overloaded && self.timeout(view.link_timeout, roster.members.len()) > view.link_timeout;
             // A member that fails by itself makes its partners complain too, so their complaints then count for nothing.
-            for &doubted in if own.is_empty() { &others } else { &own } {
-                let is_repeated = self.doubted.insert(doubted, now).is_some_and(|before| now < before + REMEMBERED);
-                guilty.extend((is_repeated && !may_wait_longer).then_some(doubted));
-            }
+            // A link gets one more try than a member, since nothing may yet show which of its ends is at fault.
+            let (doubted, tries) = if own.is_empty() { (&others, 3) } else { (&own, 2) };
+            doubted.iter().for_each(|&it| *self.doubts.entry(it).or_default() += 1);
+            guilty.extend(doubted.iter().filter(|it| self.doubts[it] >= tries && !may_wait_longer));
         }
-        let suppliers = &roster.manifest().view.suppliers;
         // A host whose other links have been complained of too is the likelier end.
-        let host = |node| roster.followers.get(&node).map(|_| roster.host_of(node));
         let mut doubts = BTreeMap::<_, usize>::new();
-        self.doubted.keys().flat_map(|&(a, b)| [a, b]).for_each(|end| *doubts.entry(host(end)).or_default() += 1);
+        self.doubts
+            .keys()
+            .flat_map(|&(a, b)| [a, b])
+            .for_each(|end| *doubts.entry(roster.host_of(end)).or_default() += 1);
         let preference = |node| {
-            (
-                self.cut_off_from(node).count(),
-                Reverse(quarantine.times(node)),
-                doubts.get(&host(node)),
-                node != roster.config.node,
-            )
+            let (cuts, doubts) = (self.cut_off_from(node).count(), doubts.get(roster.host_of(node)));
+            (cuts, Reverse(quarantine.times(node)), doubts, node != roster.config.node)
         };
-        let mut orders = Vec::new();
-        for node in vertex_cover(guilty, |node| !suppliers.contains(&node), preference) {
-            let cut_off: Vec<u64> = self.cut_off_from(node).map(|other| other as u64).collect();
-            let why = match causes.get(&node) {
-                _ if !cut_off.is_empty() => format!("it cannot reach nodes {}", list_numbers(cut_off)),
-                Some(cause) => cause.clone(),
-                None => "others keep losing their links to it".to_owned(),
-            };
-            orders.push(Order::Evict(node, why));
-        }
-        let reporter = own.first().map(|&(node, _)| node).or(causes.keys().next().copied());
-        orders.extend(reporter.map(|node| Order::Rebuild(format!("node {node} reports: {}", causes[&node]))));
-        self.complaints = None;
-        orders
+        let cause_of = |node| roster.complaint_of(node).map_or("others keep losing their links to it", |it| it.1);
+        let evict = |node| match Vec::from_iter(self.cut_off_from(node).map(|other| other as u64)) {
+            cut_off if cut_off.is_empty() => Order::Evict(node, cause_of(node).to_owned(), None),
+            cut_off => Order::Evict(node, format!("it cannot reach nodes {}", list_numbers(cut_off)), None),
+        };
+        let reporter = own.iter().map(|it| &it.0).chain(&roster.members).find(|&&it| roster.complaint_of(it).is_some());
+        let rebuild = reporter.map(|&node| Order::Rebuild(format!("node {node} reports: {}", cause_of(node))));
+        let cover = vertex_cover(guilty, |node| !view.suppliers.contains(&node), preference);
+        cover.into_iter().map(evict).chain(rebuild).collect()
     }
 }
 
-/// Who accuses whom. A member that has failed by itself accuses itself.
-fn accusations(roster: &Roster) -> impl Iterator<Item = (usize, usize)> {
-    roster.reports().flat_map(|(node, report)| match &report.state {
-        State::Broken { accused, .. } if accused.is_empty() => vec![(node, node)],
-        State::Broken { accused, .. } => accused.iter().map(|&other| (node, other)).collect(),
-        _ => Vec::new(),
+/// The links that members have complained of. One that has failed by itself is both ends.
+fn accusations(roster: &Roster) -> impl Iterator<Item = Link> {
+    roster.members.iter().flat_map(|&node| match roster.complaint_of(node) {
+        Some(([], _)) => vec![(node, node)],
+        complaint => complaint.iter().flat_map(|it| it.0).map(|&other| link(node, other)).collect(),
     })
 }
 

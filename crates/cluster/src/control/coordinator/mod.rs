@@ -90,7 +90,7 @@ impl Coordinator {
             unannounced: Vec::new(),
             effects: Vec::new(),
         };
-        coordinator.take_state(now, state);
+        coordinator.take_state(state);
         if let Some(former) = former.filter(|node| coordinator.roster.members.contains(node)) {
             coordinator.liveness.expect_soon(former, now);
             coordinator.effects.push(Effect::Probe(former));
@@ -99,31 +99,28 @@ impl Coordinator {
     }
 
     pub fn on(&mut self, now: Duration, event: Event) -> Vec<Effect> {
+        self.roster.now = now;
         match event {
             Event::Tick => self.tick(now),
-            Event::Probed { node, is_gone } => {
-                self.links.take_probe(node);
-                if is_gone {
-                    self.lose(node, "its process is gone");
-                }
-            }
-            Event::LinkChecked { from, to, works } => self.links.take_check(self.roster.config.node, from, to, works),
-            Event::Committed(state) => self.take_state(now, state),
+            Event::Gone(node) => self.lose(node, "its process is gone"),
+            Event::LinksChecked { ordered, working, broken } => self.links.take_checks(now, ordered, &working, broken),
+            Event::Committed(state) => self.take_state(state),
             Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.ending.note_client(now),
             Event::Stop => self.ending.fail(Outcome::Refused("stopped by a client".to_owned())),
         }
-        self.decide(now);
+        self.decide();
         std::mem::take(&mut self.effects)
     }
 
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
+        self.roster.now = now;
         let (node, is_new) = (heartbeat.node, !self.roster.knows(heartbeat.node, heartbeat.incarnation));
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
             admission::check_newcomer(&self.roster, &heartbeat, &hello)?;
             let manifest = self.roster.add(&heartbeat, hello);
-            self.adoption.note_arrival(&self.roster, now, manifest);
+            self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
             self.liveness.expect(node, now);
         }
@@ -131,22 +128,21 @@ impl Coordinator {
         if self.adoption.has_rival(&self.roster) {
             return Err(Rejection::Early);
         }
-        if let Some(reason) = admission::refusal(&self.roster, &self.adoption, now, node) {
+        if let Some(reason) = admission::refusal(&self.roster, &self.adoption, node) {
             self.lose(node, "it was started for another job");
             return Err(Rejection::Refused(reason));
         }
         // Taking back a node that was lost to a broken link would break the team again. For any other node, a forwarded
         // heartbeat may only mean that the leader is busy.
-        let is_out = !self.roster.members.contains(&node) || self.roster.lost.contains(&node);
-        if heartbeat.is_forwarded && is_out && self.roster.departures.contains_key(&node) {
+        if heartbeat.is_forwarded && !self.roster.stays(node) && self.roster.departures.contains_key(&node) {
             self.links.presume_broken(self.roster.config.node, node);
         }
         if let Some(before) = self.roster.take_report(heartbeat) {
             let latest = &self.roster.followers[&node].report;
             self.deadline.note_progress(&before, latest);
-            self.effects.extend(self.links.take_complaint(&self.roster, now, node));
+            self.effects.extend(self.links.take_complaint(&self.roster, node));
             if before.state != latest.state || is_new && self.roster.followers.len() == self.roster.nodes() {
-                self.decide(now);
+                self.decide();
             }
         }
         Ok(std::mem::take(&mut self.effects))
@@ -160,16 +156,16 @@ impl Coordinator {
         if self.roster.state.outcome.is_some() {
             return;
         }
-        let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine, now);
-        self.carry_out(now, orders);
+        let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine);
+        self.carry_out(orders);
         let orders = self.deadline.watch(&self.roster, &self.quarantine, passed);
         // Finding a hung node for the first time is progress, so it does not count against the pause limit.
-        if orders.iter().any(|order| matches!(order, &Order::Evict(node, _) if self.quarantine.times(node) == 0)) {
+        if orders.iter().any(|order| matches!(order, &Order::Evict(node, ..) if self.quarantine.times(node) == 0)) {
             self.ending.note_progress();
         }
-        self.carry_out(now, orders);
+        self.carry_out(orders);
         if self.roster.is_whole() && !self.links.has_complaints() {
-            if self.ending.watch(&self.roster, now, self.deadline.stands_still()) {
+            if self.ending.watch(&self.roster, self.deadline.stands_still()) {
                 self.deadline.note_job_has_advanced();
             }
             self.holdups.tick(&self.roster, &self.deadline, passed);
@@ -177,24 +173,20 @@ impl Coordinator {
             // A node beyond a partition goes with the rest of its side, in one epoch.
             if self.holdups.debtor().is_none_or(|(node, _)| !self.liveness.silent_together(now).contains(&node)) {
                 let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
-                self.carry_out(now, orders);
+                if orders.iter().any(|order| matches!(order, Order::Evict(..))) {
+                    self.deadline.note_retry();
+                }
+                self.carry_out(orders);
             }
         }
     }
 
-    fn carry_out(&mut self, now: Duration, orders: Vec<Order>) {
-        if orders.iter().any(|order| matches!(order, Order::EvictSick(..))) {
-            self.deadline.note_retry();
-        }
+    fn carry_out(&mut self, orders: Vec<Order>) {
         for order in orders {
             match order {
-                Order::Evict(node, why) => {
+                Order::Evict(node, why, cost) => {
                     self.roster.leave_out(node, &why);
-                    self.quarantine.begin(now, node, None);
-                }
-                Order::EvictSick(node, why, cost) => {
-                    self.roster.leave_out(node, &why);
-                    self.quarantine.begin(now, node, Some((why, cost)));
+                    self.quarantine.begin(self.roster.now, node, why, cost);
                 }
                 Order::Rebuild(why) => self.roster.break_down(why),
                 Order::Fail(why) => self.ending.fail(Outcome::Failed(why)),
@@ -222,8 +214,8 @@ impl Coordinator {
         }
     }
 
-    fn take_state(&mut self, now: Duration, state: Arc<JobState>) {
-        let before = self.roster.take_state(now, state);
+    fn take_state(&mut self, state: Arc<JobState>) {
+        let before = self.roster.take_state(state);
         if before.manifest.view.epoch == self.roster.manifest().view.epoch {
             return;
         }
@@ -240,28 +232,32 @@ impl Coordinator {
             } else {
                 // It has not found this leader yet, or it was lost while its view was being committed. It may also
                 // have died with the former leader, and would then count against a founding until its time is up.
-                self.liveness.expect(node, now);
+                self.liveness.expect(node, self.roster.now);
                 self.effects.extend((is_resumed || is_same_job).then_some(Effect::Probe(node)));
             }
         }
     }
 
     /// Proposes the next change to the job state, if one is due. There is one proposal at a time.
-    fn decide(&mut self, now: Duration) {
+    fn decide(&mut self) {
         let (roster, adoption) = (&self.roster, &self.adoption);
         if self.is_proposing || roster.state.outcome.is_some() {
             return;
         }
-        let change = if roster.manifest().job == 0 {
-            adoption.command(roster, now).ok()
-        } else {
-            adoption.forgotten_command(roster).or_else(|| self.view_change(now).map(Box::new).map(Command::ChangeView))
+        let has_job = roster.manifest().job != 0;
+        let (change, pause) = match adoption.forgotten_command(roster) {
+            Some(command) => (Some(command), None),
+            None if (!has_job || roster.is_cold_start()) && adoption.is_gathering(roster) => (None, None),
+            None if has_job => match self.view_change() {
+                Some(change) => (Some(Command::ChangeView(Box::new(change))), None),
+                None => (None, ending::reason_to_pause(roster)),
+            },
+            None => adoption.command(roster).map_or_else(|why| (None, Some(why)), |command| (Some(command), None)),
         };
         let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };
-        let pause = if change.is_none() { ending::reason_to_pause(roster, adoption, now) } else { None };
-        self.effects.extend(self.ending.note_trouble(roster, now, pause, faults).map(Effect::Warn));
+        self.effects.extend(self.ending.note_trouble(roster, pause, faults).map(Effect::Warn));
         self.unannounced = faults.iter().map(|fault| format!("{}; carrying on", fault.what)).collect();
-        if let Some(command) = self.ending.outcome(roster, now, faults.last()).map(Command::End).or(change) {
+        if let Some(command) = self.ending.outcome(roster, faults.last()).map(Command::End).or(change) {
             self.is_proposing = true;
             self.effects.push(Effect::Propose(command));
         }

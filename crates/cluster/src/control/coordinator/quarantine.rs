@@ -36,12 +36,11 @@ impl Quarantine {
         self.0.get(&node)?.1.sickness.as_deref()
     }
 
-    /// `sickness` is what is wrong with a node that has kept the others waiting, and the cost of an epoch.
-    pub fn begin(&mut self, now: Duration, node: usize, sickness: Option<(String, Duration)>) {
-        let (sickness, cost) = sickness.unzip();
+    /// A node that has kept the others waiting is sick, and comes with the `cost` of an epoch.
+    pub fn begin(&mut self, now: Duration, node: usize, why: String, cost: Option<Duration>) {
         let first_length = cost.map_or(FIRST_QUARANTINE, |cost| cost.saturating_mul(COSTS_IN_QUARANTINE));
         let length = first_length.saturating_mul(2u32.saturating_pow(self.times(node)));
-        self.0.insert(node, (now, Stay { times: self.times(node) + 1, length, sickness }));
+        self.0.insert(node, (now, Stay { times: self.times(node) + 1, length, sickness: cost.and(Some(why)) }));
     }
 
     pub fn forget(&mut self, node: usize) {
@@ -61,7 +60,7 @@ mod tests {
     #[test]
     fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
         let mut quarantine = Quarantine::default();
-        (0..10).for_each(|_| quarantine.begin(Duration::ZERO, 1, None));
+        (0..10).for_each(|_| quarantine.begin(Duration::ZERO, 1, String::new(), None));
         assert!(quarantine.holds(Duration::from_secs(2000), 1, false));
         assert!(!quarantine.holds(Duration::from_secs(6), 1, true));
     }

@@ -9,7 +9,7 @@ use crate::control::majority;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
 use crate::protocol::view::all_but;
-use crate::source::{Declared, Source, SourceKind, list_numbers};
+use crate::source::{Declared, SourceKind, list_numbers};
 
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
@@ -36,6 +36,8 @@ impl Follower {
 
 pub(super) struct Roster {
     pub config: Arc<Config>,
+    /// The time of the event that is being handled.
+    pub now: Duration,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
     /// The node numbers of the present team.
@@ -54,11 +56,11 @@ pub(super) struct Roster {
 impl Roster {
     pub fn new(now: Duration, config: Arc<Config>) -> Self {
         let (state, followers, members, lost, departures, breakdown, reached) = Default::default();
-        Self { config, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
+        Self { config, now, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
     }
 
     /// Takes the job state that Raft has committed, and gives the one before it.
-    pub fn take_state(&mut self, now: Duration, state: Arc<JobState>) -> Arc<JobState> {
+    pub fn take_state(&mut self, state: Arc<JobState>) -> Arc<JobState> {
         let before = std::mem::replace(&mut self.state, state);
         if before.manifest.job != self.manifest().job {
             for node in Vec::from_iter(self.followers.keys().copied()) {
@@ -68,8 +70,8 @@ impl Roster {
         }
         if before.manifest.view.epoch != self.manifest().view.epoch {
             self.members = self.manifest().view.members(self.nodes()).into_iter().collect();
-            (self.epoch_began, self.breakdown, self.reached, self.lost) =
-                (now, None, Default::default(), BTreeSet::new());
+            (self.breakdown, self.reached, self.lost) = Default::default();
+            self.epoch_began = self.now;
         }
         before
     }
@@ -77,12 +79,9 @@ impl Roster {
     /// Lists a new process, and gives the manifest that it has brought.
     pub fn add(&mut self, heartbeat: &Heartbeat, mut hello: Hello) -> Option<JobManifest> {
         let (&Heartbeat { node, incarnation, ref report, .. }, manifest) = (heartbeat, hello.manifest.take());
-        let (manifest_job, misfit) =
-            (manifest.as_ref().map(|it| it.job), self.misfit(self.manifest(), node, &hello.inputs));
-        self.followers.insert(
-            node,
-            Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, report: report.clone() },
-        );
+        let misfit = self.misfit(self.manifest(), node, &hello.inputs);
+        let (manifest_job, report) = (manifest.as_ref().map(|it| it.job), report.clone());
+        self.followers.insert(node, Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, report });
         manifest
     }
 
@@ -136,22 +135,35 @@ impl Roster {
         self.members.iter().filter_map(|&node| Some((node, self.report_of(node)?)))
     }
 
-    /// That of a follower.
+    /// Whom a member accuses, and of what, if its program has been interrupted.
+    pub fn complaint_of(&self, node: usize) -> Option<(&[usize], &str)> {
+        let State::Broken { accused, cause } = &self.report_of(node)?.state else { return None };
+        Some((accused, cause))
+    }
+
+    /// Whether this node is a member that is not to be left out of the next team.
+    pub fn stays(&self, node: usize) -> bool {
+        self.members.contains(&node) && !self.lost.contains(&node)
+    }
+
+    /// It is empty unless the node is a follower.
     pub fn host_of(&self, node: usize) -> &str {
-        &self.followers[&node].hello.location.host
+        self.followers.get(&node).map_or("", |it| &it.hello.location.host)
+    }
+
+    /// Whether this node has found the leader, or has been given up.
+    pub fn is_accounted_for(&self, node: &usize) -> bool {
+        self.followers.contains_key(node) || self.lost.contains(node)
     }
 
     /// Whether other members do not hear this one either. It is `None` if they cannot tell, since it has no links to them.
     ///
     /// A node has links to at least about the square root of the team, and one witness is not enough.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
-        let misses = |(_, report): &(usize, &Report)| {
-            report.unheard.contains(&node)
-                || matches!(&report.state, State::Broken { accused, .. } if accused.contains(&node))
-        };
+        let accuses = |member| self.complaint_of(member).is_some_and(|(accused, _)| accused.contains(&node));
+        let witnesses = self.reports().filter(|&(member, report)| report.unheard.contains(&node) || accuses(member));
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
-        (self.members.contains(&node) && !self.lost.contains(&node))
-            .then(|| self.reports().filter(misses).count() >= others.isqrt().max(2))
+        self.stays(node).then(|| witnesses.count() >= others.isqrt().max(2))
     }
 
     /// Whether this process has introduced itself, and has not been given up since.
@@ -169,9 +181,8 @@ impl Roster {
     /// Whether no live process has been in a team, so that the run is only beginning. A member that has yet to find
     /// this leader counts as alive.
     pub fn is_cold_start(&self) -> bool {
-        let is_accounted_for = |node| self.followers.contains_key(node) || self.lost.contains(node);
         self.followers.values().all(|follower| follower.report.epoch == 0)
-            && self.state.incarnations.keys().all(is_accounted_for)
+            && self.state.incarnations.keys().all(|node| self.is_accounted_for(node))
     }
 
     /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this
@@ -191,9 +202,7 @@ impl Roster {
         let hosts = || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(host_of));
         let are_most =
             |absent: &Vec<usize>| majority::of_team(&all_but(absent, peers.len()), peers.len(), is_outside).is_gt();
-        self.manifest().sources.iter().any(Source::is_stream)
-            && self.last_teams().iter().any(are_most)
-            && hosts().len() > 1
+        self.manifest().has_stream() && self.last_teams().iter().any(are_most) && hosts().len() > 1
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {
@@ -214,7 +223,7 @@ impl Roster {
         }
         let change = manifest.changed_input(self.naming_node(node), inputs)?;
         // Other hosts keep the old job unless they are forced too, and they never give up streamed reads.
-        let remedy = match (self.config.spec.own_inputs, manifest.sources.iter().any(Source::is_stream)) {
+        let remedy = match (self.config.spec.own_inputs, manifest.has_stream()) {
             (false, _) => "start afresh with --force",
             (true, false) => "once no node of it is running, start afresh with --force on every host",
             (true, true) => "once no node of it is running, remove the state folder on every host to start afresh",

@@ -1,7 +1,6 @@
 //! What the coordinator tells nodes, clients and Raft.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::Coordinator;
 use super::admission::refusal;
@@ -9,7 +8,7 @@ use crate::control::raft::voters;
 use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::{JobUpdate, Phase};
 use crate::protocol::raft::VoterId;
-use crate::protocol::status::{NodeStatus, Pause, Role, Status};
+use crate::protocol::status::{NodeStatus, Role, Status};
 use crate::protocol::view::epoch_counter;
 use crate::source::hash_of;
 
@@ -28,29 +27,27 @@ impl Coordinator {
 
     /// Whether this process is a member of the team, or `None` if it must not be sent a job update. One that is about to
     /// be refused must not take in the manifest.
-    pub fn admission(&self, now: Duration, node: usize, incarnation: u64) -> Option<bool> {
-        let is_welcome =
-            self.roster.knows(node, incarnation) && refusal(&self.roster, &self.adoption, now, node).is_none();
+    pub fn admission(&self, node: usize, incarnation: u64) -> Option<bool> {
+        let is_welcome = self.roster.knows(node, incarnation) && refusal(&self.roster, &self.adoption, node).is_none();
         is_welcome.then(|| self.roster.is_admitted(node))
     }
 
     /// Whether the contigs are in place, and whether a client may end the job without them. A job that serves lookups
     /// must be waiting for something.
     pub fn may_stop(&self) -> (bool, bool) {
-        let is_waiting = self.ending.pause().is_some() || !self.roster.open_streams().is_empty();
+        let is_waiting = self.ending.is_paused() || !self.roster.open_streams().is_empty();
         (self.roster.is_published(), !self.roster.config.spec.serve || is_waiting)
     }
 
     /// Who should be the voters, given who are. Members of the team are preferred, since they all reach each other.
     ///
     /// It is `None` while some nodes may simply not have found this leader yet.
-    pub fn wanted_voters(&self, now: Duration, present: &BTreeSet<VoterId>) -> Option<BTreeSet<VoterId>> {
+    pub fn wanted_voters(&self, present: &BTreeSet<VoterId>) -> Option<BTreeSet<VoterId>> {
         let roster = &self.roster;
-        let is_accounted_for = |node| roster.followers.contains_key(node) || roster.lost.contains(node);
         let is_settled = if roster.members.is_empty() {
-            !self.adoption.is_gathering(roster, now)
+            !self.adoption.is_gathering(roster)
         } else {
-            roster.members.iter().all(is_accounted_for)
+            roster.members.iter().all(|node| roster.is_accounted_for(node))
         };
         if !is_settled || !roster.knows(roster.config.node, roster.config.incarnation) || roster.state.outcome.is_some()
         {
@@ -83,15 +80,14 @@ impl Coordinator {
     }
 
     /// Whether this node should leave the group, so that another can be founded.
+    ///
+    /// That is so if it must give way, or if so many voters have been restarted that it can never commit again.
     pub fn is_group_useless(&self, voters: &BTreeSet<VoterId>) -> bool {
-        self.has_lost_quorum(voters) || self.adoption.has_rival(&self.roster)
-    }
-
-    /// Whether so many voters have been restarted that the group can never commit again.
-    fn has_lost_quorum(&self, voters: &BTreeSet<VoterId>) -> bool {
+        let roster = &self.roster;
         let is_replaced =
-            |id: &&VoterId| self.roster.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
-        self.roster.state.outcome.is_none() && 2 * voters.iter().filter(is_replaced).count() >= voters.len()
+            |id: &&VoterId| roster.followers.get(&id.node).is_some_and(|it| it.incarnation != id.incarnation);
+        let has_lost_quorum = 2 * voters.iter().filter(is_replaced).count() >= voters.len();
+        roster.state.outcome.is_none() && has_lost_quorum || self.adoption.has_rival(roster)
     }
 
     /// Whether the closings of streams are as safe as a batch is: synced on two nodes, on two hosts if the job has two.
@@ -128,7 +124,7 @@ impl Coordinator {
         }
     }
 
-    pub fn status(&self, now: Duration, voters: &BTreeSet<VoterId>, are_voters_settled: bool) -> Status {
+    pub fn status(&self, voters: &BTreeSet<VoterId>, are_voters_settled: bool) -> Status {
         let roster = &self.roster;
         let manifest = roster.manifest();
         let epoch = epoch_counter(manifest.view.epoch);
@@ -140,7 +136,7 @@ impl Coordinator {
             let follower = roster.followers.get(&node);
             // Until the first team has formed, its processes could still join another job.
             let is_forming = epoch == 1 && follower.is_some_and(|it| it.report.job.is_none());
-            let is_member = roster.members.contains(&node) && !roster.lost.contains(&node) && !is_forming;
+            let is_member = roster.stays(node) && !is_forming;
             NodeStatus {
                 node,
                 host: follower.map(|follower| follower.hello.location.host.clone()),
@@ -154,7 +150,7 @@ impl Coordinator {
             voters: voters.iter().map(|id| id.node).collect(),
             is_raft_group_whole: are_voters_settled
                 && voters.iter().all(|id| roster.knows(id.node, id.incarnation))
-                && self.wanted_voters(now, voters).as_ref() == Some(voters),
+                && self.wanted_voters(voters).as_ref() == Some(voters),
             course: in_phase().next().map(|report| report.course.clone()).unwrap_or_default(),
             phase,
             k,
@@ -166,11 +162,7 @@ impl Coordinator {
             published: roster.is_published(),
             open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),
-            pause: self
-                .ending
-                .pause()
-                .cloned()
-                .map(|reason| Pause { reason, seconds_left: self.ending.time_left(roster, now).as_secs() }),
+            pause: self.ending.pause(roster),
             outcome: roster.state.outcome.clone(),
             nodes: (0..roster.nodes()).map(node_status).collect(),
             faults: manifest.faults.clone(),

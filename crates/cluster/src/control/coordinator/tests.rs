@@ -5,7 +5,7 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::{JobSpec, Location};
-use crate::protocol::job_state::JobManifest;
+use crate::protocol::job_state::{JobManifest, Link};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 
@@ -59,12 +59,14 @@ struct Leader {
     coordinator: Coordinator,
     now: Duration,
     warnings: Vec<String>,
+    /// The one link that fails its checks.
+    broken_link: Option<Link>,
 }
 
 impl Leader {
     fn new() -> Self {
         let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None, None);
-        Self { coordinator, now: Duration::ZERO, warnings: Vec::new() }
+        Self { coordinator, now: Duration::ZERO, warnings: Vec::new(), broken_link: None }
     }
 
     fn in_first_epoch() -> Self {
@@ -119,7 +121,11 @@ impl Leader {
                     self.on(Event::Answered);
                 }
                 Effect::Warn(warning) => self.warnings.push(warning),
-                Effect::Probe(_) | Effect::CheckLink { .. } => {}
+                Effect::Probe(_) => {}
+                Effect::CheckLinks { ordered, links, .. } => {
+                    let (broken, working) = links.into_iter().partition(|link| Some(link) == self.broken_link.as_ref());
+                    self.on(Event::LinksChecked { ordered, working, broken });
+                }
             }
         }
     }
@@ -176,10 +182,10 @@ fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_
     leader.hear(1, Report { epoch: leader.view().epoch, state, ..Report::default() });
     leader.now = Duration::from_millis(400);
     leader.hear(3, Report::default());
+    leader.broken_link = Some((1, 3));
     leader.on(Event::Tick);
-    leader.on(Event::LinkChecked { from: 1, to: 3, works: Some(false) });
     leader.on(Event::Tick);
-    leader.on(Event::Probed { node: 3, is_gone: true });
+    leader.on(Event::Gone(3));
     let faults = &leader.coordinator.roster.manifest().faults;
     assert_eq!(Vec::from_iter(faults.iter().map(|fault| &*fault.what)), ["lost node 3: its process is gone"]);
 }
@@ -187,7 +193,7 @@ fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_
 #[test]
 fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     let mut leader = Leader::in_first_epoch();
-    leader.coordinator.carry_out(Duration::ZERO, vec![Order::Evict(3, "its disk hangs".to_owned())]);
+    leader.coordinator.carry_out(vec![Order::Evict(3, "its disk hangs".to_owned(), None)]);
     for second in 1..60 {
         let is_stuck = second < 50;
         leader.run(1, |_, node| Report {
@@ -419,13 +425,10 @@ fn links_that_time_out_but_work_get_more_time_before_anybody_is_left_out() {
         let before = leader.view().link_timeout;
         leader.run(before.as_secs() + 1, |leader, _| Report { activity: leader.now.as_secs(), ..Report::default() });
         let broken = State::Broken { accused: vec![3], cause: "silent".to_owned() };
-        leader.run(1, |_, node| Report {
-            state: if node == 1 { broken.clone() } else { State::Working },
+        leader.run(1, |leader, node| Report {
+            state: if node == 1 && leader.team().0 < epoch { broken.clone() } else { State::Working },
             ..Report::default()
         });
-        leader.on(Event::Probed { node: 3, is_gone: false });
-        leader.on(Event::LinkChecked { from: 1, to: 3, works: Some(true) });
-        leader.on(Event::Tick);
         assert_eq!((leader.team(), leader.view().link_timeout), ((epoch, vec![0, 1, 2, 3]), 2 * before));
     }
 }

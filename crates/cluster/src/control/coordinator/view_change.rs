@@ -24,12 +24,11 @@ use crate::source::hash_of;
 
 impl Coordinator {
     /// Whether a node on standby may join a team that has these members so far.
-    fn may_join(&self, now: Duration, node: usize, team: &BTreeMap<usize, u64>) -> bool {
-        let is_paused = self.ending.pause().is_some();
-        self.roster.followers.contains_key(&node)
-            && refusal(&self.roster, &self.adoption, now, node).is_none()
+    fn may_join(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
+        let is_paused = self.ending.is_paused();
+        refusal(&self.roster, &self.adoption, node).is_none()
             && doubt_under_force(&self.roster, node).is_none()
-            && !self.quarantine.holds(now, node, is_paused)
+            && !self.quarantine.holds(self.roster.now, node, is_paused)
             && (is_paused || self.is_fit(node, team))
     }
 
@@ -39,11 +38,8 @@ impl Coordinator {
     }
 
     /// The next view, if it is time for one.
-    pub(super) fn view_change(&self, now: Duration) -> Option<ViewChange> {
-        let roster = &self.roster;
-        if roster.is_cold_start() && self.adoption.is_gathering(roster, now) {
-            return None;
-        }
+    pub(super) fn view_change(&self) -> Option<ViewChange> {
+        let (roster, now) = (&self.roster, self.roster.now);
         // A member that has not found this leader yet stays until its time is up.
         let incarnation = |node| {
             roster.followers.get(&node).map(|it| it.incarnation).or(roster.state.incarnations.get(&node).copied())
@@ -55,7 +51,7 @@ impl Coordinator {
             .collect::<Option<_>>()?;
         let kept = team.len();
         for (&node, follower) in &roster.followers {
-            if !team.contains_key(&node) && self.may_join(now, node, &team) {
+            if !team.contains_key(&node) && self.may_join(node, &team) {
                 team.insert(node, follower.incarnation);
             }
         }
@@ -77,10 +73,9 @@ impl Coordinator {
             return None;
         }
 
-        let is_new = |node: &usize| !roster.members.contains(node) || roster.lost.contains(node);
-        let is_suspect = |node| self.ending.pause().is_some() && self.quarantine.times(node) > 0;
+        let is_suspect = |node| self.ending.is_paused() && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
-            (is_new(&node) || old.suppliers.contains(&node))
+            (!roster.stays(node) || old.suppliers.contains(&node))
                 && (!self.is_fit(node, &team) || is_suspect(node) || self.quarantine.holds(now, node, false))
         };
         let suppliers: Vec<usize> = team.keys().copied().filter(is_supplier).collect();
@@ -99,24 +94,14 @@ impl Coordinator {
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spans_hosts: self.spans_hosts(),
         };
-        let mut outs = if kept == 0 && roster.is_cold_start() {
-            BTreeMap::new()
-        } else {
-            roster.manifest().arguments.outs.clone()
-        };
+        let is_restarted = kept == 0 && roster.is_cold_start();
+        let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };
         outs.extend(team.keys().filter_map(|&node| Some((node, roster.followers.get(&node)?.hello.out))));
         let host_of = |&node| Some((node, hash_of(&roster.followers.get(&node)?.hello.location.host)));
         let hosts = team.keys().filter_map(host_of).collect();
-        let (broken_links, faults) = (self.links.broken().clone(), self.faults(now, kept));
-        Some(ViewChange {
-            view,
-            incarnations: team,
-            outs,
-            hosts,
-            broken_links,
-            quarantine: self.quarantine.stays(now),
-            faults,
-        })
+        let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
+        let quarantine = self.quarantine.stays(now);
+        Some(ViewChange { view, incarnations: team, outs, hosts, broken_links, quarantine, faults })
     }
 
     /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
@@ -132,11 +117,11 @@ impl Coordinator {
                 && (view.spans_hosts || view.epoch == 0 && peers.iter().any(is_unseen))
     }
 
-    fn faults(&self, now: Duration, kept: usize) -> Vec<Fault> {
+    fn faults(&self, is_restarted: bool) -> Vec<Fault> {
         let roster = &self.roster;
         let phase = roster.reached.1.to_string();
-        let fault = |node, what| Fault { at_seconds: now.as_secs_f64(), phase: phase.clone(), node, what };
-        let is_resumed = kept == 0 && roster.is_cold_start() && self.adoption.has_manifest_of(roster.manifest().job);
+        let fault = |node, what| Fault { at_seconds: roster.now.as_secs_f64(), phase: phase.clone(), node, what };
+        let is_resumed = is_restarted && self.adoption.has_manifest_of(roster.manifest().job);
         if let Some(unheard) = roster.unheard_commands().filter(|_| is_resumed) {
             let what = format!(
                 "every node was restarted, but the commands of nodes {unheard} have not been heard, so the reads are \
@@ -145,7 +130,7 @@ impl Coordinator {
             vec![fault(None, what)]
         } else if roster.lost.is_empty() {
             roster.breakdown.iter().map(|what| fault(None, what.clone())).collect()
-        } else if kept == 0 && roster.is_cold_start() {
+        } else if is_restarted {
             vec![fault(None, "every node was restarted".to_owned())]
         } else {
             roster
