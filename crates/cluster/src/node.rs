@@ -113,6 +113,7 @@ impl Node {
             job_update,
             contact,
             heartbeats_sent: 0.into(),
+            is_superseded: false.into(),
         };
         let batch_forwarder = RpcClient::new(platform.network.clone(), &context.config.spec.peers);
         let pending_links = Arc::default();
@@ -207,6 +208,11 @@ impl Node {
             Request::JobUpdate => self.job_update(),
             Request::CheckLink { to, limit } => self.check_link(to, limit).await,
             Request::Forward { to, request } => self.forward(to, &request).await,
+            Request::Supersede { out } if context.config.force && out == context.config.out => {
+                self.follower.is_superseded.store(true, Relaxed);
+                Response::Done
+            }
+            Request::Supersede { .. } => Response::Refused("it has no --force, or another OUT".to_owned()),
             Request::Presence => Response::Presence(Box::new(self.discovery.presence())),
             Request::Raft { group, to, request } => {
                 Response::Raft(Box::new(self.raft.answer(group, to, *request).await))

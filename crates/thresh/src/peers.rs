@@ -1,10 +1,15 @@
 //! Starts one node of a job whose addresses the user has listed with `--peers`.
 
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use thresh_cluster::Client;
+use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::lock::FolderLock;
 use crate::node::{self, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
@@ -19,6 +24,9 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     output::check_for_job(job)?;
     let state = StateDir::of(job)?;
+    if job.assembly.force {
+        end_run_with_other_reads(job, &state, &peers, node_id)?;
+    }
     let _lock = state.lock_for(node_id, &job.assembly.out)?;
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
@@ -39,6 +47,23 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.write(PEERS, &config.spec.peers.join("\n"))?;
     let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
     node::into_result(node.run(pipes, hook)?)
+}
+
+/// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So
+/// if it still runs this node, with other reads, it is made to fail.
+fn end_run_with_other_reads(job: &Job, state: &StateDir, peers: &[String], node_id: usize) -> Result<()> {
+    let own = state.node(node_id);
+    let is_running = own.path().is_dir() && FolderLock::exclusive_at_once(&[own.path()]).is_err();
+    if is_running && resume::names_other_reads(job, state, node_id, &setup::host(job))? {
+        let endpoint = Arc::new(Endpoint::new(&Secret::load(&state.secret_file(job)?)?));
+        let (client, out) = (Client::new(endpoint, peers, Duration::ZERO), std::path::absolute(&job.assembly.out)?);
+        ensure!(
+            !machine::runtime(1)?.block_on(client.supersede(node_id, out)),
+            "node {node_id} was still running with other reads, and its job has been told to end; once it has, run the \
+             command again on every host"
+        );
+    }
+    Ok(())
 }
 
 fn listen_as_peer(address: &str) -> Result<TcpListener> {

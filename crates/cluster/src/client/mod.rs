@@ -7,6 +7,7 @@ mod routes;
 mod submit;
 
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -106,6 +107,14 @@ impl Client {
     /// Ends the job. It succeeds if it has published its contigs, and fails if not.
     pub async fn stop(&self) -> Result<(), ClientError> {
         self.tell(&Request::Stop).await
+    }
+
+    /// Tells a node that a command with `--force` and this OUT names other reads for it, and gives whether its job will
+    /// therefore end. It does if the node has the same two arguments, since the job would then take the new commands on
+    /// other hosts for restarts.
+    pub async fn supersede(&self, node: usize, out: PathBuf) -> bool {
+        let answer = self.routes.call_by_known_route(LEAST_LINK_TIMEOUT, node, &Request::Supersede { out }).await;
+        matches!(answer, Ok(Response::Done))
     }
 
     /// Says why the job cannot go on, and what to do about it, if it is paused or not running. This takes a few seconds

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -49,6 +49,8 @@ pub(crate) struct Follower {
     pub job_update: watch::Sender<JobUpdate>,
     pub contact: watch::Sender<Contact>,
     pub heartbeats_sent: AtomicU64,
+    /// See [`Report::is_superseded`].
+    pub is_superseded: AtomicBool,
 }
 
 /// When, and from whom, this node last had an answer to a heartbeat.
@@ -307,6 +309,7 @@ impl Follower {
         let report = Report {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
                 || !known.admitted && self.progress.is_program_running(),
+            is_superseded: self.is_superseded.load(Relaxed),
             synced_manifest: self.manifest.synced_version(),
             ..self.progress.report_with_effort(known.view.link_timeout / 2)
         };

@@ -5,6 +5,8 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
+use super::raft::voters::seeds;
+
 /// A sample of this many nodes stands for a larger team. Polling a thousand nodes would cost as many handshakes, just
 /// when the founder is busy with theirs.
 const SAMPLE_SIZE: usize = 32;
@@ -23,6 +25,13 @@ pub(super) fn sample_of(members: &[usize]) -> Vec<usize> {
 /// among all `nodes` of the job.
 pub(super) fn of_team(members: &[usize], nodes: usize, counts: impl Fn(usize) -> bool) -> Ordering {
     among(&sample_of(members), &counts).then(among(&Vec::from_iter(sample_below(nodes)), &counts))
+}
+
+/// Whether the nodes that count may run a job with streams after this team. If there has been none, and they are just half of
+/// all nodes, the seeds decide.
+pub(super) fn may_begin(members: &[usize], peers: &[String], counts: impl Fn(usize) -> bool) -> bool {
+    let tie = || if members.is_empty() { among(&seeds(peers), &counts) } else { Ordering::Equal };
+    of_team(members, peers.len(), &counts).then_with(tie).is_gt()
 }
 
 /// Compares the number of these nodes that count with that of those that do not.

@@ -136,6 +136,8 @@ pub(crate) struct Report {
     /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
+    /// Whether it has `--force`, and a later command with that option and the same OUT has named other reads for its node.
+    pub is_superseded: bool,
     /// The [`JobManifest::sources_version`] of the manifest that it has synced.
     pub synced_manifest: Option<u64>,
 }

@@ -9,6 +9,7 @@ pub mod raft;
 pub mod status;
 pub mod view;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,6 +58,8 @@ pub(crate) enum Request {
     CheckLink { to: usize, limit: Duration },
     /// To any node: pass this encoded request on to another, which the sender cannot reach, and return its answer.
     Forward { to: usize, request: Bytes },
+    /// To a node, from a command with `--force` and this OUT that has found it running with other reads.
+    Supersede { out: PathBuf },
     /// To any node, from one that is looking for a leader.
     Presence,
     /// From one voter to another.

@@ -112,6 +112,21 @@ fn force_beside_a_forced_run_that_is_alive_fails_unless_every_node_is_heard() {
     }
 }
 
+/// Nodes 3 and 4 have the commands that they had before. Only the command that finds node 2 still running means other reads.
+#[test]
+fn a_forced_run_ends_if_a_forced_command_with_other_reads_finds_one_of_its_nodes_running() {
+    let mut job = still_running_without_two(&["--force"]);
+    start(&mut job, 3..5, &[FILE, "--force"]);
+    [3, 4].into_iter().for_each(|node| drop(job.await_role(node, Role::Member)));
+    job.setup.args = vec![FILE, STREAM, "--force"];
+    job.start_beside(2).fails_saying(&["in use by a running job"]);
+    assert!(job.await_status("it is still running", |_| true).outcome.is_none());
+
+    job.setup.args = vec![OTHER_LANE, "--force"];
+    job.start_beside(2).fails_saying(&["other reads"]);
+    job.fails_saying(&["node 2", "with --force on every host"]);
+}
+
 #[test]
 fn the_nodes_of_a_forced_run_may_restart_with_their_commands() {
     let mut job = still_running_without_two(&["--force"]);

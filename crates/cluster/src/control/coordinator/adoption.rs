@@ -13,7 +13,6 @@ use std::time::Duration;
 use super::roster::{Follower, Roster};
 use crate::config::host_part;
 use crate::control::majority;
-use crate::control::raft::voters::seeds;
 use crate::protocol::job_state::{Command, JobManifest, Outcome};
 use crate::protocol::messages::{GATHERING, Hello};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
@@ -223,7 +222,6 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
     let hosts: BTreeSet<_> = present().map(|(&node, _)| host_part(&spec.peers[node])).collect();
     let lacks_second_host = hosts.len() < 2 && spec.peers.iter().any(|peer| !hosts.contains(host_part(peer)));
     let is_here = |node| roster.followers.get(&node).is_some_and(is_usable);
-    let are_most = majority::of_team(&[], roster.nodes(), is_here).then(majority::among(&seeds(&spec.peers), is_here));
 
     let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
@@ -231,7 +229,7 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
         Err(format!("nodes {missing} have not joined and named their inputs; start them"))
     } else if has_stream && lacks_second_host {
         Err(format!("nodes {missing} have not joined, and a stream's batches need a second host; start them"))
-    } else if has_stream && !are_most.is_gt() {
+    } else if has_stream && !majority::may_begin(&[], &spec.peers, is_here) {
         Err(format!("nodes {missing} have not joined, and a job with streams needs most nodes to begin; start them"))
     } else {
         let job = hash_of(&roster.config.incarnation).max(1);

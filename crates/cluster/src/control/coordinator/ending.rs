@@ -81,7 +81,15 @@ impl Ending {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
-        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(Outcome::Failed))
+        let superseded = roster.followers.iter().find(|(_, it)| it.report.is_superseded).map(|(node, _)| {
+            Outcome::Refused(format!(
+                "a new command names other reads for node {node}; start afresh with --force on every host"
+            ))
+        });
+        superseded
+            .or(reached)
+            .or_else(|| self.failure.clone())
+            .or_else(|| self.exhaustion(roster, latest_fault).map(Outcome::Failed))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.

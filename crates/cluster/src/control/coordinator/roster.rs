@@ -186,11 +186,14 @@ impl Roster {
     }
 
     /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this
-    /// epoch, all have heard of it. Before the first team, all nodes stand for the last.
+    /// epoch, all have heard of it. Before the first team, all nodes are absent.
     pub fn last_teams(&self) -> BTreeSet<Vec<usize>> {
         let (view, have_met) = (&self.manifest().view, self.reports().any(|(_, it)| it.phase != Phase::START));
         let earlier = view.predecessors.iter().filter(|_| !have_met);
-        earlier.chain([&view.absent]).cloned().collect()
+        earlier
+            .cloned()
+            .chain([if view.epoch == 0 { (0..self.nodes()).collect() } else { view.absent.clone() }])
+            .collect()
     }
 
     /// Whether the nodes outside a team could found a group of their own, and have it acknowledge a client's reads. That
@@ -200,8 +203,7 @@ impl Roster {
         let known = &self.manifest().arguments.hosts;
         let host_of = |node| known.get(&node).ok_or_else(|| host_part(&peers[node]));
         let hosts = || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(host_of));
-        let are_most =
-            |absent: &Vec<usize>| majority::of_team(&all_but(absent, peers.len()), peers.len(), is_outside).is_gt();
+        let are_most = |absent: &Vec<usize>| majority::may_begin(&all_but(absent, peers.len()), peers, is_outside);
         self.manifest().has_stream() && self.last_teams().iter().any(are_most) && hosts().len() > 1
     }
 

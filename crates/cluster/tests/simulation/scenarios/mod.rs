@@ -53,6 +53,7 @@ scenarios! {
     partitions::most_voters_form_no_team_without_most_of_the_last: 24,
     partitions::two_groups_that_are_founded_at_the_start_draw_one_job: 12,
     partitions::a_node_that_changes_sides_at_the_start_makes_no_second_team: 12,
+    partitions::two_halves_that_have_both_drawn_a_job_make_one_team: 12,
     partitions::two_groups_that_coexist_lose_no_batch_and_become_one: 12,
     partitions::a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,

@@ -154,6 +154,27 @@ pub fn a_node_that_changes_sides_at_the_start_makes_no_second_team() -> Script {
     job
 }
 
+/// As above, but the node that changes sides leaves two exact halves. The one with most of the seeds may begin.
+pub fn two_halves_that_have_both_drawn_a_job_make_one_team() -> Script {
+    let (mut job, first, second) = (Script::new(&Vec::from_iter(0..8)), [0, 5, 6, 7], [1, 2, 3, 4]);
+    job.partition(&[7]);
+    for (nodes, millis) in [(&[1, 2, 5, 6, 7][..], 30), (&[0], 90), (&[3, 4], 280)] {
+        job.start(nodes.iter().copied());
+        job.wait(Duration::from_millis(millis));
+    }
+    job.partition(&second[..3]);
+    job.wait_until("there are two leaders", |job| job.leaders().len() == 2);
+    job.wait(millis(3500..=4000));
+    job.cut_links(&first, &[1, 2, 3, 4, 8]);
+    job.wait(seconds(40));
+    assert!(first.iter().all(|&node| job.epoch_at_work(node).is_none()), "both sides are at work");
+    job.save_half();
+    job.heal();
+    job.wait_until("there is one leader", |job| job.leaders().len() == 1);
+    job.await_whole_team();
+    job
+}
+
 /// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
 pub fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));

@@ -172,6 +172,15 @@ impl Job {
 
     pub fn start_node(&mut self, node: usize) {
         self.is_resumed |= !self.killed.is_empty() && 2 * self.nodes.len() <= self.peers.len();
+        self.start_node_as(node, &mut self.command(node));
+    }
+
+    /// Gives a node's command a second time, while its process is still running.
+    pub fn start_beside(&self, node: usize) -> Process {
+        Process::start(self.command(node).current_dir(&self.folder), &self.path(&format!("beside-{node}.log")))
+    }
+
+    fn command(&self, node: usize) -> Command {
         let use_saved = (self.is_resumed && self.setup.resumes_streams).then_some("--use-saved-pipes");
         let Setup { hosts, racks, assembly, threads, pause_limit, args, .. } = &self.setup;
         // The send buffer is small so that messages are under way in the middle of a phase.
@@ -186,8 +195,7 @@ impl Job {
         let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied()).chain(use_saved);
         let rack = racks.get(hosts[node]).map(|rack| format!("--rack=rack-{rack}"));
         let args = common.split_whitespace().chain(rest).map(str::to_owned).chain(rack).collect();
-        let rig = Rig { board: self.path(""), node, peers: self.peers.clone(), args };
-        self.start_node_as(node, &mut rig.command());
+        Rig { board: self.path(""), node, peers: self.peers.clone(), args }.command()
     }
 
     /// Starts a node with a command of the caller's own, and so without the rig.
