@@ -7,9 +7,9 @@ use std::io;
 use serde::Serialize;
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, Filter, KmerChecksum, KmerTable, UnitigGraph};
+use thresh_graph::{Changes, Filter, KmerChecksum, KmerTable, Lookup, UnitigGraph};
 use thresh_report::Round;
-use thresh_rules::{JunctionCounts, Options, RoundSpec};
+use thresh_rules::{Options, RoundSpec};
 use thresh_table::{Place, Plan};
 
 use crate::carry::Carried;
@@ -67,14 +67,16 @@ fn build_graph<const W: usize>(
 ) -> Result<(UnitigGraph, KmerChecksum, Round)> {
     let (team, Counted { rules, tally, .. }) = (context.team, counted);
     context.enter(rules.k, Phase::LINK);
-    let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments())?;
+    let counts = CountedTable { table, plan: table.plan(), counted };
+    let rescue = (!context.options.unitigs).then_some((rules, &counts as _));
+    let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments(), rescue)?;
     context.enter(rules.k, Phase::JOIN);
     let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
     let (graph, changes) = if context.options.unitigs {
         (unitigs.into_graph::<W>(team)?, Changes::default())
     } else {
         context.enter(rules.k, Phase::CLEAN);
-        thresh_graph::clean::<W>(team, unitigs, rules, &CountedTable { table, plan: table.plan(), counted }, filter)?
+        thresh_graph::clean::<W>(team, unitigs, rules, filter)?
     };
 
     let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
@@ -118,9 +120,9 @@ impl<const W: usize> KmerTable<W> for CountedTable<'_> {
         self.counted.owners[(partition >> 32) as usize]
     }
 
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
+    fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()> {
         let place = place_of(partition);
-        self.table.resident(place.shard).open(place, visit)
+        self.table.resident(place.shard).open(place, |lookup| visit(lookup))
     }
 
     fn prefetch(&self, partition: u64) {

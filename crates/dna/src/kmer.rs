@@ -87,7 +87,14 @@ impl<const W: usize> Kmer<W> {
     /// The lesser of the sequence and its reverse complement.
     #[inline]
     pub fn canonical(self, len: usize) -> Self {
-        self.min(self.reverse_complement(len))
+        let other = self.reverse_complement(len);
+        self.replaced_if(other.is_less_than(self), other)
+    }
+
+    /// Computes `self < other` without a branch.
+    #[inline(always)]
+    pub fn is_less_than(self, other: Self) -> bool {
+        self.0.iter().zip(other.0).fold(false, |borrow, (own, other)| own.borrowing_sub(other, borrow).1)
     }
 
     /// Returns `other` if the condition holds and `self` if it does not, without a branch.

@@ -10,17 +10,18 @@
 //!    been a true variant, so its neighbours must still stop at the branch.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::{Bubble, PairRules};
 
 use crate::checksum::KmerChecksum;
-use crate::glue::{Gluing, OverlapLength};
+use crate::glue::{OverlapLength, glue};
 use crate::graph::{Unitig, UnitigGraph};
 use crate::ids::UnitigEnd;
 use crate::junction::JunctionSide;
+use crate::outbox::sorted_by_hash;
 use crate::piece::{self, Piece};
+use crate::record::Compact;
 use crate::shuffle::{self, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// What one node has taken out of the graph.
@@ -35,8 +36,7 @@ pub struct Merged {
 /// An end of a unitig, on its way to the owner of its junction.
 #[derive(Clone, Copy)]
 struct JunctionEnd {
-    /// A hash of the junction, and another one than has chosen its bucket. A bucket has some thousands of junctions, so
-    /// even in a graph of 16 Gb the odds that any two of them are confused are less than one in ten million.
+    /// The [fingerprint](JunctionSide::fingerprint) of the junction.
     junction: u64,
     /// Which side of the junction it is on.
     enters: bool,
@@ -58,28 +58,12 @@ impl Record<'_> for JunctionEnd {
     }
 }
 
-/// Describes a fork to one of its arms. The coverages are corrected.
+/// Describes a fork to one of its arms. The coverages are corrected. It usually travels in three words.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Fork {
     end: UnitigEnd,
     other_arm: (UnitigEnd, Coverage),
     flank: (UnitigEnd, Coverage),
-}
-
-/// A fork is all small numbers, so it is written with as few bytes as each needs. That is usually three words.
-impl Record<'_> for Fork {
-    fn write(&self, out: &mut Vec<Word>) {
-        // Seven numbers of at most ten bytes, and two flags.
-        let mut words = [Word::default(); 9];
-        let bytes = postcard::to_slice(self, words.as_flattened_mut()).expect("any fork fits").len();
-        out.extend_from_slice(&words[..bytes.div_ceil(size_of::<Word>())]);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let (fork, rest) = postcard::take_from_bytes(words.as_flattened()).expect("another node encoded it");
-        *words = &words[words.len() - rest.len() / size_of::<Word>()..];
-        fork
-    }
 }
 
 /// Returns the graph with the alleles of its simple bubbles merged, and what this node took out.
@@ -112,8 +96,7 @@ pub fn merge_alleles<const W: usize>(
         }
         Ok(pieces.append(bucket, &records)?)
     })?;
-    let (glued, _) =
-        Gluing::begin::<W>(team, OverlapLength::junctions(k), pieces.sources().collect())?.finish::<W>(team)?;
+    let glued = glue::<W>(team, OverlapLength::junctions(k), pieces.sources().collect())?;
     let (arms, kmers) = (merged.iter().map(|it| it.arms).sum(), merged.iter().map(|it| it.kmers).sum());
     Ok((UnitigGraph::new::<W>(team, k, glued.sources().collect())?, Merged { arms, kmers }))
 }
@@ -126,25 +109,23 @@ fn report_forks<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRu
         for unitig in graph.bucket(bucket)?.iter() {
             let coverage = unitig.corrected(rules);
             for end in UnitigEnd::both(unitig.id) {
-                let kmer = unitig.towards(end.opposite()).kmer::<W>(0, k);
-                let JunctionSide { junction, enters, .. } = JunctionSide::before(kmer, kmer.reverse_complement(k), k);
-                let record =
-                    JunctionEnd { junction: Kmer(junction.0.map(|word| !word)).digest(), enters, end, coverage };
-                outbox.send_by_hash(junction.digest(), &record)?;
+                let side = JunctionSide::<W>::at_end(unitig.sequence, end.side(), k);
+                let record = JunctionEnd { junction: side.fingerprint(), enters: side.enters, end, coverage };
+                outbox.send_by_hash(side.junction.digest(), &record)?;
             }
         }
         Ok(())
     })?;
     let (_, forks) =
         shuffle::all_to_all(team, ids.layout(team, 3 * ids.total()), ends.non_empty(), |bucket, outbox| {
-            let mut ends: Vec<JunctionEnd> = ends.take(bucket)?.records().collect();
-            ends.sort_unstable_by_key(|it| it.junction);
+            let ends = sorted_by_hash(ends.take(bucket)?.records().collect(), |it: &JunctionEnd| it.junction);
             for ends in ends.chunk_by(|a, b| a.junction == b.junction) {
                 let &[a, b, c] = ends else { continue };
                 for [own, other, flank] in [[a, b, c], [b, a, c], [a, c, b], [c, a, b], [b, c, a], [c, b, a]] {
                     if own.enters == other.enters && own.enters != flank.enters {
                         let [other_arm, flank] = [other, flank].map(|it| (it.end, it.coverage));
-                        outbox.send(ids.bucket_of(own.end.unitig()), &Fork { end: own.end, other_arm, flank })?;
+                        outbox
+                            .send(ids.bucket_of(own.end.unitig()), &Compact(Fork { end: own.end, other_arm, flank }))?;
                     }
                 }
             }
@@ -165,7 +146,7 @@ fn decide<const W: usize>(
     let ids = graph.ids().of_local_bucket(bucket);
     let (place_of, mut forks) =
         (|end: UnitigEnd| (end.number() - 2 * ids.start) as usize, vec![None; 2 * ids.clone().count()]);
-    reports.take(bucket)?.records().for_each(|fork: Fork| forks[place_of(fork.end)] = Some(fork));
+    reports.take(bucket)?.records().for_each(|Compact::<Fork>(fork)| forks[place_of(fork.end)] = Some(fork));
     let (unitigs, mut merged, mut records) = (graph.bucket(bucket)?, Merged::default(), Vec::new());
     for (id, piece) in unitigs.pieces() {
         let (mut open, mut total_count) = ([false; 2], piece.total_count);

@@ -61,13 +61,21 @@ impl Fragments {
         Self { pool: pool.clone(), open, whole }.finish()
     }
 
+    /// The open and the whole pieces, in groups that each have all pieces of some partitions.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = [Source<'_>; 2]> {
+        self.open.sources().zip(self.whole.sources()).map(<[_; 2]>::from)
+    }
+
     /// Hands the latest pieces to the pool if they have grown large.
     pub(crate) fn store_if_large(&mut self) -> io::Result<()> {
         self.store(LIST_WORDS)
     }
 
     fn store(&mut self, least_words: usize) -> io::Result<()> {
-        for pieces in [&mut self.open, &mut self.whole].into_iter().filter(|it| it.recent.len() >= least_words) {
+        if self.open.recent.len() + self.whole.recent.len() < least_words {
+            return Ok(());
+        }
+        for pieces in [&mut self.open, &mut self.whole] {
             let records = std::mem::take(&mut pieces.recent);
             pieces.stored.push(RecordList::with_priority(records, Priority::Low, &self.pool)?);
         }

@@ -16,11 +16,13 @@
 //!   all sent to one node, which does those rounds alone.
 //! - A piece is in exactly one bucket at a time, and nothing depends on the order of arrival, so there are no
 //!   conflicts.
+//!
+//! Other work that takes many rounds can be done in the same exchanges, as a [`Companion`].
 
-use thresh_dna::Kmer;
+use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
 
-use crate::piece::{self, Piece};
+use crate::piece::{self, GluedAt, Piece};
 use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
 use crate::storage::Source;
 
@@ -60,8 +62,28 @@ impl OverlapLength {
             });
             return Ok(());
         }
-        outbox.send_by_hash(OpenEnd::first_in_priority(piece.open, ends).hash, piece)
+        // The high bits of the hash choose the bucket. If they set the priority too, the first buckets would get more
+        // than their share of pieces.
+        let [front, back] = ends.map(|end| (end.hash.rotate_left(32), end.key));
+        let back_is_first = if front.0 == back.0 { back.1 < front.1 } else { back.0 < front.0 };
+        let end = usize::from(!piece.open[0] | piece.open[1] & back_is_first);
+        outbox.send_by_hash(ends[end].hash, &GluedAt(*piece, end))
     }
+}
+
+/// Work that goes on from round to round in the further buckets of a gluing's exchanges, until it sends nothing more.
+pub(crate) trait Companion: Sync {
+    /// Sends its first records that go with one of the gluing's sources, given the position of that source.
+    fn begin(&self, source: usize, outbox: &mut Outbox) -> Result<()>;
+
+    /// Handles the records that have arrived in the further bucket at this position.
+    fn advance(&self, position: usize, arrived: &Bucket, outbox: &mut Outbox) -> Result<()>;
+}
+
+/// Glues the pieces of all nodes, and gives the unitigs that were finished on this one.
+pub(crate) fn glue<const W: usize>(team: &Team, length: OverlapLength, sources: Vec<Source>) -> Result<RecordBuckets> {
+    let layout = BucketLayout::for_sources(team, &sources)?;
+    Ok(Gluing::begin::<W>(team, length, layout, sources, None)?.finish::<W>(team, None)?.0)
 }
 
 /// One node's state between two rounds of gluing.
@@ -75,9 +97,14 @@ pub(crate) struct Gluing {
 }
 
 impl Gluing {
-    /// Sends pieces to the buckets where they are glued first.
-    pub fn begin<const W: usize>(team: &Team, length: OverlapLength, sources: Vec<Source>) -> Result<Self> {
-        let layout = BucketLayout::for_sources(team, &sources)?;
+    /// Sends pieces to the buckets where they are glued first. A companion needs a layout with further buckets.
+    pub fn begin<const W: usize>(
+        team: &Team,
+        length: OverlapLength,
+        layout: BucketLayout,
+        sources: Vec<Source>,
+        companion: Option<&dyn Companion>,
+    ) -> Result<Self> {
         let [finished, waiting] = [(); 2].map(|()| RecordBuckets::new(layout.buckets_per_node, team.pool()));
         let tasks = sources.into_iter().enumerate().collect();
         let (_, arrived) = shuffle::all_to_all(team, layout, tasks, |(task, source), outbox| {
@@ -85,53 +112,80 @@ impl Gluing {
                 let mut whole = Vec::new();
                 Piece::read_all(records).try_for_each(|piece| length.dispatch::<W>(&piece, &mut whole, outbox))?;
                 Ok(finished.append(task % finished.count(), &whole)?)
-            })
+            })?;
+            companion.map_or(Ok(()), |companion| companion.begin(task, outbox))
         })?;
         Ok(Self { length, finished, waiting, arrived })
     }
 
-    /// Runs rounds until no piece has an open end. Returns the unitigs that were finished on this node, and the number
-    /// of rounds that needed an exchange.
-    pub fn finish<const W: usize>(mut self, team: &Team) -> Result<(RecordBuckets, u32)> {
-        let mut layout = self.arrived.layout;
-        let mut rounds = 0;
-        loop {
-            // An exchange tells how much it has moved. While that is too much for the next cheaper way of going on,
-            // there is nothing to decide, and so no need for a reduction.
-            let moved = self.arrived.team_bytes;
-            if if layout.is_light { team.is_light_for_one(moved) } else { team.is_light(moved) } {
-                let own = (self.arrived.words(), self.waiting.words());
-                let (moving, at_rest) = team.all_reduce(own, |left, right| (left.0 + right.0, left.1 + right.1))?;
-                if moving == 0 {
-                    assert_eq!(at_rest, 0, "every overlap is shared by two pieces");
-                    return Ok((self.finished, rounds));
-                }
-                if team.is_light_for_one(((moving + at_rest) * size_of::<Word>()) as u64) {
-                    self.finish_on_one_node::<W>(team)?;
-                    return Ok((self.finished, rounds + 1));
-                }
-                layout = layout.with_volume(team, (moving + at_rest) as u64);
+    /// Runs rounds until no piece has an open end, and the companion has ended. Returns the unitigs that were finished on
+    /// this node, and the number of rounds that needed an exchange.
+    pub fn finish<const W: usize>(
+        mut self,
+        team: &Team,
+        companion: Option<&dyn Companion>,
+    ) -> Result<(RecordBuckets, u32)> {
+        let (mut layout, mut rounds, mut has_pieces) = (self.arrived.layout, 0, true);
+        // An exchange tells how much it has moved, and at first about as much again is waiting. A reduction is made only
+        // when that guess would allow a cheaper way of going on.
+        let mut left_for_each_moved = 2.0;
+        let bytes = |words: u64| words * size_of::<Word>() as u64;
+        while let moved @ 1.. = self.arrived.team_words() {
+            let guess = bytes((moved as f64 * left_for_each_moved) as u64);
+            let (mut gathers, mut is_last) = (false, false);
+            if !has_pieces {
+                layout = layout.with_volume(team, moved);
+            } else if if layout.is_light { team.is_light_for_one(guess) } else { team.is_light(guess) } {
+                let arrived: usize = (0..self.waiting.count()).map(|at| self.arrived.buckets().words_in(at)).sum();
+                let own = [arrived + self.waiting.words(), self.arrived.words() - arrived].map(|words| words as u64);
+                let [pieces, others] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;
+                (gathers, is_last) = (team.is_light_for_one(bytes(pieces)), others == 0);
+                left_for_each_moved = (pieces + others) as f64 / moved as f64;
+                layout = layout.with_volume(team, pieces + others);
             } else {
-                layout = layout.with_volume(team, self.arrived.team_words());
+                layout = layout.with_guessed_volume(team, moved);
             }
-            rounds += 1;
-            (_, self.arrived) = shuffle::all_to_all(team, layout, self.arrived.non_empty(), |index, outbox| {
-                self.glue_bucket::<W>(&self.arrived.take(index)?, outbox)
-            })?;
-        }
-    }
-
-    /// Sends all the pieces that are left to the first node, which glues them without further exchanges.
-    fn finish_on_one_node<const W: usize>(&self, team: &Team) -> Result<()> {
-        let (_, mut arrived) = shuffle::all_to_all(team, BucketLayout::ONE_BUCKET, vec![()], |(), outbox| {
-            self.waiting.sources().chain(self.arrived.buckets().sources()).try_for_each(|source| {
-                source.for_each_slice(|records| Piece::read_all(records).try_for_each(|piece| outbox.send(0, &piece)))
-            })
-        })?;
-        while !arrived.is_empty() {
-            arrived = shuffle::within_node(team, |outbox| self.glue_bucket::<W>(&arrived.take(0)?, outbox))?;
+            self.run_round::<W>(team, layout, companion, gathers)?;
+            (rounds, has_pieces) = (rounds + 1, has_pieces && !gathers);
+            if gathers && is_last {
+                break;
+            }
         }
         assert_eq!(self.waiting.words(), 0, "every overlap is shared by two pieces");
+        Ok((self.finished, rounds))
+    }
+
+    /// Takes one exchange. If it `gathers`, all the pieces that are left go to the first node, which finishes them alone.
+    fn run_round<const W: usize>(
+        &mut self,
+        team: &Team,
+        layout: BucketLayout,
+        companion: Option<&dyn Companion>,
+        gathers: bool,
+    ) -> Result<()> {
+        let mut tasks = self.arrived.non_empty();
+        if gathers {
+            tasks.extend(self.waiting.non_empty().into_iter().filter(|&at| self.arrived.buckets().words_in(at) == 0));
+        }
+        // The companion's tasks are the less even ones, so they go first.
+        tasks.reverse();
+        (_, self.arrived) = shuffle::all_to_all(team, layout, tasks, |index, outbox| {
+            let arrived = self.arrived.take(index)?;
+            match index.checked_sub(layout.buckets_per_node) {
+                Some(position) => companion.expect("it has sent these records").advance(position, &arrived, outbox),
+                None if gathers => {
+                    let waited = self.waiting.take(index)?;
+                    waited.records::<Piece>().chain(arrived.records()).try_for_each(|piece| outbox.send(0, &piece))
+                }
+                None => self.glue_bucket::<W>(&arrived, outbox),
+            }
+        })?;
+        if gathers {
+            let mut left = self.arrived.take(0)?;
+            while !left.is_empty() {
+                left = shuffle::within_node(team, |outbox| self.glue_bucket::<W>(&left, outbox))?.take(0)?;
+            }
+        }
         Ok(())
     }
 
@@ -167,28 +221,16 @@ struct OpenEnd<const W: usize> {
     /// The overlap, which is the bases that the two pieces share, in canonical form.
     key: Kmer<W>,
     hash: u64,
-    end: usize,
 }
 
 impl<const W: usize> OpenEnd<W> {
-    #[inline]
+    #[inline(always)]
     fn at(piece: &Piece, end: usize, overlap: usize) -> Self {
-        let key = piece.inward::<W>(end, overlap).canonical(overlap);
-        Self { key, hash: key.digest(), end }
-    }
-
-    /// The open end at which a piece is glued next.
-    #[inline]
-    fn next(piece: &Piece, overlap: usize) -> Self {
-        Self::first_in_priority(piece.open, [Self::at(piece, 0, overlap), Self::at(piece, 1, overlap)])
-    }
-
-    #[inline]
-    fn first_in_priority(open: [bool; 2], [front, back]: [Self; 2]) -> Self {
-        // The high bits of the hash choose the bucket. If they set the priority too, the first buckets would get more
-        // than their share of pieces.
-        let priority = |end: Self| (end.hash.rotate_left(32), end.key);
-        std::hint::select_unpredictable(!open[0] | open[1] & (priority(back) < priority(front)), back, front)
+        let key = piece.sequence.kmer::<W>(end * (piece.sequence.len() - overlap), overlap).canonical(overlap);
+        // The words are multiplied side by side, which is quicker than the digest.
+        let factors = [0x9e37_79b9_7f4a_7c15_u64, 0xd6e8_feb8_6659_fd93, 0xc2b2_ae3d_27d4_eb4f, 0xff51_afd7_ed55_8ccd];
+        let product = |(word, factor): (u64, u64)| (word ^ word >> 32).wrapping_mul(factor);
+        Self { key, hash: mix(key.0.into_iter().zip(factors).map(product).fold(1, u64::wrapping_add)) }
     }
 }
 
@@ -203,13 +245,12 @@ impl Pairing {
     fn of<const W: usize>(records: &[Word], overlap: usize) -> Self {
         assert!(records.len() < 1 << 31, "a bucket is far smaller than 16 GiB");
         let mut offset = 0;
-        let ends = Piece::read_all(records).map(|piece| {
-            let end = OpenEnd::<W>::next(&piece, overlap);
-            let place = 2 * offset + end.end as u32;
+        let mut ends = Vec::with_capacity(records.len() / (1 + W));
+        for GluedAt(piece, end) in GluedAt::read_all(records) {
+            let OpenEnd { key, hash } = OpenEnd::<W>::at(&piece, end, overlap);
+            ends.push((key, hash as u32, 2 * offset + end as u32));
             offset += piece.record.len() as u32;
-            (end.key, end.hash as u32, place)
-        });
-        let ends: Vec<_> = ends.collect();
+        }
 
         let mut slots = vec![u32::MAX; (4 * ends.len()).next_power_of_two()];
         let mut pairs = vec![[0; 2]; ends.len() / 2 + 1];

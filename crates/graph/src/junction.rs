@@ -2,6 +2,8 @@
 
 use thresh_dna::Kmer;
 
+use crate::sequence::Sequence;
+
 /// The junction at one end of a k-mer or a unitig, and the side of that junction on which the end lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct JunctionSide<const W: usize> {
@@ -19,9 +21,25 @@ impl<const W: usize> JunctionSide<W> {
     #[inline]
     pub fn before(kmer: Kmer<W>, reverse_complement: Kmer<W>, k: usize) -> Self {
         let (forward, backward) = (kmer.prefix(k - 1), reverse_complement.suffix());
-        let enters = backward < forward;
+        let enters = backward.is_less_than(forward);
         let junction = forward.replaced_if(enters, backward);
         Self { junction, enters, palindrome: forward == backward }
+    }
+
+    /// Finds the junction at the first or the last end of a sequence.
+    #[inline]
+    pub fn at_end(sequence: Sequence, end: usize, k: usize) -> Self {
+        let outermost = sequence.kmer::<W>(end * (sequence.len() - k), k);
+        let other = outermost.reverse_complement(k);
+        Self::before(outermost.replaced_if(end == 1, other), other.replaced_if(end == 1, outermost), k)
+    }
+
+    /// A hash of the junction, and another one than [`Kmer::digest`], which chooses its bucket. A bucket has some
+    /// thousands of junctions, so even in a graph of 16 Gb the odds that any two of them are confused are less than one
+    /// in ten million.
+    #[inline]
+    pub fn fingerprint(&self) -> u64 {
+        Kmer(self.junction.0.map(|word| !word)).digest()
     }
 
     /// Whether a path can pass from this side of the junction to `other`, which must be at the same junction.

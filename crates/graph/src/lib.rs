@@ -6,7 +6,8 @@
 //! 1. A [`Compactor`] turns the k-mers of one partition into [`Fragments`] of unitigs.
 //! 2. [`link`] sends each fragment to the node where it meets its neighbour from another partition.
 //! 3. [`join()`] glues the fragments together, in a logarithmic number of rounds. The result is the [`Unitigs`].
-//! 4. [`clean()`] bridges gaps in coverage, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
+//!    In the same rounds, walks through the [`KmerTable`] find the bridges over gaps in coverage.
+//! 4. [`clean()`] glues those bridges in, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
 //!    also leaves out the unitigs that are too short or too likely to be errors to be written.
 //! 5. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
 //! 6. [`merge_alleles()`] merges the simple bubbles of a heterozygous sample, before the read pairs are used.
@@ -39,6 +40,7 @@ mod outbox;
 mod partners;
 mod piece;
 mod record;
+mod rescue;
 mod sequence;
 pub mod shuffle;
 mod sorted;
@@ -47,7 +49,7 @@ mod storage;
 
 pub use alleles::{Merged, merge_alleles};
 pub use checksum::KmerChecksum;
-pub use clean::{Changes, Filter, KmerTable, clean};
+pub use clean::{Changes, Filter, clean};
 pub use compact::Compactor;
 pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
 pub use fragments::Fragments;
@@ -55,5 +57,6 @@ pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};
 pub use join::{Linked, Unitigs, join, link};
 pub use links::{BucketLinks, Links};
+pub use rescue::{KmerTable, Lookup};
 pub use sequence::{Sequence, SequenceBuf};
 pub use sorted::{Chunk, StoredChunk};

@@ -42,6 +42,7 @@ struct Address {
 pub struct Outbox<'a> {
     nodes: usize,
     buckets_per_node: u32,
+    further_buckets: usize,
     shares: Arc<Shares>,
     send: Sender<'a>,
     words: Vec<Word>,
@@ -51,9 +52,25 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    pub(crate) fn new(nodes: usize, buckets_per_node: usize, shares: Arc<Shares>, send: Sender<'a>) -> Self {
+    pub(crate) fn new(
+        nodes: usize,
+        buckets_per_node: usize,
+        further_buckets: usize,
+        shares: Arc<Shares>,
+        send: Sender<'a>,
+    ) -> Self {
         let (words, addresses, half_sorted, message) = Default::default();
-        Self { nodes, buckets_per_node: buckets_per_node as u32, shares, send, words, addresses, half_sorted, message }
+        Self {
+            nodes,
+            buckets_per_node: buckets_per_node as u32,
+            further_buckets,
+            shares,
+            send,
+            words,
+            addresses,
+            half_sorted,
+            message,
+        }
     }
 
     /// Sends a record to a bucket.
@@ -70,6 +87,12 @@ impl<'a> Outbox<'a> {
         self.send_to(rank as u32, bucket, record)
     }
 
+    /// Sends a record to that one of a node's further buckets which a hash picks.
+    #[inline]
+    pub(crate) fn send_further<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
+        self.send_to(rank as u32, self.buckets_per_node + (hash % self.further_buckets as u64) as u32, record)
+    }
+
     #[inline]
     fn send_to<'r>(&mut self, rank: u32, bucket: u32, record: &impl Record<'r>) -> Result<()> {
         let start = self.words.len() as u32;
@@ -81,9 +104,9 @@ impl<'a> Outbox<'a> {
 
     #[inline(never)]
     pub(crate) fn flush(&mut self) -> Result<()> {
-        let Self { nodes, buckets_per_node, send, words, addresses, half_sorted, message, .. } = self;
+        let Self { nodes, buckets_per_node, further_buckets, send, words, addresses, half_sorted, message, .. } = self;
         words.extend([Word::default(); SHORT_WORDS]);
-        counting_sort(addresses, half_sorted, *buckets_per_node as usize, |address| address.bucket);
+        counting_sort(addresses, half_sorted, *buckets_per_node as usize + *further_buckets, |address| address.bucket);
         counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
         for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
             let (mut runs, mut before) = (for_node.chunk_by(|a, b| a.bucket == b.bucket).peekable(), 0);
@@ -123,6 +146,27 @@ fn copy_record(words: &[Word], address: &Address, out: &mut Vec<u8>) {
 #[inline]
 pub fn counts_to_starts(counts: &mut [usize]) -> usize {
     counts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start))
+}
+
+/// Sorts items by a uniformly distributed hash, in a few steps for each.
+pub(crate) fn sorted_by_hash<T: Copy>(items: Vec<T>, hash: impl Fn(&T) -> u64) -> Vec<T> {
+    let group = |item: &T| (((hash(item) >> 32) * items.len() as u64) >> 32) as usize;
+    let (mut places, mut sorted) = (vec![0; items.len()], items.clone());
+    items.iter().for_each(|item| places[group(item)] += 1);
+    counts_to_starts(&mut places);
+    for item in &items {
+        let place = &mut places[group(item)];
+        sorted[*place] = *item;
+        *place += 1;
+    }
+    // A group has about one hash, so few items still have to move.
+    for mut at in 1..sorted.len() {
+        while at > 0 && hash(&sorted[at - 1]) > hash(&sorted[at]) {
+            sorted.swap(at - 1, at);
+            at -= 1;
+        }
+    }
+    sorted
 }
 
 /// Sorts addresses by a key that is less than `keys`. Those with equal keys keep their order.
@@ -165,6 +209,16 @@ mod tests {
     use super::*;
     use crate::storage::RecordBuckets;
 
+    #[test]
+    fn items_are_sorted_by_their_hashes() {
+        for count in [0, 1, 2, 1000] {
+            let mut items = Vec::from_iter((0..count).map(|at| (mix(at % 700), at)));
+            let sorted = sorted_by_hash(items.clone(), |item| item.0);
+            items.sort_unstable();
+            assert_eq!(sorted, items);
+        }
+    }
+
     /// The graph of a 16 Gb genome has some hundreds of thousands of buckets.
     #[test]
     fn a_million_buckets_cost_about_two_bytes_a_record_and_a_slow_node_gets_less() {
@@ -177,7 +231,7 @@ mod tests {
             bytes.fetch_add(message.len(), Relaxed);
             if rank == 499 { Ok(staging.accept(0, 0, message)?) } else { Ok(()) }
         };
-        let mut outbox = Outbox::new(500, buckets_per_node, shares.clone(), &send);
+        let mut outbox = Outbox::new(500, buckets_per_node, 0, shares.clone(), &send);
         (0..RECORDS).for_each(|key| outbox.send_by_hash(mix(key), &[key; 4]).unwrap());
         outbox.flush().unwrap();
         staging.finish().unwrap();

@@ -2,8 +2,8 @@
 //! record.
 //!
 //! A record is a header word followed by the packed bases. From its lowest bit, the header holds two bits that say
-//! which ends are open, one that says whether it has merged alleles, the length in 21 bits, and the total count in 40
-//! bits. If either number does not fit, the length field is zero, and the two numbers follow the header in a word each.
+//! which ends are open, one that says whether it has merged alleles, one for the end at which it is glued next, the
+//! length in 21 bits, and the total count in 39 bits. If either number does not fit, the length field is zero, and the two numbers follow the header in a word each.
 
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;
@@ -12,7 +12,8 @@ use crate::record::{Record, Word};
 use crate::sequence::{Sequence, SequenceBuf};
 
 const HAS_ALLELES: u8 = 1 << 2;
-const LEN_SHIFT: u32 = 3;
+const GLUED_END_SHIFT: u32 = 3;
+const LEN_SHIFT: u32 = 4;
 const LEN_BITS: u32 = 21;
 const COUNT_SHIFT: u32 = LEN_SHIFT + LEN_BITS;
 
@@ -74,6 +75,24 @@ impl<'a> Record<'a> for Piece<'a> {
         let piece = Self::read(words);
         *words = &words[piece.record.len()..];
         piece
+    }
+}
+
+/// A piece that is to be glued next at this end.
+pub(crate) struct GluedAt<'a>(pub Piece<'a>, pub usize);
+
+impl<'a> Record<'a> for GluedAt<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        let header = out.len();
+        self.0.write(out);
+        out[header][0] |= (self.1 as u8) << GLUED_END_SHIFT;
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let piece = Piece::take(words);
+        Self(piece, usize::from(piece.record[0][0] >> GLUED_END_SHIFT & 1))
     }
 }
 

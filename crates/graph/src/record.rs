@@ -1,5 +1,6 @@
 //! The flat form in which values are sent between nodes and kept in buckets.
 
+use serde::{Serialize, de::DeserializeOwned};
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;
 
@@ -106,6 +107,51 @@ impl<'a> Record<'a> for &'a [Word] {
     fn take(words: &mut &'a [Word]) -> Self {
         let count = u64::take(words) as usize;
         take_words(words, count)
+    }
+}
+
+/// A value that is mostly small numbers. Each is written with as few bytes as it needs.
+pub(crate) struct Compact<T>(pub T);
+
+impl<T: Serialize> Compact<T> {
+    /// Like [`Record::write`], for a value that may be borrowed.
+    #[inline]
+    pub fn append_to(&self, out: &mut Vec<Word>) {
+        let bytes = out.len() * size_of::<Word>();
+        postcard::to_extend(&self.0, ByteWriter { out, bytes }).expect("plain data can be encoded");
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Record<'_> for Compact<T> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        self.append_to(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &[Word]) -> Self {
+        let (value, rest) = postcard::take_from_bytes(words.as_flattened()).expect("another node encoded it");
+        *words = &words[words.len() - rest.len() / size_of::<Word>()..];
+        Self(value)
+    }
+}
+
+/// Appends bytes to a list of words, of which so many bytes are in use.
+struct ByteWriter<'a> {
+    out: &'a mut Vec<Word>,
+    bytes: usize,
+}
+
+impl Extend<u8> for ByteWriter<'_> {
+    #[inline]
+    fn extend<I: IntoIterator<Item = u8>>(&mut self, bytes: I) {
+        for byte in bytes {
+            if self.bytes.is_multiple_of(size_of::<Word>()) {
+                self.out.push(Word::default());
+            }
+            self.out.as_flattened_mut()[self.bytes] = byte;
+            self.bytes += 1;
+        }
     }
 }
 

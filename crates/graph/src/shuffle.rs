@@ -49,6 +49,9 @@ pub struct BucketLayout {
     nodes: usize,
     /// The number of buckets on each node, which is at least one.
     pub buckets_per_node: usize,
+    /// The number of *further* buckets that follow those on each node. They have no ids and take no hashes, so records of
+    /// another kind can share the exchange.
+    pub(crate) further_buckets: usize,
     /// Whether the records are so few that the light exchange can carry them. It passes them all through a few nodes.
     pub(crate) is_light: bool,
     /// Whether they are few enough to be worth a second hop, if that saves end marks.
@@ -57,18 +60,23 @@ pub struct BucketLayout {
 
 impl BucketLayout {
     /// Sends everything to a single bucket on the first node. It is only for small amounts of data.
-    pub(crate) const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, is_light: true, is_small: true };
+    pub(crate) const ONE_BUCKET: Self =
+        Self { nodes: 1, buckets_per_node: 1, further_buckets: 0, is_light: true, is_small: true };
 
     /// Chooses a layout for records that take about `words` words on all nodes together. See [`total`].
     pub fn for_words(team: &Team, words: u64) -> Self {
-        let buckets = (words / BUCKET_WORDS) as usize;
-        Self { nodes: team.size(), buckets_per_node: (buckets / team.size()).max(1), is_light: false, is_small: false }
-            .with_volume(team, words)
+        Self::with_buckets(team, (words / BUCKET_WORDS) as usize / team.size()).with_volume(team, words)
     }
 
     /// A layout with so many buckets on each node, or with one if that is zero.
     pub fn with_buckets(team: &Team, buckets_per_node: usize) -> Self {
-        Self { nodes: team.size(), buckets_per_node: buckets_per_node.max(1), is_light: false, is_small: false }
+        Self {
+            nodes: team.size(),
+            buckets_per_node: buckets_per_node.max(1),
+            further_buckets: 0,
+            is_light: false,
+            is_small: false,
+        }
     }
 
     /// Keeps the buckets, and chooses the kind of exchange for about `words` words from all nodes together.
@@ -77,9 +85,11 @@ impl BucketLayout {
         Self { is_light: team.is_light(bytes), is_small: team.is_small(bytes), ..self }
     }
 
-    /// Keeps the buckets, and takes the kind of exchange from another layout.
-    pub(crate) fn with_exchange_of(self, other: Self) -> Self {
-        Self { is_light: other.is_light, is_small: other.is_small, ..self }
+    /// Like [`Self::with_volume`], for a number of words that may be far too low. A light exchange holds all of its
+    /// records in memory, so it is not chosen on such a guess.
+    pub(crate) fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
+        let guessed = self.with_volume(team, words);
+        Self { is_light: self.is_light && guessed.is_light, ..guessed }
     }
 
     /// Chooses a layout for these records and those of the other nodes. This takes one reduction.
@@ -96,7 +106,7 @@ impl BucketLayout {
 
     fn outbox<'a>(self, team: &Team, send: Sender<'a>) -> Outbox<'a> {
         let shares = if self.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
-        Outbox::new(self.nodes, self.buckets_per_node, shares, send)
+        Outbox::new(self.nodes, self.buckets_per_node, self.further_buckets, shares, send)
     }
 }
 
@@ -116,7 +126,8 @@ pub struct Inbox {
 
 impl Inbox {
     fn new(team: &Team, layout: BucketLayout) -> Self {
-        Self { layout, buckets: Arc::new(RecordBuckets::new(layout.buckets_per_node, team.pool())), team_bytes: 0 }
+        let buckets = RecordBuckets::new(layout.buckets_per_node + layout.further_buckets, team.pool());
+        Self { layout, buckets: Arc::new(buckets), team_bytes: 0 }
     }
 
     /// Whether no record is left on this node.

@@ -1,4 +1,4 @@
-//! Cleans a unitig graph: bridges gaps in coverage, and then removes tips, bubbles, erroneous connections and islands.
+//! Cleans a unitig graph: glues in the bridges over gaps in coverage, and then removes tips, bubbles, erroneous connections and islands.
 //!
 //! The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
 //!
@@ -11,10 +11,7 @@
 //! Every decision is made after a barrier, from all that was announced before it. No decision depends on the order in
 //! which records arrive, or on which node holds a unitig.
 
-mod bridges;
 mod junction_table;
-mod kmer_table;
-mod rescue;
 mod unitig_store;
 
 use std::ops::Add;
@@ -25,15 +22,13 @@ use thresh_pool::SpillCell;
 use thresh_rules::{CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
-pub use self::kmer_table::KmerTable;
 use self::unitig_store::{StoreCell, UnitigStore};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
-use crate::glue::{Gluing, OverlapLength};
+use crate::glue::{OverlapLength, glue};
 use crate::graph::UnitigGraph;
 use crate::join::Unitigs;
-use crate::piece::Piece;
-use crate::shuffle::{self, BucketLayout, Inbox, Record, RecordBuckets};
+use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal the k-mers after cleaning plus the removed ones.
@@ -66,11 +61,10 @@ pub fn clean<const W: usize>(
     team: &Team,
     unitigs: Unitigs,
     rules: &Rules,
-    table: &impl KmerTable<W>,
     filter: Option<Filter>,
 ) -> Result<(UnitigGraph, Changes)> {
+    let mut changes = Changes { rescued: unitigs.rescued, removed: KmerChecksum::default() };
     let mut graph = EditableGraph::<W>::new(team, unitigs, rules)?;
-    let mut changes = Changes { rescued: graph.bridge_gaps(table)?, removed: KmerChecksum::default() };
     graph.compact()?;
     for _ in 0..CLEANING_PASSES {
         changes.removed = changes.removed + graph.remove_artifacts()?;
@@ -90,15 +84,21 @@ struct EditableGraph<'a, const W: usize> {
     stores: Vec<StoreCell>,
     store_layout: BucketLayout,
     /// One table for each of this node's buckets in `junction_layout`.
-    junctions: Vec<SpillCell<JunctionTable<W>>>,
+    junctions: Vec<SpillCell<JunctionTable>>,
     junction_layout: BucketLayout,
+    /// At least the number of ends in the team's next announcement. This is known without a reduction, because only a
+    /// unitig that has had a reply can be glued or removed.
+    changed_ends_max: u64,
+    /// The number of replies that the team has had so far.
+    replies: u64,
 }
 
 impl<'a, const W: usize> EditableGraph<'a, W> {
     fn new(team: &'a Team, unitigs: Unitigs, rules: &'a Rules) -> Result<Self> {
         assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
         let sources = unitigs.sources();
-        let store_layout = BucketLayout::for_sources(team, &sources)?;
+        let words = shuffle::total(team, sources.iter().map(|source| source.words()).sum())?;
+        let store_layout = BucketLayout::for_words(team, words);
         let stores = team.map((0..store_layout.buckets_per_node).collect(), |index| {
             let mut store = UnitigStore::new(store_layout.bucket_id(team.rank(), index));
             for source in sources.iter().skip(index).step_by(store_layout.buckets_per_node) {
@@ -109,32 +109,19 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
             }
             StoreCell::new(store, team.pool())
         })?;
-        let count = shuffle::total(team, stores.iter().map(|store| store.unannounced).sum())?;
-        let junction_layout = BucketLayout::for_words(team, 2 * count * EndRecord::<W>::WORDS as u64);
+        // A unitig's record has a header and at least one k-mer.
+        let changed_ends_max = 2 * words / (1 + W as u64);
+        let junction_layout = BucketLayout::for_words(team, changed_ends_max * EndRecord::WORDS as u64);
         let junctions = (0..junction_layout.buckets_per_node)
             .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
             .collect::<Result<_, _>>()?;
-        Ok(Self { team, rules, stores, store_layout, junctions, junction_layout })
-    }
-
-    /// Finds the paths of rare k-mers that connect two dead ends, and adds them to the graph.
-    fn bridge_gaps(&mut self, table: &impl KmerTable<W>) -> Result<KmerChecksum> {
-        let (team, k) = (self.team, self.rules.k);
-        self.update_junctions(Purpose::ClassifyEnds)?;
-        let dead_ends = |bucket: usize| Ok(self.junctions[bucket].read()?.dead_ends(k));
-        let starts = rescue::Starts { layout: self.junction_layout, dead_ends };
-        let found = rescue::find_bridges(team, self.rules, table, starts, self.store_layout)?;
-        let added = team.map(with_records(&mut self.stores, &found), |(bucket, store)| {
-            let paths = bridges::compact::<W>(team, &found.take(bucket)?, k)?;
-            store.update(|store| store.add(&paths))?;
-            Ok(KmerChecksum::of::<W>(Piece::read_all(&paths), k))
-        })?;
-        Ok(added.into_iter().sum())
+        Ok(Self { team, rules, stores, store_layout, junctions, junction_layout, changed_ends_max, replies: 0 })
     }
 
     /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once.
     fn remove_artifacts(&mut self) -> Result<KmerChecksum> {
         self.update_junctions(Purpose::ClassifyEnds)?;
+        self.changed_ends_max = self.replies;
         let stores = self.stores.iter_mut().collect();
         let removed = self.team.map(stores, |store| store.update(|store| store.remove_artifacts::<W>(self.rules)))?;
         Ok(removed.into_iter().sum())
@@ -142,25 +129,16 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
 
     /// Takes the unitigs that are not fit to be written out of their stores. No other change may follow.
     fn leave_out(&mut self, Filter { min_len }: Filter) -> Result<KmerChecksum> {
-        self.update_junctions(Purpose::ClassifyEnds)?;
-        let (team, rules) = (self.team, &Rules { min_contig_len: min_len, ..*self.rules });
-        let layout = self.store_layout.with_exchange_of(self.junction_layout);
-        let (_, errors) = shuffle::all_to_all(team, layout, self.junctions.iter().collect(), |table, outbox| {
-            table.read()?.send_likely_errors(rules, outbox)
-        })?;
-        let left_out = team.map(self.stores.iter_mut().enumerate().collect(), |(index, store)| {
-            let errors = errors.take(index)?;
-            store.update(|store| store.leave_out::<W>(&errors, rules))
-        })?;
+        self.update_junctions(Purpose::FindLikelyErrors)?;
+        let (stores, rules) = (self.stores.iter_mut().collect(), &Rules { min_contig_len: min_len, ..*self.rules });
+        let left_out = self.team.map(stores, |store| store.update(|store| store.leave_out::<W>(rules)))?;
         Ok(left_out.into_iter().sum())
     }
 
     /// Glues unitigs together at each junction where the latest changes have left just one on either side.
     fn compact(&mut self) -> Result<()> {
         let to_glue = self.update_junctions(Purpose::Compact)?;
-        let gluing =
-            Gluing::begin::<W>(self.team, OverlapLength::junctions(self.rules.k), to_glue.sources().collect())?;
-        let (glued, _) = gluing.finish::<W>(self.team)?;
+        let glued = glue::<W>(self.team, OverlapLength::junctions(self.rules.k), to_glue.sources().collect())?;
         let stores = self.stores.len();
         self.team.map(self.stores.iter_mut().enumerate().take(glued.count()).collect(), |(index, store)| {
             let mut records = Vec::new();
@@ -176,22 +154,24 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     /// Returns the records of the unitigs that have been taken out of the stores to be glued.
     fn update_junctions(&mut self, purpose: Purpose) -> Result<RecordBuckets> {
         let (team, rules) = (self.team, self.rules);
-        let changed: usize = self.stores.iter().map(|store| store.unannounced).sum();
-        let words = shuffle::total(team, 2 * EndRecord::<W>::WORDS * changed)?;
-
-        let layout = self.junction_layout.with_volume(team, words);
+        let layout = self.junction_layout.with_volume(team, self.changed_ends_max * EndRecord::WORDS as u64);
         let stores = self.stores.iter_mut().filter(|store| store.unannounced > 0).collect();
         let (_, ends) = shuffle::all_to_all(team, layout, stores, |store, outbox| {
             store.update(|store| store.announce::<W>(rules.k, outbox))?
         })?;
 
         // A reply is much shorter than the record of an end, so the replies seldom take more words than the records.
-        let (layout, tables) = (self.store_layout.with_volume(team, words), with_records(&mut self.junctions, &ends));
+        let (layout, tables) = if purpose == Purpose::FindLikelyErrors {
+            (self.store_layout.with_guessed_volume(team, self.replies), self.junctions.iter_mut().enumerate().collect())
+        } else {
+            (self.store_layout.with_volume(team, ends.team_words()), with_records(&mut self.junctions, &ends))
+        };
         let (_, replies) = shuffle::all_to_all(team, layout, tables, |(bucket, table), outbox| {
             let changes = EndRecord::sorted(&ends.take(bucket)?);
             table.update(|table| table.update(&changes, purpose, rules, outbox))?
         })?;
 
+        (self.changed_ends_max, self.replies) = (replies.team_words(), self.replies + replies.team_words());
         let to_glue = RecordBuckets::new(self.stores.len(), team.pool());
         team.map(with_records(&mut self.stores, &replies), |(index, store)| {
             let bucket = replies.take(index)?;

@@ -82,7 +82,7 @@ impl UnitigStore {
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
         for index in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.entries.len()) {
             let is_removed = !self.entries[index].is_present;
-            EndRecord::<W>::send_both(&self.piece(index), k, self.bucket_id, index as u64, is_removed, outbox)?;
+            EndRecord::send_both::<W>(&self.piece(index), k, self.bucket_id, index as u64, is_removed, outbox)?;
         }
         self.announced = self.entries.len();
         Ok(())
@@ -124,19 +124,21 @@ impl UnitigStore {
         KmerChecksum::of::<W>(self.removed.iter().map(|&index| self.piece(index)), rules.k)
     }
 
-    /// Removes the unitigs that are too short, and those of which `errors` names an end. Returns the checksum of their
-    /// k-mers. The junction tables are never told of this.
-    pub fn leave_out<const W: usize>(&mut self, errors: &Bucket, rules: &Rules) -> KmerChecksum {
-        let is_short = |&index: &usize| !rules.is_long_enough(self.piece(index).coverage(rules.k));
-        let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_short).collect();
-        unfit.extend(errors.records::<u64>().map(|end| end as usize / 2));
+    /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the checksum of
+    /// their k-mers. The junction tables are never told of this.
+    pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
+        let is_unfit = |&index: &usize| {
+            self.entries[index].replies.contains(&Reply::LikelyError)
+                || !rules.is_long_enough(self.piece(index).coverage(rules.k))
+        };
+        let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_unfit).collect();
         unfit.retain(|&index| std::mem::take(&mut self.entries[index].is_present));
         KmerChecksum::of::<W>(unfit.into_iter().map(|index| self.piece(index)), rules.k)
     }
 
     /// Returns the records of the unitigs that are still present.
     pub fn into_records(self) -> Vec<Word> {
-        let mut records = Vec::new();
+        let mut records = Vec::with_capacity(self.records.len());
         let present = (0..self.entries.len()).filter(|&index| self.entries[index].is_present);
         present.for_each(|index| self.piece(index).write(&mut records));
         records
@@ -161,7 +163,7 @@ impl UnitigStore {
     }
 }
 
-/// On disk, an entry takes one word: its offset, and then five bits for its presence and its two replies.
+/// On disk, an entry takes one word: its offset, and then seven bits for its presence and its two replies.
 impl Spill for UnitigStore {
     fn heap_bytes(&self) -> usize {
         self.records.heap_bytes() + self.removed.heap_bytes() + self.entries.capacity() * size_of::<Entry>()
@@ -169,7 +171,7 @@ impl Spill for UnitigStore {
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
         let pack = |&Entry { offset, replies, is_present }: &Entry| {
-            u64::from(offset) << 5 | u64::from(is_present) << 4 | replies[1].code() << 2 | replies[0].code()
+            u64::from(offset) << 7 | u64::from(is_present) << 6 | replies[1].code() << 3 | replies[0].code()
         };
         let entries: Vec<Word> = self.entries.iter().map(|entry| pack(entry).to_le_bytes()).collect();
         let removed: Vec<Word> = self.removed.iter().map(|&index| (index as u64).to_le_bytes()).collect();
@@ -183,9 +185,9 @@ impl Spill for UnitigStore {
         let ([bucket_id, announced], entries, removed, records): ([u64; 2], &[Word], &[Word], &[Word]) =
             Record::take(&mut bytes.as_chunks().0);
         let unpack = |word: u64| Entry {
-            offset: (word >> 5) as u32,
-            replies: [word, word >> 2].map(Reply::from_code),
-            is_present: word & 16 != 0,
+            offset: (word >> 7) as u32,
+            replies: [word, word >> 3].map(Reply::from_code),
+            is_present: word & 64 != 0,
         };
         Self {
             bucket_id: bucket_id as BucketId,

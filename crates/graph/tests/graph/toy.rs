@@ -7,8 +7,8 @@ use std::io;
 use thresh_dna::{Kmer, Solid, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Sequences, Text, UnitigGraph, Unitigs, clean, join,
-    link,
+    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Lookup, Sequences, Text, UnitigGraph, Unitigs,
+    clean, join, link,
 };
 use thresh_pool::Pool;
 use thresh_rules::{JunctionCounts, Options, Rules};
@@ -61,7 +61,7 @@ impl<const W: usize> KmerTable<W> for NodeTable<'_, W> {
         partition as usize % self.layout.nodes
     }
 
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()> {
+    fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()> {
         assert_eq!(self.holder_of(partition), self.rank);
         visit(&mut |junction| {
             assert_eq!(self.partition_of(junction), partition);
@@ -87,14 +87,14 @@ pub struct Assembly {
 
 /// The unitigs of distinct canonical k-mers.
 pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layout) -> Assembly {
-    run(kmers, k, layout, false, |team, unitigs| (unitigs.into_graph::<W>(team).unwrap(), Changes::default()))
+    run(kmers, k, layout, None, |team, unitigs| (unitigs.into_graph::<W>(team).unwrap(), Changes::default()))
 }
 
 /// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
     let filter = last.then_some(Filter { min_len: rules.min_contig_len });
-    run(&graph_kmers(table, rules), rules.k, layout, true, |team, unitigs| {
-        clean_on_node(team, unitigs, table, rules, filter, layout)
+    run(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs| {
+        clean::<W>(team, unitigs, rules, filter).unwrap()
     })
 }
 
@@ -106,8 +106,8 @@ pub fn with_cleaned_graph<const W: usize, T: Send>(
     layout: Layout,
     inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
 ) -> Vec<T> {
-    with_graph(&graph_kmers(table, rules), rules.k, layout, |team, unitigs, _| {
-        inspect(team, clean_on_node(team, unitigs, table, rules, filter, layout).0)
+    with_graph(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs, _| {
+        inspect(team, clean::<W>(team, unitigs, rules, filter).unwrap().0)
     })
 }
 
@@ -116,22 +116,12 @@ fn graph_kmers<const W: usize>(table: &Table<W>, rules: &Rules) -> Vec<(Kmer<W>,
     in_graph.map(|(&kmer, &(count, _))| (kmer, count)).collect()
 }
 
-fn clean_on_node<const W: usize>(
-    team: &Team,
-    unitigs: Unitigs,
-    table: &Table<W>,
-    rules: &Rules,
-    filter: Option<Filter>,
-    layout: Layout,
-) -> (UnitigGraph, Changes) {
-    clean(team, unitigs, rules, &NodeTable { table, k: rules.k, layout, rank: team.rank() }, filter).unwrap()
-}
-
 /// Builds the graph of distinct canonical k-mers, and calls `next` on each node with its share and the rounds of gluing.
 fn with_graph<const W: usize, T: Send>(
     kmers: &[(Kmer<W>, u64)],
     k: usize,
     layout: Layout,
+    rescue: Option<(&Table<W>, &Rules)>,
     next: impl Fn(&Team, Unitigs, u32) -> T + Sync,
 ) -> Vec<T> {
     let pool = Pool::unlimited();
@@ -151,7 +141,9 @@ fn with_graph<const W: usize, T: Send>(
         let own = shards.iter().skip(team.rank()).step_by(team.size());
         let own: Vec<_> = own.map(|bytes| Fragments::from_bytes(bytes, team.pool()).unwrap()).collect();
         let own: Vec<_> = own.iter().collect();
-        let (unitigs, join_rounds) = join::<W>(team, link::<W>(team, k, &own).unwrap()).unwrap();
+        let rescue = rescue.map(|(table, rules)| (rules, NodeTable { table, k, layout, rank: team.rank() }));
+        let rescue = rescue.as_ref().map(|(rules, table)| (*rules, table as _));
+        let (unitigs, join_rounds) = join::<W>(team, link::<W>(team, k, &own, rescue).unwrap()).unwrap();
         next(team, unitigs, join_rounds)
     })
 }
@@ -161,10 +153,11 @@ fn run<const W: usize>(
     kmers: &[(Kmer<W>, u64)],
     k: usize,
     layout: Layout,
-    with_paths: bool,
+    rescue: Option<(&Table<W>, &Rules)>,
     refine: impl Fn(&Team, Unitigs) -> (UnitigGraph, Changes) + Sync,
 ) -> Assembly {
-    let nodes = with_graph(kmers, k, layout, |team, unitigs, join_rounds| {
+    let with_paths = rescue.is_some();
+    let nodes = with_graph(kmers, k, layout, rescue, |team, unitigs, join_rounds| {
         let (graph, changes) = refine(team, unitigs);
         let sequences =
             if with_paths { Sequences::of_unitigs(team, &graph).unwrap() } else { Sequences::plain_unitigs(&graph) };

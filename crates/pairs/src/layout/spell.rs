@@ -211,13 +211,13 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
     let (mut next, mut overlap, mut visits) = (Some(first_entry), 0, Vec::new());
     while let Some(entry) = next {
         let (is_reversed, start) = (entry.is_last(), contig.sequence().len() - overlap);
-        let (sequence, after) = (member(entry).unitig.sequence.reversed_if(is_reversed), side(entry.opposite()));
+        let (sequence, after) = (member(entry).unitig.towards(entry.opposite()), side(entry.opposite()));
         // Where two anchors differ in their overlap, only the first is written, so the second cannot be read back there.
         let mismatches = contig.sequence().part(start..start + overlap).sequence().mismatches(sequence);
         // The contig may differ from it in more bases than its neighbour does, if that neighbour has given way to a third.
         let agrees_with_neighbour = || {
             let facing = side(entry).neighbour.expect("only a neighbour overlaps");
-            let before = member(facing).unitig.sequence.reversed_if(!facing.is_last());
+            let before = member(facing).unitig.towards(facing);
             rules.may_overlap(before.part(before.len() - overlap..before.len()).sequence().mismatches(sequence))
         };
         let hidden = if mismatches > 0 && agrees_with_neighbour() { overlap } else { 0 };

@@ -1,9 +1,12 @@
-//! The k-mer table as cleaning sees it. This crate does not know how the table is built.
+//! The k-mer table as the walks see it. This crate does not know how the table is built.
 
 use std::io;
 
 use thresh_dna::Kmer;
 use thresh_rules::JunctionCounts;
+
+/// Gives the counts of the k-mers at a junction.
+pub type Lookup<'a, const W: usize> = dyn FnMut(Kmer<W>) -> JunctionCounts + 'a;
 
 /// What the search for bridges needs from the distributed k-mer table of a round.
 pub trait KmerTable<const W: usize>: Sync {
@@ -13,9 +16,8 @@ pub trait KmerTable<const W: usize>: Sync {
     /// The rank of the node that holds a partition.
     fn holder_of(&self, partition: u64) -> usize;
 
-    /// Opens one of this node's partitions, and calls `visit` with a function that returns the counts of the k-mers at
-    /// any junction of that partition.
-    fn open(&self, partition: u64, visit: impl FnOnce(&mut dyn FnMut(Kmer<W>) -> JunctionCounts)) -> io::Result<()>;
+    /// Opens one of this node's partitions, and calls `visit` once, with a lookup for any junction of that partition.
+    fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()>;
 
     /// Says that one of this node's partitions is about to be opened, so that it can be fetched from disk meanwhile.
     fn prefetch(&self, _partition: u64) {}
