@@ -166,6 +166,13 @@ impl SequenceBuf {
         Self { words: bases.chunks(32).map(pack).collect(), len: bases.len() }
     }
 
+    /// Removes all bases, and keeps the memory.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.len = 0;
+    }
+
     /// Replaces the contents with the bases of a k-mer.
     #[inline]
     pub fn restart<const W: usize>(&mut self, kmer: Kmer<W>, k: usize) {

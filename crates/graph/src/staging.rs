@@ -15,6 +15,8 @@ use crate::storage::RecordBuckets;
 const STAGE_WORDS: usize = 48 << 10;
 /// Those that it may hold back for one bucket.
 const SLOT_WORDS: usize = 256;
+/// The most words of a [short](Stage::append_short) record. Each slot is kept with room for so many.
+const SHORT_WORDS: usize = 9;
 
 /// The way into some buckets, for any number of threads. It must be [finished](Self::finish).
 pub struct Staging {
@@ -43,7 +45,7 @@ impl Staging {
         let idle = self.idle.lock().pop();
         let mut stage = idle.unwrap_or_else(|| {
             let (buckets, count) = (self.buckets.clone(), self.buckets.count());
-            let slot_words = (STAGE_WORDS / count.max(1)).min(SLOT_WORDS);
+            let slot_words = (STAGE_WORDS / count.max(1)).clamp(SHORT_WORDS, SLOT_WORDS);
             Stage { buckets, slot_words, words: vec![Word::default(); slot_words * count], filled: vec![0; count] }
         });
         fill(&mut stage).map(|()| self.idle.lock().push(stage))
@@ -63,16 +65,32 @@ impl Stage {
     /// Appends whole records to a bucket, now or later.
     #[inline]
     pub fn append(&mut self, bucket: usize, records: &[Word]) -> io::Result<()> {
-        if 2 * records.len() > self.slot_words {
+        if 2 * records.len() + SHORT_WORDS > self.slot_words {
             return self.buckets.append(bucket, records);
         }
-        if usize::from(self.filled[bucket]) + records.len() > self.slot_words {
+        if usize::from(self.filled[bucket]) + records.len() + SHORT_WORDS > self.slot_words {
             self.flush(bucket)?;
         }
         let start = bucket * self.slot_words + usize::from(self.filled[bucket]);
         self.words[start..][..records.len()].copy_from_slice(records);
         self.filled[bucket] += records.len() as u16;
         Ok(())
+    }
+
+    /// Appends one record of `len` words, which `fill` writes at the start of `N`. That spares a copy of varying length.
+    #[inline(always)]
+    pub fn append_short<const N: usize>(
+        &mut self,
+        bucket: usize,
+        len: usize,
+        fill: impl FnOnce(&mut [Word; N]),
+    ) -> io::Result<()> {
+        const { assert!(N <= SHORT_WORDS) };
+        debug_assert!(len <= N);
+        let start = bucket * self.slot_words + usize::from(self.filled[bucket]);
+        fill(self.words[start..].first_chunk_mut().expect("a slot always has room for a short record"));
+        self.filled[bucket] += len as u16;
+        if usize::from(self.filled[bucket]) + SHORT_WORDS > self.slot_words { self.flush(bucket) } else { Ok(()) }
     }
 
     #[inline(never)]

@@ -1,5 +1,7 @@
 //! Numbers that are packed into exactly as many bits as they need, for the network.
 
+use std::ops::Range;
+
 use thresh_graph::shuffle::Word;
 
 /// The number of bits that every number up to `greatest` fits in.
@@ -8,41 +10,100 @@ pub(crate) fn width_of(greatest: u64) -> u32 {
     u64::BITS - greatest.leading_zeros()
 }
 
+/// The most bits of a number that is put or taken at once.
+pub(crate) const WIDEST: u32 = 120;
+/// The words that are moved together when a long string of bits is copied. The compiler makes vectors of them, and a fixed
+/// number of words takes no branch that depends on the length of a read.
+pub(crate) const BLOCK_WORDS: usize = 8;
+const BLOCK_BYTES: usize = BLOCK_WORDS * size_of::<Word>();
+
+/// The lowest `width` bits of a number. It keeps all 64 if `width` is that or more.
+#[inline(always)]
+pub(crate) fn lowest(number: u64, width: u32) -> u64 {
+    number & !u64::MAX.unbounded_shl(width)
+}
+
+/// So many bytes from a place on. Those beyond the end are zero.
+#[inline(always)]
+fn bytes_at<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    #[cold]
+    fn padded<const N: usize>(rest: &[u8]) -> [u8; N] {
+        std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0))
+    }
+    let rest = bytes.get(at..).unwrap_or_default();
+    rest.first_chunk().copied().unwrap_or_else(|| padded(rest))
+}
+
+/// The words that begin at some bit of a string of bytes. Bits beyond its end are zero.
+#[inline(always)]
+pub(crate) fn block_at(bytes: &[u8], bit: usize) -> [u64; BLOCK_WORDS] {
+    let [these, next]: [[u8; BLOCK_BYTES]; 2] = [bytes_at(bytes, bit / 8), bytes_at(bytes, bit / 8 + 1)];
+    let mut block = [0; BLOCK_WORDS];
+    for (word, (&this, &next)) in block.iter_mut().zip(these.as_chunks().0.iter().zip(next.as_chunks().0)) {
+        *word = u64::from_le_bytes(this) >> (bit % 8) | u64::from_le_bytes(next) << (8 - bit % 8);
+    }
+    block
+}
+
 /// Packs numbers one after another, from the lowest bit of the first word on.
 #[derive(Clone, Default)]
 pub(crate) struct BitWriter {
-    /// The words that have been begun, and perhaps some more. Bits beyond `len` in the last that was begun are zero.
+    /// The words that have been begun, and perhaps some more. Bits beyond `len` are arbitrary.
     words: Vec<Word>,
     len: usize,
-    /// The latest number that was [put as a repeating one](Self::put_repeating).
+    /// The latest number that was [put as a repeating one](Self::put_with_repeating).
     repeating: u64,
 }
 
 impl BitWriter {
-    /// Appends a number that fits in `width` bits, which may be from 0 to 64.
+    /// Appends a number that fits in `width` bits, which may be from 0 to [`WIDEST`].
     #[inline(always)]
-    pub fn put(&mut self, number: u64, width: u32) {
-        debug_assert!(width_of(number) <= width);
-        let (word, used) = (self.len / 64, self.len % 64);
-        if self.words.len() < word + 2 {
-            self.grow();
-        }
-        let both = u128::from(number) << used | u128::from(u64::from_le_bytes(self.words[word]));
-        self.words[word..word + 2].copy_from_slice(both.to_le_bytes().as_chunks().0);
+    pub fn put(&mut self, number: impl Into<u128>, width: u32) {
+        let (number, used) = (number.into(), self.len % 8);
+        debug_assert!(width <= WIDEST && number >> width == 0);
+        let room = self.room();
+        *room = (number << used | u128::from(room[0] & ((1 << used) - 1))).to_le_bytes();
         self.len += width as usize;
     }
 
-    /// Appends a number that is often the same as the last one that was put in this way, and then takes only one bit.
+    /// Appends two numbers, each given with its width. The first has from 0 to 62 bits. The second is often the same as the
+    /// last that was put in this way, and then takes only one bit.
     #[inline(always)]
-    pub fn put_repeating(&mut self, number: u64, width: u32) {
-        let is_new = std::mem::replace(&mut self.repeating, number) != number;
-        self.put(is_new.into(), 1);
-        self.put(number * u64::from(is_new), width * u32::from(is_new));
+    pub fn put_with_repeating(&mut self, (first, first_width): (u64, u32), (second, second_width): (u64, u32)) {
+        let is_new = std::mem::replace(&mut self.repeating, second) != second;
+        let second = u128::from(second * u64::from(is_new)) << ((first_width + 1) % 64);
+        let both = second | u128::from(first << 1 | u64::from(is_new));
+        self.put(both, 1 + first_width + second_width * u32::from(is_new));
+    }
+
+    /// Appends some bits of a string of bytes. They must not begin in its first byte.
+    #[inline(always)]
+    pub fn put_bits(&mut self, bytes: &[u8], mut bits: Range<usize>) {
+        loop {
+            let (used, count) = (self.len % 8, bits.len().min(8 * (BLOCK_BYTES - 1)));
+            let room = self.room::<BLOCK_BYTES>();
+            let (earlier, block) = (room[0], block_at(bytes, bits.start - used));
+            room.as_chunks_mut().0.iter_mut().zip(block).for_each(|(room, word)| *room = word.to_le_bytes());
+            room[0] = earlier & ((1 << used) - 1) | block[0] as u8 & u8::MAX << used;
+            (self.len, bits.start) = (self.len + count, bits.start + count);
+            if bits.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// The bytes from the one on that the next bit goes into.
+    #[inline(always)]
+    fn room<const N: usize>(&mut self) -> &mut [u8; N] {
+        if size_of_val(&self.words[..]) < self.len / 8 + N {
+            self.grow();
+        }
+        self.words.as_flattened_mut()[self.len / 8..].first_chunk_mut().expect("the words have grown")
     }
 
     #[cold]
     fn grow(&mut self) {
-        self.words.resize(2 * self.words.len() + 8, Word::default());
+        self.words.resize(self.words.len() * 3 / 2 + 2 * BLOCK_WORDS, Word::default());
     }
 
     /// The number of bits so far.
@@ -58,43 +119,60 @@ impl BitWriter {
 
     /// Starts again, and keeps the memory.
     pub fn clear(&mut self) {
-        self.words.iter_mut().take(1).for_each(|word| *word = Word::default());
         (self.len, self.repeating) = (0, 0);
     }
 }
 
 /// Reads back what a [`BitWriter`] has packed.
 pub(crate) struct BitReader<'a> {
-    words: &'a [Word],
+    bytes: &'a [u8],
     position: usize,
     repeating: u64,
 }
 
 impl<'a> BitReader<'a> {
+    #[inline]
     pub fn new(words: &'a [Word]) -> Self {
-        Self { words, position: 0, repeating: 0 }
+        Self { bytes: words.as_flattened(), position: 0, repeating: 0 }
     }
 
-    /// Takes the next number, which was put with the same `width`.
+    /// At least the next [`WIDEST`] bits, which are not taken yet.
+    #[inline(always)]
+    pub fn peek(&self) -> u128 {
+        u128::from_le_bytes(bytes_at(self.bytes, self.position / 8)) >> (self.position % 8)
+    }
+
+    /// Takes the next number, which was put with the same `width` of at most 64.
     #[inline(always)]
     pub fn take(&mut self, width: u32) -> u64 {
-        let load = |word: usize| u128::from(self.words.get(word).map_or(0, |&word| u64::from_le_bytes(word)));
-        let both = load(self.position / 64) | load(self.position / 64 + 1) << 64;
-        let number = (both >> (self.position % 64)) as u64 & !u64::MAX.unbounded_shl(width);
+        let number = lowest(self.peek() as u64, width);
         self.position += width as usize;
         number
     }
 
-    /// Takes a number that was [put as a repeating one](BitWriter::put_repeating).
+    /// Takes two numbers of which [the second may be a repeat](BitWriter::put_with_repeating).
     #[inline(always)]
-    pub fn take_repeating(&mut self, width: u32) -> u64 {
-        let is_new = self.take(1) == 1;
-        let new = self.take(width * u32::from(is_new));
-        self.repeating = std::hint::select_unpredictable(is_new, new, self.repeating);
-        self.repeating
+    pub fn take_with_repeating(&mut self, first_width: u32, second_width: u32) -> (u64, u64) {
+        let bits = self.peek();
+        let (is_new, second) = (bits & 1 == 1, lowest((bits >> ((first_width + 1) % 64)) as u64, second_width));
+        self.repeating = std::hint::select_unpredictable(is_new, second, self.repeating);
+        self.position += (1 + first_width + second_width * u32::from(is_new)) as usize;
+        (lowest(bits as u64 >> 1, first_width), self.repeating)
+    }
+
+    /// Takes so many bits, or a whole block if that has fewer, and fills the rest of the block with zeros.
+    #[inline(always)]
+    pub fn take_block(&mut self, bits: usize) -> [u64; BLOCK_WORDS] {
+        let mut block = block_at(self.bytes, self.position);
+        for (first, word) in (0..).step_by(64).zip(&mut block) {
+            *word &= first_bits(bits as i64 - first);
+        }
+        self.position += bits.min(8 * BLOCK_BYTES);
+        block
     }
 
     /// Passes over so many bits.
+    #[inline]
     pub fn skip(&mut self, bits: usize) {
         self.position += bits;
     }
@@ -104,6 +182,13 @@ impl<'a> BitReader<'a> {
     pub fn position(&self) -> usize {
         self.position
     }
+}
+
+/// A word whose first `count` bits are set. That may be fewer than none or more than all. This suits vectors.
+#[inline(always)]
+pub(crate) fn first_bits(count: i64) -> u64 {
+    let count = count.max(0) as u64;
+    !(if count < 64 { u64::MAX << count } else { 0 })
 }
 
 #[cfg(test)]
@@ -129,10 +214,31 @@ mod tests {
         let (numbers, mut writer) = ([7, 7, 7, 0, 0, 7], BitWriter::default());
         for _ in 0..2 {
             writer.clear();
-            numbers.into_iter().for_each(|number| writer.put_repeating(number, 20));
-            assert_eq!(writer.len(), numbers.len() + 3 * 20);
+            numbers.into_iter().for_each(|number| writer.put_with_repeating((number << 59, 62), (number << 50, 57)));
+            assert_eq!(writer.len(), 63 * numbers.len() + 3 * 57);
             let mut reader = BitReader::new(writer.words());
-            assert_eq!(numbers.map(|_| reader.take_repeating(20)), numbers);
+            assert_eq!(numbers.map(|_| reader.take_with_repeating(62, 57)), numbers.map(|it| (it << 59, it << 50)));
+        }
+    }
+
+    #[test]
+    fn strings_of_bits_come_back_in_blocks_between_other_numbers() {
+        let (mut rng, mut writer) = (fastrand::Rng::with_seed(1), BitWriter::default());
+        let bytes = Vec::from_iter((0..300).map(|_| rng.u8(..)));
+        let ranges =
+            Vec::from_iter((0..1200).map(|len| (rng.usize(8..=2400 - len), len)).map(|(at, len)| at..at + len));
+        for range in &ranges {
+            writer.put_bits(&bytes, range.clone());
+            writer.put(2_u64, 3);
+        }
+        let mut reader = BitReader::new(writer.words());
+        for range in ranges {
+            for start in range.clone().step_by(64 * BLOCK_WORDS) {
+                let block = reader.take_block(range.end - start);
+                let bit = |at: usize| at < range.end && bytes[at / 8] >> (at % 8) & 1 == 1;
+                assert!((0..64 * BLOCK_WORDS).all(|at| (block[at / 64] >> (at % 64) & 1 == 1) == bit(start + at)));
+            }
+            assert_eq!(reader.take(3), 2);
         }
     }
 }

@@ -7,8 +7,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_dna::Instructions;
 use thresh_exchange::{Post, Result, Sink, Team};
-use thresh_graph::shuffle::{RecordBuckets, Staging, Word};
+use thresh_graph::shuffle::{RecordBuckets, Stage, Staging};
 
 use crate::bits::{BitReader, BitWriter};
 
@@ -45,7 +46,8 @@ impl Streams<'_> {
 }
 
 /// Calls `produce` for every item on this node's threads, and gives the records that were sent to this node, in so many
-/// buckets. `unpack` reads one record, appends its words to a list, and says which bucket it belongs in.
+/// buckets. `unpack` reads one record, and appends its words to the bucket that it belongs in. It is compiled for each
+/// instruction set, as far as it is inlined.
 ///
 /// All nodes must call this together, and it is a barrier.
 #[track_caller]
@@ -54,7 +56,7 @@ pub(crate) fn all_to_all_packed<I: Send>(
     items: Vec<I>,
     produce: impl Fn(I, &mut Streams) -> Result<()> + Sync,
     buckets: usize,
-    unpack: impl Fn(&mut BitReader, &mut Vec<Word>) -> usize + Send + Sync + 'static,
+    unpack: impl Fn(&mut BitReader, &mut Stage) -> io::Result<()> + Send + Sync + 'static,
 ) -> Result<Arc<RecordBuckets>> {
     let buckets = Arc::new(RecordBuckets::new(buckets, team.pool()));
     let message_bits = 8 * (THREAD_BYTES / 2 / team.size()).clamp(MESSAGE_BYTES.0, MESSAGE_BYTES.1);
@@ -80,16 +82,20 @@ struct Unpacker<F> {
 }
 
 /// The tag of a message is the number of its bits.
-impl<F: Fn(&mut BitReader, &mut Vec<Word>) -> usize + Send + Sync> Sink for Unpacker<F> {
+impl<F: Fn(&mut BitReader, &mut Stage) -> io::Result<()> + Send + Sync> Sink for Unpacker<F> {
     fn accept(&self, _: usize, bits: u64, message: &[u8]) -> io::Result<()> {
-        let (mut reader, mut words) = (BitReader::new(message.as_chunks().0), Vec::with_capacity(16));
         self.staging.with_stage(|stage| {
-            while reader.position() < bits as usize {
-                words.clear();
-                stage.append((self.unpack)(&mut reader, &mut words), &words)?;
-            }
-            assert_eq!(reader.position(), bits as usize, "a message holds whole records");
-            Ok(())
+            Instructions::best().run(
+                #[inline(always)]
+                || {
+                    let mut reader = BitReader::new(message.as_chunks().0);
+                    while reader.position() < bits as usize {
+                        (self.unpack)(&mut reader, stage)?;
+                    }
+                    assert_eq!(reader.position(), bits as usize, "a message holds whole records");
+                    Ok(())
+                },
+            )
         })
     }
 }

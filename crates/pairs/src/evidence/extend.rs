@@ -1,8 +1,8 @@
 //! Extends the ends of the anchors on the nodes that own them, and finds the paths of the extensions.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, counts_to_starts};
+use thresh_graph::{SequenceBuf, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 
@@ -12,7 +12,7 @@ use super::memo::ExtensionMemo;
 use super::read::Read;
 use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
-use crate::placing::{AnchorIndex, Syncmers};
+use crate::placing::{AnchorIndex, ChosenKmers};
 use crate::setting::Setting;
 
 /// About the number of k-mers of an extension that are looked up.
@@ -193,22 +193,26 @@ impl<'a> Evidence<'a> {
         let (notes, replies) = index.look_up(team, graph.buckets(), questions, |bucket, questions| {
             let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
             // For each end, the number of its probes and then the probes themselves.
-            let (mut notes, mut starts): (Vec<i16>, _) = Default::default();
-            let mut kmers = questions.about_kmers::<W>(k);
+            let (mut notes, mut kmers, mut whole) = (Vec::<i16>::new(), ChosenKmers::new(k), SequenceBuf::default());
             for end in UnitigEnd::read_all(&ends[bucket].read()?) {
                 let anchor = unitigs.get(end.unitig()).towards(end);
                 let extension = anchors.end(end).extension.bases.sequence();
-                let mut whole = anchor.part(anchor.len() - (k - 1)..anchor.len());
+                whole.clear();
+                whole.append(anchor, anchor.len() - (k - 1)..anchor.len());
                 whole.append(extension, 0..extension.len());
-                Syncmers::get().find(whole.sequence(), k, &mut starts);
                 let count = notes.len();
                 notes.push(0);
-                for at in rules.probes(starts.drain(..).map(|at| at as i32 + 1 - k as i32)) {
-                    kmers.push(whole.sequence().kmer((at + k as i32 - 1) as usize, k));
-                    notes.push(at as i16);
-                    notes[count] += 1;
+                notes[count] = kmers.add(whole.sequence(), |indexed, starts| {
+                    indexed.for_each_probe(|start| {
+                        starts.push(start);
+                        notes.push(start as i16 + 1 - k as i16);
+                    });
+                }) as i16;
+                if kmers.is_full() {
+                    kmers.take::<W>(questions.list());
                 }
             }
+            kmers.take::<W>(questions.list());
             Ok(SpillCell::new(notes, team.pool())?)
         })?;
         self.extended_ends = replies.team_questions / PROBES_PER_END as u64;

@@ -1,10 +1,13 @@
 //! The record in which a recruited read travels to the end of an anchor, and is kept there.
 
-use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{Record, Word};
+use std::io;
+use std::ops::Range;
+
+use thresh_graph::shuffle::{Record, Stage, Word};
+use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_rules::pairs::{LONGEST_READ, Library};
 
-use crate::bits::{BitReader, BitWriter};
+use crate::bits::{BLOCK_WORDS, BitReader, BitWriter, width_of};
 
 /// A bucket holds fewer ends than this many bits can number, so the low bits of an end's number identify it.
 pub(super) const END_BITS: u32 = 24;
@@ -16,6 +19,8 @@ const LEN_BITS: u32 = LONGEST_READ.ilog2() + 1;
 /// The same for the start of an insert, which lies less than the longest insert before the end.
 const START_BITS: u32 = 11;
 
+const _: () = assert!(LONGEST_READ <= 2 * 32 * BLOCK_WORDS);
+
 /// Everything about a recruited read but its bases. From the highest bit, it holds the end, the read's signature, where
 /// its insert starts, and its length. Headers therefore sort as the rules order reads, grouped by end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +28,7 @@ pub(crate) struct Header(u64);
 
 impl Header {
     /// `insert_start` is where the insert of a mate begins, counted from the end. An overhang has none.
-    #[inline]
+    #[inline(always)]
     pub fn new(end: UnitigEnd, signature: u16, insert_start: Option<i32>, len: usize) -> Self {
         assert!(len <= LONGEST_READ && insert_start.is_none_or(|start| (1 - START_BIAS..0).contains(&start)));
         let start = insert_start.map_or(0, |start| start + START_BIAS) as u64;
@@ -51,18 +56,38 @@ impl Header {
         self.0 as usize & 0xfff
     }
 
-    /// Packs all but the end. [`Read::unpack`] reads it back.
-    #[inline]
-    pub fn pack(self, bits: &mut BitWriter) {
-        bits.put(u64::from(self.signature()) << 1 | u64::from(self.insert_start().is_some()), u16::BITS + 1);
+    /// Packs it for the node that holds its `end`, and these `ids`. Most mates are whole reads of one length, which is then
+    /// not repeated.
+    #[inline(always)]
+    pub fn pack(self, end: UnitigEnd, ids: &Range<UnitigId>, bits: &mut BitWriter) {
+        let first = ((end.number() - 2 * ids.start) << u16::BITS | u64::from(self.signature())) << 1;
+        let (first_bits, len) = (end_bits(ids) + u16::BITS + 1, self.len() as u64);
         let Some(distance) = self.insert_start().map(|start| -start as u64) else {
-            return bits.put(self.len() as u64, LEN_BITS);
+            return bits.put(u128::from(first | len << first_bits), first_bits + LEN_BITS);
         };
         assert!(distance >> START_BITS == 0, "an insert is too long");
-        bits.put(distance, START_BITS);
-        // Most mates are whole reads of one length.
-        bits.put_repeating(self.len() as u64, LEN_BITS);
+        bits.put(first | 1, first_bits);
+        bits.put_with_repeating((distance, START_BITS), (len, LEN_BITS));
     }
+
+    /// Reads it back on that node, together with its end. Reads of one kind come in runs.
+    #[inline(always)]
+    pub fn unpack(ids: &Range<UnitigId>, bits: &mut BitReader) -> (UnitigEnd, Self) {
+        let first = bits.take(end_bits(ids) + u16::BITS + 1);
+        let (end, signature) =
+            (UnitigEnd::from_number(2 * ids.start + (first >> (u16::BITS + 1))), (first >> 1) as u16);
+        if first & 1 == 0 {
+            return (end, Self::new(end, signature, None, bits.take(LEN_BITS) as usize));
+        }
+        let (distance, len) = bits.take_with_repeating(START_BITS, LEN_BITS);
+        (end, Self::new(end, signature, Some(-(distance as i32)), len as usize))
+    }
+}
+
+/// On the network, an end is numbered among those of its node, which holds these ids.
+#[inline]
+fn end_bits(ids: &Range<UnitigId>) -> u32 {
+    width_of(2 * (ids.end - ids.start))
 }
 
 /// A read on the strand that runs out through its end. Its bases are packed, with zeros after the last.
@@ -73,15 +98,22 @@ pub(crate) struct Read<'a> {
 }
 
 impl Read<'_> {
-    /// Appends the record of a read for this end, given its [packed header](Header::pack) and then its bases.
-    #[inline]
-    pub fn unpack(end: UnitigEnd, bits: &mut BitReader, out: &mut Vec<Word>) {
-        let first = bits.take(u16::BITS + 1);
-        let (signature, is_mate) = ((first >> 1) as u16, first & 1 == 1);
-        let insert_start = is_mate.then(|| -(bits.take(START_BITS) as i32));
-        let len = if is_mate { bits.take_repeating(LEN_BITS) } else { bits.take(LEN_BITS) } as usize;
-        Header::new(end, signature, insert_start, len).0.write(out);
-        take_bases(bits, len, out);
+    /// Appends the record of a read to a bucket, given its header and then its packed bases.
+    #[inline(always)]
+    pub fn unpack(header: Header, bits: &mut BitReader, bucket: usize, stage: &mut Stage) -> io::Result<()> {
+        let (words, first) = (1 + header.len().div_ceil(32), bits.take_block(2 * header.len()));
+        let fill = |room: &mut [Word]| {
+            room[0] = header.0.to_le_bytes();
+            room[1..].iter_mut().zip(first).for_each(|(room, word)| *room = word.to_le_bytes());
+        };
+        if words <= 1 + BLOCK_WORDS {
+            return stage.append_short::<{ 1 + BLOCK_WORDS }>(bucket, words, |room| fill(room));
+        }
+        let mut record = [Word::default(); 1 + 2 * BLOCK_WORDS];
+        fill(&mut record);
+        let rest = bits.take_block(2 * (header.len() - 32 * BLOCK_WORDS));
+        record[1 + BLOCK_WORDS..].copy_from_slice(&rest.map(u64::to_le_bytes));
+        stage.append(bucket, &record[..words])
     }
 
     #[inline]

@@ -4,22 +4,21 @@
 //! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
 //! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordBuckets, Word, counts_to_starts};
-use thresh_graph::{UnitigEnd, UnitigId};
+use thresh_graph::UnitigEnd;
+use thresh_graph::shuffle::{Record, RecordBuckets, Stage, Word, counts_to_starts};
 use thresh_pool::Priority;
 use thresh_rules::pairs::{Recruit, Signature};
 
 use super::anchors::AnchorBucket;
 use super::read::{Header, Read};
 use super::wanted::WantedEnds;
-use crate::bits::{BitReader, width_of};
+use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
-use crate::placing::{Batches, PlacedBatch, PlacedRead, PlacedReads};
+use crate::placing::{BLOCK_PAIRS, Batches, PlacedBatch, PlacedBlock, PlacedReads, Strands, UsableReads};
 use crate::setting::Setting;
 
 /// The memory that a task may take for recruited reads when the pool has none to give.
@@ -77,29 +76,32 @@ impl Recruits {
     ) -> Result<Self> {
         setting.totals.recruiting_batches.went_in(placed.batches.len());
         let send = |&(number, ref placed): &(usize, Arc<PlacedBatch>), streams: &mut Streams| {
-            let mut sent = Sent::default();
-            placed.for_each_pair(&(batches.get)(number)?, |[first, second]| {
-                send_recruits(setting, wanted, &first, &second, streams, &mut sent)?;
-                send_recruits(setting, wanted, &second, &first, streams, &mut sent)
-            })?;
+            let batch = (batches.get)(number)?;
+            let reads = &UsableReads::of(&batch);
+            let mut sent = Sender::new(setting, wanted, reads, streams);
+            if reads.count() > 0 {
+                placed.for_each_block(
+                    #[inline(always)]
+                    |block| sent.send_block(block),
+                )?;
+            }
             setting.totals.recruiting_batches.came_out(1);
-            setting.totals.recruited_reads.went_in(sent.reads);
-            setting.totals.recruited_bases.went_in(sent.bases);
+            setting.totals.recruited_reads.went_in(sent.sent_reads);
+            setting.totals.recruited_bases.went_in(sent.sent_bases);
             Ok(())
         };
         let (ids, own) = (setting.graph.ids().clone(), setting.graph.ids().local());
-        let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
-            let end = UnitigEnd::from_number(2 * own.start + bits.take(end_bits(&own)));
-            Read::unpack(end, bits, out);
-            ids.local_bucket_of(end.unitig())
-        };
         Ok(Self {
             buckets: all_to_all_packed(
                 team,
                 placed.batches.iter().collect(),
                 send,
                 setting.graph.ids().local_buckets(),
-                unpack,
+                #[inline(always)]
+                move |bits: &mut BitReader, stage: &mut Stage| {
+                    let (end, header) = Header::unpack(&own, bits);
+                    Read::unpack(header, bits, ids.local_bucket_of(end.unitig()), stage)
+                },
             )?,
         })
     }
@@ -155,51 +157,92 @@ impl Recruits {
     }
 }
 
-#[derive(Default)]
-struct Sent {
-    reads: usize,
-    bases: usize,
+/// Sends what the pairs of one batch recruit.
+///
+/// Whether a read is sent cannot be predicted. So that is worked out for a whole block of pairs without a branch, and for each
+/// kind of recruit in turn.
+struct Sender<'a, 'b> {
+    setting: Setting<'a>,
+    wanted: &'a WantedEnds,
+    reads: &'a UsableReads<'a>,
+    streams: &'a mut Streams<'b>,
+    /// The bases of the present block, and for each mate and each pair its length and its signature.
+    strands: Strands<'a>,
+    lens: [[u16; BLOCK_PAIRS]; 2],
+    signatures: [[Signature; BLOCK_PAIRS]; 2],
+    sent_reads: usize,
+    sent_bases: usize,
 }
 
-/// On the network, an end is numbered among those of its node, which holds these ids.
-#[inline]
-fn end_bits(ids: &Range<UnitigId>) -> u32 {
-    width_of(2 * (ids.end - ids.start))
-}
+impl<'a, 'b> Sender<'a, 'b> {
+    fn new(setting: Setting<'a>, wanted: &'a WantedEnds, reads: &'a UsableReads, streams: &'a mut Streams<'b>) -> Self {
+        let (strands, lens, signatures) = (Strands::default(), [[0; _]; 2], [[Signature::new(0, 0); _]; 2]);
+        Self { setting, wanted, reads, streams, strands, lens, signatures, sent_reads: 0, sent_bases: 0 }
+    }
 
-/// Sends what one read of a pair recruits.
-#[inline]
-fn send_recruits(
-    setting: Setting,
-    wanted: &WantedEnds,
-    own: &PlacedRead,
-    other: &PlacedRead,
-    streams: &mut Streams,
-    totals: &mut Sent,
-) -> Result<()> {
-    let (Setting { graph, rules, library, .. }, read, mate) = (setting, &own.read, &other.read);
-    for placement in rules.placements(own.found, own.starts) {
-        for recruit in rules.recruits(library, placement, read.len(), other.found) {
-            let (end, [sent, other], range, is_reversed, insert_start) = match recruit {
-                Recruit::Ahead { end, bases } => (end, [read, mate], read.len() - bases..read.len(), false, None),
-                Recruit::Behind { end, bases } => (end, [read, mate], 0..bases, true, None),
-                Recruit::Mate { end, insert_start } => (end, [mate, read], 0..mate.len(), true, Some(insert_start)),
-            };
-            if !wanted.contains(end) {
-                continue;
-            }
-            let signature = Signature::new(sent.first_bases(), other.first_bases());
-            if signature.is_kept_by(&placement) {
-                (totals.reads, totals.bases) = (totals.reads + 1, totals.bases + range.len());
-                let (rank, _) = graph.ids().locate(end.unitig());
-                let ids = graph.ids().of_node(rank);
-                streams.send(rank, |bits| {
-                    bits.put(end.number() - 2 * ids.start, end_bits(&ids));
-                    Header::new(end, signature.short(), insert_start, range.len()).pack(bits);
-                    sent.pack(range, is_reversed, bits);
-                })?;
+    #[inline(always)]
+    fn send_block(&mut self, block: &PlacedBlock) -> Result<()> {
+        self.strands.load(self.reads, 2 * block.pairs.start..2 * block.pairs.end);
+        let mut first_bases = [[0; BLOCK_PAIRS]; 2];
+        for (at, pair) in (0..BLOCK_PAIRS).zip(block.pairs.clone()) {
+            for (mate, first_bases) in first_bases.iter_mut().enumerate() {
+                self.lens[mate][at] = self.reads.span(2 * pair + mate).len() as u16;
+                first_bases[at] = self.reads.first_bases(2 * pair + mate);
             }
         }
+        for mate in 0..2 {
+            for (at, signature) in self.signatures[mate].iter_mut().enumerate() {
+                *signature = Signature::new(first_bases[mate][at], first_bases[1 - mate][at]);
+            }
+        }
+        for (mate, kmer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            self.send_kind::<0>(block, mate, kmer)?;
+            self.send_kind::<1>(block, mate, kmer)?;
+            self.send_kind::<2>(block, mate, kmer)?;
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// Sends one of the three possible recruits of the placements that one k-mer of one mate gives.
+    #[inline(always)]
+    fn send_kind<const KIND: usize>(&mut self, block: &PlacedBlock, mate: usize, kmer: usize) -> Result<()> {
+        let (Setting { graph, rules, library, .. }, mate, kmer) = (self.setting, mate % 2, kmer % 2);
+        let sent_mate = if KIND == 2 { 1 - mate } else { mate };
+        let (lens, signatures) = (&self.lens[mate], &self.signatures[sent_mate]);
+        let pairs = PlacedBlock::pairs_where(
+            #[inline(always)]
+            |pair| {
+                let (has_first, first) = block.placement(rules, mate, 0, pair);
+                let (is_placed, placement) = block.placement(rules, mate, kmer, pair);
+                let is_repeated = (kmer == 1) & has_first & first.agrees_with(placement);
+                let faces_mate = block.faces(1 - mate, pair, placement);
+                let (is_sent, _) = placement.possible_recruits(library, lens[pair].into(), faces_mate)[KIND];
+                is_placed & !is_repeated & is_sent & signatures[pair].is_kept_by(&placement)
+            },
+        );
+        for pair in pairs {
+            let (_, placement) = block.placement(rules, mate, kmer, pair);
+            let read = self.reads.span(2 * (block.pairs.start + pair) + sent_mate);
+            let (_, recruit) = placement.possible_recruits(library, read.len(), false)[KIND];
+            let (end, range, is_reversed, insert_start) = match recruit {
+                Recruit::Ahead { end, bases } => (end, read.end - bases..read.end, false, None),
+                Recruit::Behind { end, bases } => (end, read.start..read.start + bases, true, None),
+                Recruit::Mate { end, insert_start } => (end, read, true, Some(insert_start)),
+            };
+            if self.wanted.contains(end) {
+                (self.sent_reads, self.sent_bases) = (self.sent_reads + 1, self.sent_bases + range.len());
+                let (rank, _) = graph.ids().locate(end.unitig());
+                let header = Header::new(end, signatures[pair].short(), insert_start, range.len());
+                self.streams.send(
+                    rank,
+                    #[inline(always)]
+                    |bits| {
+                        header.pack(end, &graph.ids().of_node(rank), bits);
+                        self.strands.pack(range, is_reversed, bits);
+                    },
+                )?;
+            }
+        }
+        Ok(())
+    }
 }

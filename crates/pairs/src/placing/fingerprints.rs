@@ -5,7 +5,9 @@ use thresh_dna::{Instructions, Kmer};
 use thresh_rules::pairs::FINGERPRINT_BITS;
 
 /// The number of k-mers that are worked on together.
-const LANES: usize = 32;
+const LANES: usize = 64;
+/// The bytes that are read beyond the last base of a k-mer, at most.
+pub(super) const PADDING: usize = 16;
 
 /// A k-mer as it is asked about: its fingerprint, with the lowest bit set if the k-mer is not the lesser strand.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -24,70 +26,55 @@ impl Question {
     }
 }
 
-/// Turns k-mers into questions, and appends those to a list. The list is complete once this has been dropped.
-pub(crate) struct Fingerprints<'a, const W: usize> {
-    k: usize,
-    /// Each word of the k-mers that are waiting.
-    words: [[u64; LANES]; W],
-    waiting: usize,
-    questions: &'a mut Vec<Question>,
-    instructions: Instructions,
+/// Appends the questions about the k-mers that start at some of the `packed` bases, which are followed by [`PADDING`].
+pub(super) fn append_questions<const W: usize>(packed: &[u8], starts: &[u32], k: usize, out: &mut Vec<Question>) {
+    append_with::<W>(Instructions::best(), packed, starts, k, out);
 }
 
-impl<'a, const W: usize> Fingerprints<'a, W> {
-    pub fn new(k: usize, questions: &'a mut Vec<Question>) -> Self {
-        Self { k, words: [[0; LANES]; W], waiting: 0, questions, instructions: Instructions::best() }
-    }
-
-    #[inline(always)]
-    pub fn push(&mut self, kmer: Kmer<W>) {
-        self.words.iter_mut().zip(kmer.0).for_each(|(words, word)| words[self.waiting % LANES] = word);
-        self.waiting += 1;
-        if self.waiting == LANES {
-            self.flush();
-        }
-    }
-
-    #[inline(never)]
-    fn flush(&mut self) {
-        let (k, words, mut questions) = (self.k, &self.words, [Question(0); LANES]);
-        self.instructions.run(
-            #[inline(always)]
-            || {
+fn append_with<const W: usize>(set: Instructions, packed: &[u8], starts: &[u32], k: usize, out: &mut Vec<Question>) {
+    // The words from the byte on in which each k-mer starts, the one after those, and the bits before the k-mer.
+    let (mut words, mut last_words, mut shifts) = ([[0; LANES]; W], [0; LANES], [0; LANES]);
+    out.reserve(starts.len());
+    set.run(
+        #[inline(always)]
+        || {
+            for starts in starts.chunks(LANES) {
+                for (lane, &start) in (0..LANES).zip(starts) {
+                    let loaded = &packed[start as usize / 4..][..8 * (W + 1)].as_chunks().0;
+                    (0..W).for_each(|word| words[word][lane] = u64::from_le_bytes(loaded[word]));
+                    (last_words[lane], shifts[lane]) = (u64::from_le_bytes(loaded[W]), u64::from(start % 4 * 2));
+                }
+                let mut questions = [Question(0); LANES];
                 for (lane, question) in questions.iter_mut().enumerate() {
-                    let one = Kmer::<W>(std::array::from_fn(|word| words[word][lane]));
+                    let next = |word: usize| if word + 1 < W { words[word + 1][lane] } else { last_words[lane] };
+                    let word = |word: usize| words[word][lane] >> shifts[lane] | next(word) << 1 << (63 - shifts[lane]);
+                    let one = Kmer::<W>(std::array::from_fn(word)).prefix(k);
                     let other = one.reverse_complement(k);
                     let is_lesser =
                         (0..W).fold(false, |less, at| (one.0[at] < other.0[at]) | (one.0[at] == other.0[at]) & less);
                     let key = other.replaced_if(is_lesser, one).digest() & !(u64::MAX >> FINGERPRINT_BITS);
                     *question = Question(key | u64::from(!is_lesser));
                 }
-            },
-        );
-        self.questions.extend_from_slice(&questions[..std::mem::take(&mut self.waiting)]);
-    }
-}
-
-impl<const W: usize> Drop for Fingerprints<'_, W> {
-    fn drop(&mut self) {
-        self.flush();
-    }
+                out.extend_from_slice(&questions[..starts.len()]);
+            }
+        },
+    );
 }
 
 #[cfg(test)]
 mod tests {
-    use thresh_dna::with_width;
+    use thresh_dna::{LETTERS, with_width};
     use thresh_rules::pairs::fingerprint;
 
     use super::*;
 
     fn compare<const W: usize>(k: usize, instructions: Instructions, rng: &mut fastrand::Rng) {
-        let kmers: Vec<_> = (0..rng.usize(..200)).map(|_| Kmer::<W>([(); W].map(|()| rng.u64(..))).prefix(k)).collect();
-        let mut questions = Vec::new();
-        let mut fingerprints = Fingerprints::new(k, &mut questions);
-        fingerprints.instructions = instructions;
-        kmers.iter().for_each(|&kmer| fingerprints.push(kmer));
-        drop(fingerprints);
+        let packed = Vec::from_iter((0..100 + PADDING).map(|_| rng.u8(..)));
+        let starts = Vec::from_iter((0..rng.usize(..200)).map(|_| rng.u32(..=400 - k as u32)));
+        let base = |at: u32| LETTERS[usize::from(packed[at as usize / 4] >> (at % 4 * 2) & 3)];
+        let kmer = |&start: &u32| Kmer::<W>::from_letters(&Vec::from_iter((start..).take(k).map(base))).unwrap();
+        let (kmers, mut questions) = (Vec::from_iter(starts.iter().map(kmer)), Vec::new());
+        append_with::<W>(instructions, &packed, &starts, k, &mut questions);
         let plain = kmers.iter().map(|&kmer| fingerprint(kmer, kmer.reverse_complement(k)));
         assert!(questions.iter().map(|it| (it.key(), it.is_lesser())).eq(plain), "k = {k}");
     }

@@ -8,25 +8,25 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_dna::Instructions;
 use thresh_exchange::{Result, Shares, Team};
-use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, total};
-use thresh_graph::{Contigs, IdRanges, Sequence, Unitig, UnitigEnd, UnitigGraph};
+use thresh_graph::shuffle::{
+    BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all, total,
+};
+use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::mate_pairs::SeedRules;
-use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
+use thresh_rules::pairs::{PairRules, Position};
 
-use super::fingerprints::{Fingerprints, Question};
+use super::entries::{Entries, EntryFormat};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
-use super::syncmers::Syncmers;
-use super::table::{Bin, Bins, Candidates, Entry, Table};
-use crate::bits::{BitReader, BitWriter, width_of};
+use super::table::{Bin, Bins, Candidates, Table};
+use crate::bits::{BitReader, BitWriter};
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
 /// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
 const LEAST_PASS_BYTES: u64 = 16 << 10;
-/// The bits that the distance from an end of an anchor takes.
-const DISTANCE_BITS: u32 = Position::FAR.ilog2() + 1;
 /// The number of questions whose entries are fetched from memory together.
 const QUESTIONS_AT_ONCE: usize = 32;
 
@@ -47,11 +47,11 @@ impl AnchorIndex {
             let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(rules.k).kmers) as usize;
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
         })?;
-        Self::of_entries(team, graph.ids(), entries.iter().sum(), Table::of, totals, |bucket, entries| {
+        Self::of_entries::<W>(team, graph.ids(), rules.k, entries.iter().sum(), Table::of, totals, |bucket, entries| {
             graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
                 let coverage = anchor.corrected(rules);
                 let depth = rules.depth(coverage);
-                entries.add::<W>(anchor.sequence, rules.k, |at| {
+                entries.add(anchor.sequence, |at| {
                     Position::new(anchor.id, depth, at as u64, coverage.kmers)
                         .map(|it| it.with_alleles(coverage.has_alleles))
                 })
@@ -70,49 +70,57 @@ impl AnchorIndex {
             let mut bases = 0;
             contigs.for_each(chunk, |_, contig| bases += contig.sequence.len()).map(|()| bases)
         })?;
-        Self::of_entries(
+        Self::of_entries::<W>(
             team,
             contigs.names(),
+            seeds.len,
             bases.iter().sum::<usize>() / 3,
             Table::of_unique,
             totals,
             |chunk, entries| {
                 contigs.try_for_each(chunk, |name, contig| {
                     let position = seeds.positions(name, contig.sequence.len(), contig.total_count, contig.visits());
-                    entries.add::<W>(contig.sequence, seeds.len, position)
+                    entries.add(contig.sequence, position)
                 })
             },
         )
     }
 
-    /// Indexes sequences that have these `ids`. `add` adds those of one bucket, and this node has about `own_entries` in all.
-    fn of_entries(
+    /// Indexes the k-mers of sequences that have these `ids`. `add` adds those of one bucket, and this node has about `own_entries` in all.
+    fn of_entries<const W: usize>(
         team: &Team,
         ids: &IdRanges,
+        k: usize,
         own_entries: usize,
         make_table: fn(&RecordBuckets, usize) -> Result<Table>,
         totals: &Totals,
-        add: impl Fn(usize, &mut Entries) -> Result<()> + Sync,
+        add: impl Fn(usize, &mut Entries<W>) -> Result<()> + Sync,
     ) -> Result<Self> {
         assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        let (shares, position_bits, id_bits) = (team.shares(), Position::bits(ids.total()), width_of(ids.total()));
+        let (shares, position_bits) = (team.shares(), Position::bits(ids.total()));
+        let format = EntryFormat::new(team, ids.total());
         let bytes = Table::ENTRY_BYTES * total(team, own_entries)? / team.size() as u64;
         let pass_bytes = (team.pool().limit() / 3).max(LEAST_PASS_BYTES);
         let table_bytes = Table::USUAL_BYTES.min(pass_bytes / 4);
         let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
 
         let send_entries = |bucket, streams: &mut Streams| {
-            let mut entries =
-                Entries { streams, shares: &shares, id_bits, starts: Vec::new(), found: Default::default(), sent: 0 };
-            add(bucket, &mut entries).map(|()| totals.indexed_kmers.went_in(entries.sent))
+            let mut entries = Entries::new(k, format, &shares, streams);
+            add(bucket, &mut entries)?;
+            entries.finish().map(|sent| totals.indexed_kmers.went_in(sent))
         };
-        let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
-            let entry = unpack_entry(id_bits, bits);
-            entry.write(out);
-            owners.locate(entry.key, tables).1 as usize
-        };
-        let entries =
-            all_to_all_packed(team, (0..ids.local_buckets()).collect(), send_entries, tables as usize, unpack)?;
+        let entries = all_to_all_packed(
+            team,
+            (0..ids.local_buckets()).collect(),
+            send_entries,
+            tables as usize,
+            #[inline(always)]
+            move |bits: &mut BitReader, stage: &mut Stage| {
+                let entry = format.unpack(bits);
+                let words = [entry.key.to_le_bytes(), entry.position.to_le_bytes()];
+                stage.append_short(owners.locate(entry.key, tables).1 as usize, words.len(), |room| *room = words)
+            },
+        )?;
 
         let own_entries = entries.words() / 2;
         totals.indexed_kmers.came_out(own_entries);
@@ -181,83 +189,33 @@ impl AnchorIndex {
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
     fn answer(&self, runs: &[Word], tables: &[Bins], outbox: &mut Outbox) -> Result<()> {
         let (mut reply, mut bins, mut lookups) = (BitWriter::default(), Vec::new(), Vec::new());
-        let bin = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].bin(key);
         for run in QuestionRun::read_all(runs) {
-            let mut keys = run.keys();
-            // Two groups of questions are under way, one a step ahead of the other.
-            while keys.len() + bins.len() + lookups.len() > 0 {
-                let answer = |it: Candidates| ReplyRun::put(&mut reply, it.position(), self.position_bits);
-                lookups.drain(..).for_each(answer);
-                lookups.extend(bins.drain(..).map(Bin::candidates));
-                bins.extend(keys.by_ref().take(QUESTIONS_AT_ONCE).map(bin));
-            }
+            Instructions::best().run(
+                #[inline(always)]
+                || {
+                    let bin = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].bin(key);
+                    let mut keys = run.keys();
+                    // Two groups of questions are under way, one a step ahead of the other.
+                    while keys.len() + bins.len() + lookups.len() > 0 {
+                        for lookup in &lookups {
+                            ReplyRun::put(&mut reply, Candidates::position(*lookup), self.position_bits);
+                        }
+                        lookups.clear();
+                        for &bin in &bins {
+                            lookups.push(Bin::candidates(bin));
+                        }
+                        bins.clear();
+                        for key in keys.by_ref().take(QUESTIONS_AT_ONCE) {
+                            bins.push(bin(key));
+                        }
+                    }
+                },
+            );
             outbox.send(run.reply_to, &run.reply(reply.words()))?;
             reply.clear();
         }
         Ok(())
     }
-}
-
-/// Sends the entries of one task to their owners.
-struct Entries<'a, 'b> {
-    streams: &'a mut Streams<'b>,
-    shares: &'a Shares,
-    id_bits: u32,
-    /// Room for the starts of one sequence's k-mers.
-    starts: Vec<usize>,
-    /// Room for their positions and their fingerprints.
-    found: (Vec<Position>, Vec<Question>),
-    sent: usize,
-}
-
-impl Entries<'_, '_> {
-    /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
-    #[inline]
-    fn add<const W: usize>(
-        &mut self,
-        sequence: Sequence,
-        k: usize,
-        position: impl Fn(usize) -> Option<Position>,
-    ) -> Result<()> {
-        Syncmers::get().find(sequence, k, &mut self.starts);
-        let (positions, questions) = &mut self.found;
-        let mut kmers = Fingerprints::<W>::new(k, questions);
-        for (at, position) in self.starts.drain(..).filter_map(|at| Some((at, position(at)?))) {
-            kmers.push(sequence.kmer(at, k));
-            positions.push(position);
-        }
-        drop(kmers);
-        for (position, question) in positions.drain(..).zip(questions.drain(..)) {
-            let (key, is_lesser) = (question.key(), question.is_lesser());
-            self.streams
-                .send(self.shares.rank_of(key), |bits| pack_entry(key, is_lesser, position, self.id_bits, bits))?;
-            self.sent += 1;
-        }
-        Ok(())
-    }
-}
-
-/// Packs an entry, given its position on the anchor's own strand. What it says of the anchor as a whole is often the same as in
-/// the entry before.
-#[inline]
-fn pack_entry(key: u64, is_lesser: bool, position: Position, id_bits: u32, bits: &mut BitWriter) {
-    let Position { end, before, after, .. } = position;
-    let anchor = (end.unitig() << u8::BITS | u64::from(position.anchor_byte())) << (DISTANCE_BITS + 1)
-        | u64::from(before + after);
-    bits.put_repeating(anchor, id_bits + u8::BITS + DISTANCE_BITS + 1);
-    bits.put(key >> (64 - FINGERPRINT_BITS), FINGERPRINT_BITS);
-    bits.put(u64::from(before) << 1 | u64::from(is_lesser), DISTANCE_BITS + 1);
-}
-
-#[inline]
-fn unpack_entry(id_bits: u32, bits: &mut BitReader) -> Entry {
-    let anchor = bits.take_repeating(id_bits + u8::BITS + DISTANCE_BITS + 1);
-    let (both_distances, anchor) = (anchor % (2 << DISTANCE_BITS), anchor >> (DISTANCE_BITS + 1));
-    let [_, end] = UnitigEnd::both(anchor >> u8::BITS);
-    let (key, place) = (bits.take(FINGERPRINT_BITS) << (64 - FINGERPRINT_BITS), bits.take(DISTANCE_BITS + 1));
-    let (before, is_lesser) = (place >> 1, place & 1 == 1);
-    let position = Position::of_parts(end, [before as u16, (both_distances - before) as u16], anchor as u8);
-    Entry { key, position: position.reversed_if(!is_lesser).to_word() }
 }
 
 /// The replies to one node's tasks.

@@ -8,14 +8,12 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word};
 use thresh_graph::{Contigs, UnitigEnd};
-use thresh_reads::PackedRead;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::{Depth, PairRules};
 
 use super::index::AnchorIndex;
 use super::reads::Batches;
-use super::syncmers::Syncmers;
-use super::usable::Usable;
+use super::usable::{NO_START, UsableReads};
 use crate::totals::Totals;
 
 /// What all nodes have measured of each library of mate pairs, or why it cannot be used.
@@ -68,23 +66,22 @@ impl ContigIndex {
         take: impl Fn(usize, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let Self { index, seeds } = self;
-        let starts = |read: PackedRead| Usable::of(read).outermost_indexed(seeds.len, Syncmers::get());
         let (_, replies) = index.look_up(team, numbers.to_vec(), 2 * reads, |number, questions| {
-            with_width!(seeds.len, W => {
-                let mut kmers = questions.about_kmers::<W>(seeds.len);
-                for read in (batches.get)(number)?.pairs().flatten() {
-                    starts(read).into_iter().flatten().for_each(|at| kmers.push(Usable::of(read).kmer(at, seeds.len)));
-                }
-            });
+            let batch = (batches.get)(number)?;
+            let reads = UsableReads::of(&batch);
+            let starts = reads.outermost_indexed(seeds.len).into_iter();
+            with_width!(seeds.len, W => reads.ask::<W, 2>(seeds.len, starts, questions.list()));
             Ok(())
         })?;
         drop(index);
         team.map(numbers.iter().enumerate().collect(), |(task, &number)| {
             let mut answers = replies.take(task)?;
-            let mut place = |starts: [Option<usize>; 2]| {
-                seeds.place(starts.map(|at| at.and_then(|_| answers.take())), starts.map(Option::unwrap_or_default))
+            let mut place = |starts: [u16; 2]| {
+                let found = starts.map(|at| if at == NO_START { None } else { answers.take() });
+                seeds.place(found, starts.map(|at| if at == NO_START { 0 } else { at.into() }))
             };
-            take(task, &Vec::from_iter((batches.get)(number)?.pairs().map(|pair| pair.map(starts).map(&mut place))))
+            let starts = UsableReads::of(&(batches.get)(number)?).outermost_indexed(seeds.len);
+            take(task, &Vec::from_iter(starts.as_chunks::<2>().0.iter().map(|pair| pair.map(&mut place))))
         })
     }
 }

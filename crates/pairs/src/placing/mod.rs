@@ -4,8 +4,10 @@
 //! reads of its own batches. Only the fingerprints of k-mers travel, and the positions stay with the batch. The pairs
 //! that lie within one anchor give the sizes of the inserts.
 
+mod entries;
 mod fingerprints;
 mod index;
+mod kmers;
 mod mate_pairs;
 mod questions;
 mod reads;
@@ -18,11 +20,12 @@ use thresh_graph::UnitigGraph;
 use thresh_rules::pairs::DepthSurvey;
 
 pub(crate) use self::index::AnchorIndex;
+pub(crate) use self::kmers::ChosenKmers;
 pub use self::mate_pairs::MateLibraries;
 pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
 pub use self::reads::Batches;
-pub(crate) use self::reads::{PlacedBatch, PlacedRead, PlacedReads, PlacementMemo};
-pub(crate) use self::syncmers::Syncmers;
+pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads, PlacementMemo};
+pub(crate) use self::usable::{Strands, UsableReads};
 
 /// Surveys the depths of the unitigs on all nodes.
 pub fn survey(team: &Team, graph: &UnitigGraph) -> Result<DepthSurvey> {

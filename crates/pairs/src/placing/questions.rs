@@ -8,14 +8,15 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
+use thresh_dna::Instructions;
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{BucketId, Record, Word, counts_to_starts};
 use thresh_pool::{Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 
-use super::fingerprints::{Fingerprints, Question};
+use super::fingerprints::Question;
 use super::table::ABSENT;
-use crate::bits::{BitReader, BitWriter, width_of};
+use crate::bits::{BitReader, BitWriter, lowest, width_of};
 
 /// A task does not send a question again that is among about this many of its latest. A satellite repeat can fill a large
 /// share of the reads, and all questions about one of its k-mers go to one node. In this way, no k-mer makes up more than
@@ -44,14 +45,9 @@ pub(super) struct Asked {
 }
 
 impl Questions {
-    /// Asks where some k-mers lie.
-    pub fn ask(&mut self, questions: &[Question]) {
-        self.0.extend_from_slice(questions);
-    }
-
-    /// Asks where the k-mers lie that are pushed.
-    pub fn about_kmers<const W: usize>(&mut self, k: usize) -> Fingerprints<'_, W> {
-        Fingerprints::new(k, &mut self.0)
+    /// The list to which questions are appended.
+    pub fn list(&mut self) -> &mut Vec<Question> {
+        &mut self.0
     }
 
     /// Gives `send` one run for each of so many `owners` that is asked anything. Each owns a range of the keys.
@@ -66,32 +62,32 @@ impl Questions {
         let (all, mut repeated) = (self.0, Vec::new());
         assert!(all.len() < 1 << 31, "a task asks too many questions");
         // This is a counting sort by owner. Each place first counts questions, and then says where the next goes.
-        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; owners]);
-        let mut ranks = Vec::with_capacity(all.len());
-        for (place, &question) in all.iter().enumerate() {
+        let (mut recent, mut places) = (vec![u32::MAX; RECENT_QUESTIONS], vec![0; owners + 1]);
+        let mut ranks = vec![0; all.len()];
+        for (place, (&question, rank)) in all.iter().zip(&mut ranks).enumerate() {
             let slot = &mut recent[(question.key() >> SPARE_BITS) as usize % RECENT_QUESTIONS];
             if let Some(earlier) = all.get(*slot as usize).filter(|earlier| earlier.key() == question.key()) {
                 repeated.push([numbered(question, place), numbered(*earlier, *slot as usize)]);
+                // It is sorted after those that are sent.
+                *rank = owners as u32;
                 continue;
             }
-            let rank = owner_of(question.key());
-            (*slot, places[rank]) = (place as u32, places[rank] + 1);
-            ranks.push((rank as u32, place as u32));
+            (*slot, *rank) = (place as u32, owner_of(question.key()) as u32);
+            places[*rank as usize] += 1;
         }
-        counts_to_starts(&mut places);
-        let (mut sent, mut keys) = (vec![0; ranks.len()], vec![0; ranks.len()]);
-        for (rank, place) in ranks {
-            let (at, question) = (&mut places[rank as usize], all[place as usize]);
-            (sent[*at], keys[*at]) = (numbered(question, place as usize), question.key() >> SPARE_BITS);
+        let count = counts_to_starts(&mut places);
+        let (mut sent, mut keys) = (vec![0; all.len()], vec![0; all.len()]);
+        for (place, (&question, rank)) in all.iter().zip(ranks).enumerate() {
+            let at = &mut places[rank as usize];
+            (sent[*at], keys[*at]) = (numbered(question, place), question.key() >> SPARE_BITS);
             *at += 1;
         }
+        sent.truncate(count);
 
         let (mut first, mut bits) = (0, BitWriter::default());
-        for (rank, end) in places.into_iter().enumerate() {
-            let keys = &keys[first..end];
-            if let (Some(&least), Some(&greatest)) = (keys.iter().min(), keys.iter().max()) {
-                let width = width_of(greatest - least);
-                keys.iter().for_each(|key| bits.put(key - least, width));
+        for (rank, &end) in places[..owners].iter().enumerate() {
+            if first < end {
+                let (least, width) = pack_keys(&keys[first..end], &mut bits);
                 send(
                     rank,
                     QuestionRun { reply_to, places: first as u32..end as u32, least, width, bits: bits.words() },
@@ -104,18 +100,40 @@ impl Questions {
     }
 }
 
+/// Packs some keys as their distances from the least of them. Gives that one, and the bits that each has taken.
+fn pack_keys(keys: &[u64], bits: &mut BitWriter) -> (u64, u32) {
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            let (least, greatest) = keys.iter().fold((u64::MAX, 0), |(a, b), &key| (a.min(key), b.max(key)));
+            let (width, (twos, last)) = (width_of(greatest - least), keys.as_chunks());
+            for [one, other] in twos {
+                bits.put(u128::from(other - least) << (width % 64) | u128::from(one - least), 2 * width);
+            }
+            last.iter().for_each(|key| bits.put(key - least, width));
+            (least, width)
+        },
+    )
+}
+
 impl Asked {
     /// Puts the replies back in the order of the questions.
     pub fn answers<'a>(self, replies: impl Iterator<Item = ReplyRun<'a>>, position_bits: u32) -> Result<Answers> {
         let (mut words, sent) = (vec![ABSENT; self.count], self.sent.into_inner()?);
         for ReplyRun { places, bits } in replies {
-            let mut bits = BitReader::new(bits);
-            for &number in &sent[places.start as usize..places.end as usize] {
-                let is_found = bits.take(1) == 1;
-                let position = Position::from_word(bits.take(position_bits * u32::from(is_found)));
-                let word = &mut words[number as usize / 2];
-                *word = select_unpredictable(is_found, position.reversed_if(number % 2 == 1).to_word(), *word);
-            }
+            let (numbers, words) = (&sent[places.start as usize..places.end as usize], &mut words[..]);
+            Instructions::best().run(
+                #[inline(always)]
+                || {
+                    let mut bits = BitReader::new(bits);
+                    for &number in numbers {
+                        let (is_found, word) = (bits.peek() & 1 == 1, lowest((bits.peek() >> 1) as u64, position_bits));
+                        bits.skip(select_unpredictable(is_found, 1 + position_bits as usize, 1));
+                        let word = Position::word_reversed_if(word, number % 2 == 1);
+                        words[number as usize / 2] = select_unpredictable(is_found, word, ABSENT);
+                    }
+                },
+            );
         }
         for [number, earlier] in self.repeated.into_inner()? {
             let (position, is_other_strand) = (position_of(words[earlier as usize / 2]), (number ^ earlier) % 2 == 1);
@@ -170,11 +188,11 @@ pub(super) struct ReplyRun<'a> {
 
 impl ReplyRun<'_> {
     /// Packs the answer to the next question, which is the word of a position or [`ABSENT`].
-    #[inline]
+    #[inline(always)]
     pub fn put(bits: &mut BitWriter, position: u64, position_bits: u32) {
         let is_found = position != ABSENT;
-        bits.put(is_found.into(), 1);
-        bits.put(select_unpredictable(is_found, position, 0), position_bits * u32::from(is_found));
+        let position = u128::from(select_unpredictable(is_found, position, 0));
+        bits.put(position << 1 | u128::from(is_found), 1 + position_bits * u32::from(is_found));
     }
 }
 
@@ -239,7 +257,7 @@ mod tests {
         let (mut rng, mut questions) = (fastrand::Rng::with_seed(1), Questions::default());
         for _ in 0..200_000 {
             let kmer = if rng.usize(..5) == 0 { rng.u64(..60) } else { rng.u64(..) };
-            questions.ask(&[bytemuck::cast(mix(kmer) << SPARE_BITS | rng.u64(..2))]);
+            questions.list().push(bytemuck::cast(mix(kmer) << SPARE_BITS | rng.u64(..2)));
         }
         let (mut received, mut bits) = ([0; NODES], 0);
         let count = |rank: usize, run: QuestionRun| {

@@ -6,28 +6,31 @@
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
-use thresh_reads::{Batch, PackedRead};
+use thresh_reads::Batch;
 use thresh_rules::pairs::{
     InsertSample, Orientation, PairRules, Placement, Position, lanes_of_mate_pairs, needs_last_kmer,
 };
 
-use super::fingerprints::{Fingerprints, Question};
+use super::fingerprints::Question;
 use super::index::AnchorIndex;
-use super::questions::{Answers, Positions, Questions, position_of};
-use super::syncmers::Syncmers;
+use super::questions::{Answers, Positions, Questions};
 use super::table::ABSENT;
-use super::usable::Usable;
+use super::usable::{NO_START, UsableReads};
 use crate::totals::Totals;
 
 /// A task should have this many questions for each node, since each run of them has a header.
 const QUESTIONS_PER_RUN: usize = 512;
 /// A thread should have this many tasks all the same, so that all threads finish together.
 const TASKS_PER_THREAD: usize = 8;
+/// The most pairs in a [`PlacedBlock`].
+pub(crate) const BLOCK_PAIRS: usize = 64;
 
 /// This node's share of the reads. Each batch is in the share of exactly one node.
 pub struct Batches<'a> {
@@ -88,21 +91,14 @@ pub(crate) struct PlacementMemo(Mutex<BTreeMap<usize, Arc<PlacedBatch>>>);
 struct Starts([u16; 2]);
 
 impl Starts {
-    const NONE: u16 = u16::MAX;
-
-    #[inline]
-    fn new(starts: [Option<usize>; 2]) -> Self {
-        Self(starts.map(|start| start.map_or(Self::NONE, |at| at as u16)))
-    }
-
     #[inline]
     fn has(self, kmer: usize) -> bool {
-        self.0[kmer] != Self::NONE
+        self.0[kmer] != NO_START
     }
 
     #[inline]
     fn keep_if(&mut self, kmer: usize, keep: bool) {
-        self.0[kmer] = select_unpredictable(keep, self.0[kmer], Self::NONE);
+        self.0[kmer] = select_unpredictable(keep, self.0[kmer], NO_START);
     }
 
     /// Takes the words of the two positions, if they are the next ones in a batch's list.
@@ -118,12 +114,82 @@ impl Starts {
     }
 }
 
-/// A read, with the positions of its first and its last indexed k-mer, and with the bases at which they start.
-#[derive(Clone, Copy)]
-pub(crate) struct PlacedRead<'a> {
-    pub read: Usable<'a>,
-    pub found: [Option<Position>; 2],
-    pub starts: [usize; 2],
+/// The positions of some consecutive pairs, laid out so that the compiler can work on them with vectors. The lists are by the
+/// mate, by its first or last k-mer, and by the pair.
+pub(crate) struct PlacedBlock {
+    /// The numbers of the pairs in their batch.
+    pub pairs: Range<usize>,
+    /// The words of the positions. Those of the missing pairs of a short block are [`ABSENT`].
+    words: [[[u64; BLOCK_PAIRS]; 2]; 2],
+    starts: [[[u16; BLOCK_PAIRS]; 2]; 2],
+}
+
+impl PlacedBlock {
+    /// The placement that one k-mer of a read gives, after whether there is such a placement. Without one it is arbitrary.
+    #[inline(always)]
+    pub fn placement(&self, rules: &PairRules, mate: usize, kmer: usize, pair: usize) -> (bool, Placement) {
+        let word = self.words[mate][kmer][pair];
+        (word != ABSENT, rules.place(Position::from_word(word), self.starts[mate][kmer][pair].into()))
+    }
+
+    /// The first placement of a read, in the same form.
+    #[inline(always)]
+    fn first_placement(&self, rules: &PairRules, mate: usize, pair: usize) -> (bool, Placement) {
+        let (words, starts) = (&self.words[mate], &self.starts[mate]);
+        let is_first = words[0][pair] != ABSENT;
+        let word = select_unpredictable(is_first, words[0][pair], words[1][pair]);
+        let start = select_unpredictable(is_first, starts[0][pair], starts[1][pair]);
+        (word != ABSENT, rules.place(Position::from_word(word), start.into()))
+    }
+
+    /// Whether one of the k-mers of a read faces some placement. No real end is that of an absent position.
+    #[inline(always)]
+    pub fn faces(&self, mate: usize, pair: usize, placement: Placement) -> bool {
+        let faces = |kmer: usize| placement.faces(Position::from_word(self.words[mate][kmer][pair]));
+        faces(0) | faces(1)
+    }
+
+    /// The places in the block of the pairs for which something holds.
+    #[inline(always)]
+    pub fn pairs_where(holds: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+        let mut left = 0;
+        for pair in 0..BLOCK_PAIRS {
+            left |= u64::from(holds(pair)) << pair;
+        }
+        std::iter::from_fn(move || {
+            let pair = (left != 0).then(|| left.trailing_zeros() as usize % BLOCK_PAIRS);
+            left &= left.wrapping_sub(1);
+            pair
+        })
+    }
+
+    /// Visits the pairs of a batch, given the starts of its reads. `take` gives the words of one read after another. The
+    /// visitor is compiled for each instruction set, as far as it is inlined.
+    #[inline(always)]
+    fn for_each(
+        starts: &[Starts],
+        mut take: impl FnMut(Starts) -> [u64; 2],
+        mut visit: impl FnMut(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let mut block = Self { pairs: 0..0, words: [[[ABSENT; _]; 2]; 2], starts: [[[0; _]; 2]; 2] };
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for pairs in starts.as_chunks::<2>().0.chunks(BLOCK_PAIRS) {
+                    block.pairs = block.pairs.end..block.pairs.end + pairs.len();
+                    for (pair, reads) in (0..BLOCK_PAIRS).zip(pairs) {
+                        for (mate, &read) in reads.iter().enumerate() {
+                            [block.words[mate][0][pair], block.words[mate][1][pair]] = take(read);
+                            [block.starts[mate][0][pair], block.starts[mate][1][pair]] = read.0;
+                        }
+                    }
+                    block.words.as_flattened_mut().iter_mut().for_each(|words| words[pairs.len()..].fill(ABSENT));
+                    visit(&block)?;
+                }
+                Ok(())
+            },
+        )
+    }
 }
 
 /// A batch between two rounds. `T` is what it keeps of some of its k-mers.
@@ -195,17 +261,11 @@ fn ask_first<const W: usize>(
     batch: &Batch,
     questions: &mut Questions,
 ) -> Result<Pending<Question>> {
-    let (syncmers, reads) = (Syncmers::get(), if batch.is_paired() { batch.read_count() as usize } else { 0 });
-    let (mut starts, mut last_kmers) = (Vec::with_capacity(reads), Vec::with_capacity(reads));
-    let (mut firsts, mut lasts) = (questions.about_kmers::<W>(k), Fingerprints::<W>::new(k, &mut last_kmers));
-    for read in batch.packed_reads().take(reads).map(Usable::of) {
-        let [first, last] = read.outermost_indexed(k, syncmers);
-        starts.push(Starts::new([first, last]));
-        first.inspect(|&at| firsts.push(read.kmer(at, k)));
-        last.inspect(|&at| lasts.push(read.kmer(at, k)));
-    }
-    drop(lasts);
-    Pending::new(team, number, starts, last_kmers)
+    let (reads, mut last_kmers) = (UsableReads::of(batch), Vec::new());
+    let starts = reads.outermost_indexed(k);
+    reads.ask::<W, 1>(k, starts.iter().map(|&[first, _]| [first]), questions.list());
+    reads.ask::<W, 1>(k, starts.iter().map(|&[_, last]| [last]), &mut last_kmers);
+    Pending::new(team, number, starts.into_iter().map(Starts).collect(), last_kmers)
 }
 
 /// Takes the answers about the first k-mers, and asks about those last ones that are needed. It keeps the positions.
@@ -230,7 +290,7 @@ fn ask_last(
         read.keep_if(0, first != ABSENT);
         read.keep_if(1, is_needed);
     }
-    questions.ask(&last_kmers[..asked]);
+    questions.list().extend_from_slice(&last_kmers[..asked]);
     positions.truncate(found);
     Pending::new(team, batch.number, starts, positions)
 }
@@ -251,18 +311,29 @@ impl PlacedBatch {
     fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
         let (mut starts, mut firsts) = (batch.starts.into_inner()?, Positions::new(batch.kmers.into_inner()?));
         let (mut positions, mut found, mut inserts) = (vec![0; 2 * starts.len()], 0, InsertSample::default());
-        for pair in starts.as_chunks_mut::<2>().0 {
-            let mut take = |read: &mut Starts| {
+        let mut are_found = Vec::with_capacity(starts.len());
+        PlacedBlock::for_each(
+            &starts,
+            #[inline(always)]
+            |read| {
                 let words = [firsts.take_if(read.has(0)), answers.take_if(read.has(1))];
-                read.keep_if(1, words[1] != ABSENT);
+                are_found.push(words[1] != ABSENT);
                 for word in words {
                     positions[found] = word;
                     found += usize::from(word != ABSENT);
                 }
-                first_placement(rules, *read, words)
-            };
-            inserts.add([take(&mut pair[0]), take(&mut pair[1])]);
-        }
+                words
+            },
+            #[inline(always)]
+            |block| {
+                let placements = |pair| [block.first_placement(rules, 0, pair), block.first_placement(rules, 1, pair)];
+                for pair in PlacedBlock::pairs_where(|pair| InsertSample::may_count(placements(pair))) {
+                    inserts.add(placements(pair).map(|(is_placed, placement)| is_placed.then_some(placement)));
+                }
+                Ok(())
+            },
+        )?;
+        starts.iter_mut().zip(are_found).for_each(|(read, is_found)| read.keep_if(1, is_found));
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions[..found].to_vec())?;
         Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
@@ -274,41 +345,23 @@ impl PlacedBatch {
         rules: &PairRules,
         mut visit: impl FnMut([Placement; 2]) -> Result<()>,
     ) -> Result<()> {
-        let (starts, positions) = (self.starts.read()?, self.positions.read()?);
-        let mut positions = Positions::new(&positions[..]);
-        let mut take = |read: Starts| first_placement(rules, read, read.take(&mut positions));
-        for pair in starts.as_chunks::<2>().0 {
-            if let [Some(first), Some(second)] = [take(pair[0]), take(pair[1])] {
-                visit([first, second])?;
-            }
-        }
-        Ok(())
+        self.for_each_block(
+            #[inline(always)]
+            |block| {
+                let placements = |pair| [block.first_placement(rules, 0, pair), block.first_placement(rules, 1, pair)];
+                for pair in PlacedBlock::pairs_where(|pair| placements(pair)[0].0 & placements(pair)[1].0) {
+                    visit(placements(pair).map(|(_, placement)| placement))?;
+                }
+                Ok(())
+            },
+        )
     }
 
-    /// Visits the pairs of the batch whose positions these are, except those of which nothing was found.
-    #[inline]
-    pub fn for_each_pair(&self, batch: &Batch, mut visit: impl FnMut([PlacedRead; 2]) -> Result<()>) -> Result<()> {
+    /// Visits all pairs. The visitor is compiled for each instruction set, as far as it is inlined.
+    #[inline(always)]
+    pub fn for_each_block(&self, visit: impl FnMut(&PlacedBlock) -> Result<()>) -> Result<()> {
         let (starts, positions) = (self.starts.read()?, self.positions.read()?);
         let mut positions = Positions::new(&positions[..]);
-        for (pair, starts) in batch.pairs().zip(starts.as_chunks::<2>().0) {
-            if starts.iter().any(|read| read.has(0) || read.has(1)) {
-                visit([place(pair[0], starts[0], &mut positions), place(pair[1], starts[1], &mut positions)])?;
-            }
-        }
-        Ok(())
+        PlacedBlock::for_each(&starts, |read| read.take(&mut positions), visit)
     }
-}
-
-/// Gives a read the next of its batch's positions, as far as its k-mers were found.
-#[inline(always)]
-fn place<'a>(read: PackedRead<'a>, starts: Starts, positions: &mut Positions<&[u64]>) -> PlacedRead<'a> {
-    let [first, last] = starts.take(positions);
-    PlacedRead { read: Usable::of(read), found: [position_of(first), position_of(last)], starts: starts.both() }
-}
-
-/// The first placement of a read, given the words of its two positions.
-#[inline(always)]
-fn first_placement(rules: &PairRules, starts: Starts, words: [u64; 2]) -> Option<Placement> {
-    let kmer = usize::from(words[0] == ABSENT);
-    rules.placements([position_of(words[kmer]), None], [starts.both()[kmer], 0]).next()
 }

@@ -1,46 +1,60 @@
-//! Finds the [indexed](is_indexed) k-mers of a sequence by a table, which has a bit for every possible middle of a k-mer.
+//! Finds [indexed](is_indexed) k-mers by a table, which has a bit for every possible middle of a k-mer.
 
 use std::sync::LazyLock;
 
-use thresh_graph::Sequence;
-use thresh_rules::pairs::{MIDDLE_BASES, is_indexed, middle_start};
+use thresh_dna::Instructions;
+use thresh_rules::pairs::{MIDDLE_BASES, is_indexed};
 
-const MIDDLES: usize = 1 << (2 * MIDDLE_BASES);
-/// The number of consecutive k-mers whose middles one word of bases holds.
-pub(super) const KMERS_PER_WORD: usize = 33 - MIDDLE_BASES;
+/// The number of consecutive k-mers that are tested together.
+pub(super) const GROUP_KMERS: usize = 8;
+/// The table is for two consecutive middles at a time, which halves the lookups.
+const TWO_MIDDLES: usize = 1 << (2 * (MIDDLE_BASES + 1));
+const _: () = assert!(GROUP_KMERS + MIDDLE_BASES - 1 <= 16);
 
-/// The table. It takes 2 KiB, and so stays in the cache.
-#[derive(Clone, Copy)]
-pub(crate) struct Syncmers(&'static [u32; MIDDLES / 32]);
+/// Two bits for each two middles. It takes 16 KiB, and so stays in the cache.
+static TABLE: LazyLock<[u32; TWO_MIDDLES / 16]> = LazyLock::new(|| {
+    let single = Vec::from_iter((0..TWO_MIDDLES / 4).map(|middle| u32::from(is_indexed(middle as u32))));
+    let both = |bases: usize| single[bases % single.len()] | single[bases >> 2] << 1;
+    std::array::from_fn(|word| (0..16).map(|at| both(16 * word + at) << (2 * at)).sum())
+});
 
-impl Syncmers {
-    pub fn get() -> Self {
-        static TABLE: LazyLock<[u32; MIDDLES / 32]> = LazyLock::new(|| {
-            std::array::from_fn(|word| (0..32).map(|bit| u32::from(is_indexed(32 * word as u32 + bit)) << bit).sum())
-        });
-        Self(&TABLE)
-    }
+/// Takes groups of k-mers, each given as the bases from the middle of its first k-mer on. Replaces each with a bit for each
+/// of its k-mers, which is set if that one is indexed.
+pub(super) fn mark_indexed(groups: &mut [u32]) {
+    mark_with(Instructions::best(), groups);
+}
 
-    /// Sets bit `i` if k-mer `i` of `N` is indexed, given a word of bases that begins with the middle of the first.
-    #[inline(always)]
-    pub(super) fn among<const N: usize>(self, bases: u64) -> u32 {
-        const { assert!(N <= KMERS_PER_WORD) };
-        (0..N).fold(0, |found, kmer| {
-            let middle = (bases >> (2 * kmer)) as usize % MIDDLES;
-            found | (self.0[middle / 32] >> (middle % 32) & 1) << kmer
-        })
-    }
-
-    /// Appends to `starts` where the indexed k-mers of a sequence start.
-    pub fn find(self, sequence: Sequence, k: usize, starts: &mut Vec<usize>) {
-        let kmers = (sequence.len() + 1).saturating_sub(k);
-        for first in (0..kmers).step_by(KMERS_PER_WORD) {
-            let bases = sequence.window((first + middle_start(k)) as isize);
-            let mut found = self.among::<KMERS_PER_WORD>(bases) & ((1 << KMERS_PER_WORD.min(kmers - first)) - 1);
-            while found != 0 {
-                starts.push(first + found.trailing_zeros() as usize);
-                found &= found - 1;
+fn mark_with(instructions: Instructions, groups: &mut [u32]) {
+    let table = &*TABLE;
+    instructions.run(
+        #[inline(always)]
+        || {
+            for group in groups {
+                let mut marks = 0;
+                for kmer in (0..GROUP_KMERS as u32 / 2).map(|pair| 2 * pair) {
+                    let bases = (*group >> (2 * kmer)) % TWO_MIDDLES as u32;
+                    marks |= (table[(bases / 16) as usize] >> (bases % 16 * 2) & 3) << kmer;
+                }
+                *group = marks;
             }
+        },
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_marks_are_those_of_the_rules() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for instructions in Instructions::available() {
+            let groups = Vec::from_iter((0..100_003).map(|_| rng.u32(..)));
+            let plain = |group: u32, kmer| is_indexed((group >> (2 * kmer)) % (1 << (2 * MIDDLE_BASES)));
+            let plain = |&group: &u32| (0..GROUP_KMERS).map(|at| u32::from(plain(group, at)) << at).sum::<u32>();
+            let mut marks = groups.clone();
+            mark_with(instructions, &mut marks);
+            assert!(groups.iter().map(plain).eq(marks));
         }
     }
 }

@@ -1,100 +1,149 @@
-//! The part of a read that is placed and recruited.
+//! The parts of the reads that are placed and recruited.
 
 use std::ops::Range;
 
-use thresh_dna::{Kmer, reverse_complement_word};
-use thresh_reads::PackedRead;
+use thresh_dna::reverse_complement_word;
+use thresh_graph::shuffle::Word;
+use thresh_reads::{Batch, PackedRead};
 use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SIGNATURE_BASES, middle_start};
 
-use super::syncmers::Syncmers;
-use crate::bits::BitWriter;
+use super::fingerprints::{Question, append_questions};
+use super::syncmers::{GROUP_KMERS, mark_indexed};
+use crate::bits::{BLOCK_WORDS, BitWriter, lowest};
 
-/// The number of k-mers at one end of a read that are tested together. One of them is usually indexed.
-const KMERS_AT_ONCE: usize = 4;
-const _: () = assert!(SEARCHED_KMERS.is_multiple_of(KMERS_AT_ONCE));
+/// The start of a k-mer that is not looked up, or was not found.
+pub(super) const NO_START: u16 = u16::MAX;
+const _: () = assert!(SEARCHED_KMERS.is_multiple_of(GROUP_KMERS));
 
-/// The part of a read that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
-#[derive(Clone, Copy)]
-pub(crate) struct Usable<'a> {
+/// The part of each read of a batch's pairs that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
+pub(crate) struct UsableReads<'a> {
     /// The bases of the whole batch, which are followed by padding.
     packed: &'a [u8],
-    start: u32,
-    len: u32,
+    /// The first base of each part, and its length.
+    parts: Vec<[u32; 2]>,
 }
 
-impl<'a> Usable<'a> {
-    #[inline(always)]
-    pub fn of(read: PackedRead<'a>) -> Self {
-        let run = if read.has_unknown() { longest_run(read) } else { 0..read.len() };
-        Self {
-            packed: read.packed(),
-            start: read.span().start + run.start as u32,
-            len: run.len().min(LONGEST_READ) as u32,
+impl<'a> UsableReads<'a> {
+    pub fn of(batch: &'a Batch) -> Self {
+        let reads = if batch.is_paired() { batch.read_count() as usize } else { 0 };
+        let mut parts = vec![[0; 2]; reads];
+        for (part, read) in parts.iter_mut().zip(batch.packed_reads()) {
+            let run = if read.has_unknown() { longest_run(read) } else { 0..read.len() };
+            *part = [read.span().start + run.start as u32, run.len().min(LONGEST_READ) as u32];
         }
+        Self { packed: batch.packed_reads().next().map_or(&[], |read| read.packed()), parts }
     }
 
-    #[inline]
-    pub fn len(self) -> usize {
-        self.len as usize
+    /// The number of reads.
+    pub fn count(&self) -> usize {
+        self.parts.len()
     }
 
-    /// The 32 bases from a position on. Those beyond the end are arbitrary.
+    /// Where the bases of one read lie among those of the batch.
     #[inline(always)]
-    fn word(self, at: usize) -> u64 {
-        let at = self.start as usize + at;
+    pub fn span(&self, read: usize) -> Range<usize> {
+        let [start, len] = self.parts[read].map(|it| it as usize);
+        start..start + len
+    }
+
+    /// The 16 bases of the batch from a position on.
+    #[inline(always)]
+    fn bases_at(&self, at: usize) -> u32 {
         let bytes = self.packed[at / 4..].first_chunk().expect("the bases are followed by padding");
-        (u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64
-    }
-
-    #[inline]
-    pub fn first_bases(self) -> u64 {
-        self.word(0) & ((1 << (2 * self.len().min(SIGNATURE_BASES))) - 1)
-    }
-
-    /// Where the two k-mers that are looked up start.
-    #[inline(always)]
-    pub fn outermost_indexed(self, k: usize, syncmers: Syncmers) -> [Option<usize>; 2] {
-        let kmers = (self.len() + 1).saturating_sub(k);
-        let indexed = |group: Range<usize>| {
-            let bases = self.word(group.start + middle_start(k));
-            syncmers.among::<KMERS_AT_ONCE>(bases) & ((1 << group.len()) - 1)
-        };
-        let searched = (0..kmers.min(SEARCHED_KMERS)).step_by(KMERS_AT_ONCE);
-        let first = searched.clone().find_map(|start| {
-            let found = indexed(start..kmers.min(start + KMERS_AT_ONCE));
-            (found != 0).then(|| start + found.trailing_zeros() as usize)
-        });
-        let last = searched.map(|passed| kmers - passed).find_map(|end| {
-            let start = end.saturating_sub(KMERS_AT_ONCE);
-            Some(start + indexed(start..end).checked_ilog2()? as usize)
-        });
-        [first, last]
+        (u64::from_le_bytes(*bytes) >> (at % 4 * 2)) as u32
     }
 
     #[inline(always)]
-    pub fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
-        let mut kmer = Kmer([0; W]);
-        for word in 0..W {
-            kmer.0[word] = self.word(at + 32 * word);
-        }
-        kmer.prefix(k)
+    pub fn first_bases(&self, read: usize) -> u64 {
+        let span = self.span(read);
+        lowest(self.bases_at(span.start).into(), 2 * span.len().min(SIGNATURE_BASES) as u32)
     }
 
-    /// Packs some of the bases, or their reverse complement.
-    #[inline]
-    pub fn pack(self, range: Range<usize>, is_reversed: bool, bits: &mut BitWriter) {
-        for done in (0..range.len()).step_by(32) {
-            let count = (range.len() - done).min(32);
-            let bases = match is_reversed {
-                false => self.word(range.start + done) & u64::MAX >> (64 - 2 * count),
-                true => reverse_complement_word(self.word(range.end - done - count)) >> (64 - 2 * count),
-            };
-            bits.put(bases, 2 * count as u32);
-        }
+    /// For each read, where the two k-mers start that may be looked up, or [`NO_START`].
+    pub(super) fn outermost_indexed(&self, k: usize) -> Vec<[u16; 2]> {
+        let kmers = |len: u32| (len as usize + 1).saturating_sub(k);
+        let group = |start: u32, first: usize| self.bases_at(start as usize + first + middle_start(k));
+        let outer = |&[start, len]: &[u32; 2]| [group(start, 0), group(start, kmers(len).saturating_sub(GROUP_KMERS))];
+        let mut groups = Vec::from_iter(self.parts.iter().map(outer));
+        mark_indexed(groups.as_flattened_mut());
+        let starts = self.parts.iter().zip(groups).map(|(&[start, len], [first, last])| {
+            if first == 0 || last == 0 || kmers(len) < GROUP_KMERS {
+                return search_further(kmers(len), |first| group(start, first));
+            }
+            [first.trailing_zeros() as u16, (kmers(len) - GROUP_KMERS) as u16 + last.ilog2() as u16]
+        });
+        starts.collect()
     }
+
+    /// Appends the questions about some k-mers of each read, given where they start, to `out`.
+    pub(super) fn ask<const W: usize, const N: usize>(
+        &self,
+        k: usize,
+        starts: impl Iterator<Item = [u16; N]>,
+        out: &mut Vec<Question>,
+    ) {
+        let (mut all, mut count) = (vec![0; N * self.count()], 0);
+        for (&[first, _], starts) in self.parts.iter().zip(starts) {
+            for start in starts {
+                all[count] = first.wrapping_add(start.into());
+                count += usize::from(start != NO_START);
+            }
+        }
+        append_questions::<W>(self.packed, &all[..count], k, out);
+    }
+}
+
+/// The starts of the outermost indexed k-mers of a read whose outer groups do not have both.
+#[cold]
+fn search_further(kmers: usize, group: impl Fn(usize) -> u32) -> [u16; 2] {
+    let searched = kmers.min(SEARCHED_KMERS);
+    if searched == 0 {
+        return [NO_START; 2];
+    }
+    let [first, last] = [0, kmers - searched].map(|from| {
+        let mut groups: [u32; SEARCHED_KMERS / GROUP_KMERS] = std::array::from_fn(|at| group(from + at * GROUP_KMERS));
+        mark_indexed(&mut groups);
+        lowest(groups.into_iter().rfold(0, |later, marks| later << GROUP_KMERS | u64::from(marks)), searched as u32)
+    });
+    let last = last.checked_ilog2().map_or(NO_START, |at| (kmers - searched) as u16 + at as u16);
+    [if first == 0 { NO_START } else { first.trailing_zeros() as u16 }, last]
 }
 
 #[cold]
 fn longest_run(read: PackedRead) -> Range<usize> {
     read.stretches().fold(0..0, |best, run| if run.len() > best.len() { run } else { best })
+}
+
+/// Both strands of some consecutive reads, from which stretches are copied.
+#[derive(Default)]
+pub(crate) struct Strands<'a> {
+    forward: &'a [u8],
+    reverse: Vec<Word>,
+    /// The base of the batch that the reverse strand begins just before.
+    turn: usize,
+}
+
+impl<'a> Strands<'a> {
+    /// Makes them those of some reads, which must not be none.
+    #[inline(always)]
+    pub fn load(&mut self, all: &UsableReads<'a>, reads: Range<usize>) {
+        // One more word is turned, since nothing can be copied from the first byte.
+        let words = all.span(reads.start).start / 32..all.span(reads.end - 1).end.div_ceil(32) + 1;
+        (self.forward, self.turn) = (all.packed, 32 * words.end);
+        self.reverse.resize(self.reverse.len().max(words.len() + BLOCK_WORDS + 1), Word::default());
+        for (turned, &word) in self.reverse.iter_mut().zip(all.packed.as_chunks().0[words].iter().rev()) {
+            *turned = reverse_complement_word(u64::from_le_bytes(word)).to_le_bytes();
+        }
+    }
+
+    /// Packs some bases of the batch, or their reverse complement. The forward strand is not asked for the start of a read.
+    #[inline(always)]
+    pub fn pack(&self, range: Range<usize>, is_reversed: bool, bits: &mut BitWriter) {
+        let (strand, start) = if is_reversed {
+            (self.reverse.as_flattened(), self.turn - range.end)
+        } else {
+            (self.forward, range.start)
+        };
+        bits.put_bits(strand, 2 * start..2 * (start + range.len()));
+    }
 }

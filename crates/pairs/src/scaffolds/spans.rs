@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, total};
+use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all, total};
 use thresh_graph::{Contig, Contigs, IdRanges, UnitigEnd, UnitigId};
 use thresh_rules::alternates::Location;
 use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span, span_key};
@@ -31,10 +31,17 @@ impl InAnchor {
     }
 }
 
+impl InAnchor {
+    #[inline]
+    fn word(&self) -> u64 {
+        self.0.end.number() << u16::BITS | u64::from(self.0.distance)
+    }
+}
+
 impl Record<'_> for InAnchor {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        (self.0.end.number() << u16::BITS | u64::from(self.0.distance)).write(out);
+        self.word().write(out);
     }
 
     #[inline]
@@ -237,7 +244,7 @@ fn send_pairs(
             streams.send(rank, |bits| {
                 for (reach, among) in [(own, &ids.of_node(rank)), (other, &all)] {
                     bits.put(reach.end.number() - 2 * among.start, end_bits(among));
-                    bits.put(reach.distance.into(), DISTANCE_BITS);
+                    bits.put(reach.distance, DISTANCE_BITS);
                 }
             })
         })?;
@@ -245,13 +252,13 @@ fn send_pairs(
         Ok(())
     };
     let (own_ids, ranges) = (ids.clone(), [ids.local(), all.clone()]);
-    let unpack = move |bits: &mut BitReader, out: &mut Vec<Word>| {
+    let unpack = move |bits: &mut BitReader, stage: &mut Stage| {
         let [own, other] = ranges.each_ref().map(|among| {
             let end = UnitigEnd::from_number(2 * among.start + bits.take(end_bits(among)));
             InAnchor(Reach { end, distance: bits.take(DISTANCE_BITS) as u16 })
         });
-        (own, other).write(out);
-        own_ids.local_bucket_of(own.0.end.unitig())
+        let (bucket, words) = (own_ids.local_bucket_of(own.0.end.unitig()), [own.word(), other.word()]);
+        stage.append(bucket, &words.map(u64::to_le_bytes))
     };
     all_to_all_packed(team, placed.batches.clone(), send, ids.local_buckets(), unpack)
 }

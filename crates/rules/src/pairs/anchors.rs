@@ -241,6 +241,13 @@ impl Position {
         Self { end: self.end.opposite_if(reverse), before, after, ..self }
     }
 
+    /// Does the same to the [word](Position::to_word) of a position.
+    #[inline(always)]
+    pub fn word_reversed_if(word: u64, reverse: bool) -> u64 {
+        let differing = (word >> 19 ^ word >> 8) & u64::from(Self::FAR);
+        word ^ (1 << 30 | differing << 19 | differing << 8) & u64::from(reverse).wrapping_neg()
+    }
+
     /// Packs the position into a word, which is never `u64::MAX`.
     #[inline]
     pub fn to_word(self) -> u64 {

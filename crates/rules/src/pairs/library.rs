@@ -131,6 +131,14 @@ impl InsertSample {
         }
     }
 
+    /// Adding a pair changes nothing unless this holds. Each placement is given after whether the read has one.
+    #[inline(always)]
+    pub fn may_count([(has_first, first), (has_second, second)]: [(bool, Placement); 2]) -> bool {
+        let has_room = |read: Placement| (LONGEST_INSERT..FARTHEST_START).contains(&(-read.from_end as usize));
+        let is_in_one_anchor = has_first & has_second & (first.end.unitig() == second.end.unitig());
+        is_in_one_anchor | has_first & has_room(first) | has_second & has_room(second)
+    }
+
     /// Adds the sample of other pairs.
     pub fn merge(mut self, other: Self) -> Self {
         self.unbiased.merge(other.unbiased);

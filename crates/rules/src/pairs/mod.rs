@@ -72,7 +72,9 @@ pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, m
 pub use self::library::{
     InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_of_mate_pairs, warning_of_lanes,
 };
-pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, is_worth_extending_again};
+pub use self::paths::{
+    Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, PROBE_SPACING, is_worth_extending_again,
+};
 pub use self::recruit::{
     LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature, needs_last_kmer,
 };

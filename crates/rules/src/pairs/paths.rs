@@ -9,6 +9,8 @@ use crate::UnitigEnd;
 
 /// The most hits in a path.
 pub const MOST_HITS: usize = 64;
+/// A [probe](PairRules::probes) starts at most so many bases after the one before, if an indexed k-mer does.
+pub const PROBE_SPACING: usize = LEAST_ANCHOR_KMERS as usize;
 /// The most anchors behind an open end that give it their reads when it is extended again.
 pub const MOST_ANCHORS_BEHIND: usize = 5;
 /// The most times that the open ends are extended again.
@@ -58,7 +60,7 @@ impl PairRules {
         let (mut indexed, mut last_probe) = (indexed.peekable(), None);
         std::iter::from_fn(move || {
             let mut probe = indexed.next()?;
-            let reach = last_probe.map_or(probe, |last| last + LEAST_ANCHOR_KMERS as i32);
+            let reach = last_probe.map_or(probe, |last| last + PROBE_SPACING as i32);
             while let Some(further) = indexed.next_if(|&next| next <= reach) {
                 probe = further;
             }

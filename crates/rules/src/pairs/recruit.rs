@@ -40,7 +40,7 @@ impl Signature {
     /// Whether an anchor keeps the read. A deep anchor keeps a sample, which is chosen by content.
     #[inline]
     pub fn is_kept_by(self, placement: &Placement) -> bool {
-        (self.0 >> 16).trailing_zeros() >= placement.halvings
+        (self.0 >> 16) & ((1 << placement.halvings.min(63)) - 1) == 0
     }
 }
 
@@ -61,6 +61,33 @@ pub struct Placement {
     /// Where the read starts, counted from the anchor's first base.
     pub(super) from_start: i32,
     halvings: u32,
+}
+
+impl Placement {
+    /// Whether two placements of one read count as one.
+    #[inline(always)]
+    pub fn agrees_with(self, other: Self) -> bool {
+        // A distance from the far end of a long anchor is not exact, so either of the two may show that they agree.
+        (self.end == other.end) & ((self.from_end == other.from_end) | (self.from_start == other.from_start))
+    }
+
+    /// Whether a k-mer at this position faces the read in the same anchor.
+    #[inline(always)]
+    pub fn faces(self, position: Position) -> bool {
+        position.end == self.end.opposite()
+    }
+
+    /// The three things that a read of `len` bases may send, each after whether it does. See [`PairRules::recruits`].
+    #[inline(always)]
+    pub fn possible_recruits(self, library: &Library, len: usize, faces_mate: bool) -> [(bool, Recruit); 3] {
+        let Self { end, from_end, from_start, .. } = self;
+        let overhang = from_end + len as i32;
+        [
+            (overhang > 0, Recruit::Ahead { end, bases: overhang as usize }),
+            (from_start < 0, Recruit::Behind { end: end.opposite(), bases: -from_start as usize }),
+            ((from_end + library.longest > 0) & !faces_mate, Recruit::Mate { end, insert_start: from_end }),
+        ]
+    }
 }
 
 /// What one end of an anchor is sent of a pair. Bases are sent on the strand that runs out through that end.
@@ -98,15 +125,12 @@ impl PairRules {
         starts: [usize; 2],
     ) -> impl Iterator<Item = Placement> + use<> {
         let [first, last] = [0, 1].map(|kmer| found[kmer].map(|position| self.place(position, starts[kmer])));
-        // A distance from the far end of a long anchor is not exact, so either of the two may show that they agree.
-        let agree =
-            |a: Placement, b: Placement| a.end == b.end && (a.from_end == b.from_end || a.from_start == b.from_start);
-        first.into_iter().chain(last.filter(|&last| first.is_none_or(|first| !agree(first, last))))
+        first.into_iter().chain(last.filter(|&last| first.is_none_or(|first| !first.agrees_with(last))))
     }
 
     /// Places a read whose k-mer that starts at base `at` has this position.
-    #[inline]
-    fn place(&self, position: Position, at: usize) -> Placement {
+    #[inline(always)]
+    pub fn place(&self, position: Position, at: usize) -> Placement {
         Placement {
             end: position.end,
             from_end: -(i32::from(position.after) + (self.k + at) as i32),
@@ -126,14 +150,8 @@ impl PairRules {
         len: usize,
         mate: [Option<Position>; 2],
     ) -> impl Iterator<Item = Recruit> {
-        let Placement { end, from_end, from_start, .. } = placement;
-        let overhang = from_end + len as i32;
-        let has_mate = mate.iter().flatten().any(|position| position.end == end.opposite());
-        let recruits = [
-            (overhang > 0).then_some(Recruit::Ahead { end, bases: overhang as usize }),
-            (from_start < 0).then_some(Recruit::Behind { end: end.opposite(), bases: -from_start as usize }),
-            (from_end + library.longest > 0 && !has_mate).then_some(Recruit::Mate { end, insert_start: from_end }),
-        ];
-        recruits.into_iter().flatten()
+        let faces_mate = mate.into_iter().flatten().any(|position| placement.faces(position));
+        let possible = placement.possible_recruits(library, len, faces_mate);
+        possible.into_iter().filter_map(|(is_sent, recruit)| is_sent.then_some(recruit))
     }
 }
