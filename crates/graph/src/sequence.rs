@@ -166,6 +166,13 @@ impl SequenceBuf {
         Self { words: bases.chunks(32).map(pack).collect(), len: bases.len() }
     }
 
+    /// Makes so many bases, given a function that gives the 32 from any position on.
+    #[inline]
+    pub fn from_windows(len: usize, window: impl Fn(usize) -> u64) -> Self {
+        let word = |at: usize| (window(32 * at) & first_bases(len - 32 * at)).to_le_bytes();
+        Self { words: (0..len.div_ceil(32)).map(word).collect(), len }
+    }
+
     /// Removes all bases, and keeps the memory.
     #[inline]
     pub fn clear(&mut self) {

@@ -70,7 +70,7 @@ impl Pool {
     }
 
     /// Whether more than half of the pool is in use, or it has been full before.
-    pub(crate) fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.reserved_bytes() > self.limit / 2 || self.spilled_bytes() > 0
     }
 

@@ -1,331 +1,348 @@
 //! Extends one end by the consensus of its reads. [`thresh_rules::pairs::consensus`] has the rules.
 //!
 //! Nearly everywhere, all reads that cover a position agree. So votes are not counted in advance. When a read is placed,
-//! it only notes in a [`Pileup`] which bits its bases have, 32 bases at a time. A position at which the reads agree then
+//! it only notes in a [`Pileup`] which bits its bases have, a block of words at a time. A position at which the reads agree then
 //! costs a look at those words and one probe of the table of seeds. The reads themselves are visited only at the others.
 //!
 //! The reference has the plain twin of this, which counts the votes afresh at each position.
 
-use thresh_graph::{Sequence, SequenceBuf};
+use std::hint::select_unpredictable;
+
+use thresh_dna::Instructions;
+use thresh_graph::Sequence;
+use thresh_graph::shuffle::Word;
 use thresh_rules::pairs::consensus::{
-    CONTEXT, Call, Caller, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place,
+    CONTEXT, Call, Caller, Consensus, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place,
 };
 use thresh_rules::pairs::{LONGEST_READ, Library};
 
 use super::anchors::Extension;
+use super::pileup::{PackedConsensus, Pileup};
 use super::read::Read;
 
 const SLOT_BITS: u32 = 13;
-const NO_SEED: u16 = u16::MAX;
+/// The numbers that the seeds of one mate take.
+const SEEDS_PER_MATE: usize = u32::BITS as usize;
+const _: () = assert!(LONGEST_READ / SEED <= SEEDS_PER_MATE);
 
-/// One thread's memory for extending ends.
-pub(crate) struct Extender {
-    consensus: Vec<u8>,
+/// One thread's memory for extending ends. The reads of all of them have one lifetime.
+pub(crate) struct Extender<'a> {
+    library: &'a Library,
+    /// The reads of the end that are used, and a hash table of their places by signature.
+    reads: Vec<Read<'a>>,
+    by_signature: Vec<u32>,
+    /// The same reads by their kind.
+    overhangs: Vec<Read<'a>>,
+    mates: Vec<Read<'a>>,
+    consensus: PackedConsensus,
+    /// The position in it at which the extension begins.
+    end: usize,
     pileup: Pileup,
-    voters: Vec<Voter>,
-    /// For each hash of a seed, the first of a list in `seeds`.
-    slots: Box<[u16; 1 << SLOT_BITS]>,
-    seeds: Vec<Seed>,
-    is_placed: [bool; MOST_READS + 1],
+    voters: Vec<Voter<'a>>,
+    seeds: Box<Seeds>,
 }
 
-#[derive(Clone, Copy)]
-struct Seed {
-    bases: u32,
-    read: u8,
-    /// The number of the read's bases up to the end of the seed.
+/// A hash table of the seeds of the mates. A seed's number tells its mate and its place there.
+///
+/// The numbers of each vote begin where those of the one before have ended, so the table seldom has to be emptied.
+struct Seeds {
+    /// The least number of the present vote, and the least of the next.
+    first: u16,
     end: u16,
-    /// Whether the consensus has had these bases already.
-    is_tried: bool,
-    next: u16,
+    /// For each hash, the number of the first seed of a list.
+    slots: [u16; 1 << SLOT_BITS],
+    /// For each seed, counted from `first`, the number of the next in its list.
+    next: [u16; (MOST_READS + 1) * SEEDS_PER_MATE],
+    /// For each mate, a bit for each seed that the consensus has had already. All are set once the mate is placed.
+    tried: [u32; MOST_READS + 1],
 }
 
 /// A read whose place is known, and which votes.
-struct Voter {
-    read: u8,
+#[derive(Clone, Copy)]
+struct Voter<'a> {
+    read: Read<'a>,
     /// The position of its first base in the consensus.
     start: i32,
-    mismatches: usize,
+    mismatches: u8,
+    /// Its vote at the position that was last counted.
+    vote: u8,
 }
 
-/// What the voters have at each 32 positions. A mate may begin before the consensus does, so the first words are spare.
-#[derive(Default)]
-struct Pileup(Vec<Column>);
-
-/// Two bits for each of 32 positions.
-#[derive(Clone, Copy, Default)]
-struct Column {
-    /// The bits that are set in some voter's base.
-    ones: u64,
-    /// Those that are clear in some voter's base.
-    zeros: u64,
-    /// Both bits are set where there are at least two voters.
-    twice: u64,
-}
-
-impl Pileup {
-    const SPARE_POSITIONS: usize = LONGEST_READ.next_multiple_of(32);
-
-    /// Forgets all voters, and makes room for those that begin before this position.
-    fn clear(&mut self, positions: usize) {
-        self.0.clear();
-        self.0.resize((2 * Self::SPARE_POSITIONS + positions) / 32 + 2, Column::default());
-    }
-
-    #[inline]
-    fn add(&mut self, read: &Read, start: i32) {
-        let start = (start + Self::SPARE_POSITIONS as i32) as usize;
-        let (shift, mut carried, mut left) = (2 * (start % 32), [0; 2], 2 * read.header.len());
-        let words = read.words.iter().copied().map(u64::from_le_bytes).chain([0]);
-        for (word, column) in words.zip(&mut self.0[start / 32..]) {
-            let both = [word, !u64::MAX.unbounded_shl(left as u32)].map(|bits| u128::from(bits) << shift);
-            let [bases, covered] = [0, 1].map(|which| both[which] as u64 | carried[which]);
-            (carried, left) = (both.map(|bits| (bits >> 64) as u64), left.saturating_sub(64));
-            column.twice |= (column.ones | column.zeros) & covered;
-            column.ones |= bases;
-            column.zeros |= !bases & covered;
+impl Seeds {
+    /// Lists the seeds of these mates, and no others.
+    #[inline(always)]
+    fn list(&mut self, mates: &[Read]) {
+        let count = (mates.len() * SEEDS_PER_MATE) as u16;
+        if self.end.checked_add(count).is_none() {
+            (self.slots, self.end) = ([0; _], 1);
+        }
+        (self.first, self.end) = (self.end, self.end + count);
+        for ((mate, tried), (next, first)) in mates.iter().zip(&mut self.tried).zip(
+            self.next
+                .as_chunks_mut::<SEEDS_PER_MATE>()
+                .0
+                .iter_mut()
+                .zip((self.first..self.end).step_by(SEEDS_PER_MATE)),
+        ) {
+            *tried = 0;
+            // A list is read from the seed that was added last, and the first seed of a mate must be tried first.
+            for (index, (next, &seed)) in next.iter_mut().zip(seeds_of(*mate)).enumerate().rev() {
+                *next = std::mem::replace(&mut self.slots[slot_of(u32::from_le_bytes(seed))], first + index as u16);
+            }
         }
     }
 
-    /// The bases from a position on, and how many of those at least two voters have and none disputes.
-    #[inline]
-    fn unanimous(&self, position: usize) -> (u64, usize) {
-        let Column { ones, zeros, twice } = self.0[(position + Self::SPARE_POSITIONS) / 32];
-        let (agreed, shift) = (twice & (ones ^ zeros), 2 * (position % 32));
-        (ones >> shift, (agreed >> shift).trailing_ones() as usize / 2)
+    /// Whether some mate may have this seed.
+    #[inline(always)]
+    fn may_have(&self, seed: u32) -> bool {
+        self.slots[slot_of(seed)] >= self.first
+    }
+
+    /// Notes that a mate is placed, and takes those of its seeds from `index` on out of the table that are first in their
+    /// lists. Most of them would soon be found, each at the cost of a mispredicted branch.
+    #[inline(always)]
+    fn retire(&mut self, mate: usize, read: Read, index: usize) {
+        self.tried[mate] = u32::MAX;
+        let numbered = (mate * SEEDS_PER_MATE..).zip(seeds_of(read));
+        for (number, &seed) in numbered.skip(index) {
+            let head = &mut self.slots[slot_of(u32::from_le_bytes(seed))];
+            *head = select_unpredictable(*head == self.first + number as u16, self.next[number], *head);
+        }
     }
 }
 
-impl Extender {
-    pub fn new() -> Self {
-        let slots = Box::new([NO_SEED; _]);
-        let (consensus, pileup, voters, seeds) = Default::default();
-        Self { consensus, pileup, voters, slots, seeds, is_placed: [false; _] }
+impl<'a> Extender<'a> {
+    pub fn new(library: &'a Library) -> Self {
+        let seeds = Box::new(Seeds { first: 1, end: 1, slots: [0; _], next: [0; _], tried: [0; _] });
+        let (reads, by_signature, overhangs, mates, consensus, pileup, voters) = Default::default();
+        Self { library, reads, by_signature, overhangs, mates, consensus, end: 0, pileup, voters, seeds }
     }
 
     /// Extends an anchor that is given on the strand that runs out through the end.
-    pub fn extend(&mut self, anchor: Sequence, reads: &[Read], library: &Library, caller: Caller) -> Extension {
-        let mut reads = Read::first_of_each_signature(reads, MOST_READS);
-        let by_all = self.vote(anchor, &reads, library, caller);
+    pub fn extend(&mut self, anchor: Sequence, reads: &[Read<'a>], caller: Caller) -> Extension {
+        self.choose_reads(reads, caller);
+        let by_all = self.vote(anchor, caller);
         if by_all.stop != Stop::Repeat {
             return by_all;
         }
-        reads.retain(|read| read.header.insert_start().is_none());
-        let by_overhangs = self.vote(anchor, &reads, library, caller);
+        self.mates.clear();
+        let by_overhangs = self.vote(anchor, caller);
         if by_overhangs.len() > by_all.len() { Extension { stop: Stop::Repeat, ..by_overhangs } } else { by_all }
     }
 
-    fn vote(&mut self, anchor: Sequence, reads: &[Read], library: &Library, caller: Caller) -> Extension {
-        let end = self.begin(anchor, reads, library);
-        let (mut first_contested, mut stop) = (None, Stop::OutOfReads);
-        let mut reach = caller.reach(end);
-        let mut seed = self.consensus[..SEED - 1].iter().fold(0, |seed, &base| with_base(seed, base));
-        let (mut position, limit) = (SEED - 1, end + library.longest as usize);
+    /// Keeps the first read of each signature. They are put in order only where that can matter.
+    fn choose_reads(&mut self, all: &[Read<'a>], caller: Caller) {
+        let Self { reads, by_signature, overhangs, mates, .. } = self;
+        let last_slot = (8 * all.len()).next_power_of_two().min(1 << u16::BITS) - 1;
+        by_signature.clear();
+        by_signature.resize(last_slot + 1, u32::MAX);
+        reads.clear();
+        for &read in all {
+            let mut slot = usize::from(read.header.signature()) & last_slot;
+            loop {
+                match reads.get_mut(by_signature[slot] as usize) {
+                    Some(other) if other.header.signature() != read.header.signature() => slot = (slot + 1) & last_slot,
+                    Some(other) => break *other = other.first(read),
+                    None => {
+                        by_signature[slot] = reads.len() as u32;
+                        break reads.push(read);
+                    }
+                }
+            }
+        }
+        if reads.len() > MOST_READS || caller.short_overlaps().next().is_some() {
+            reads.sort_unstable_by_key(|read| read.header);
+            reads.truncate(MOST_READS);
+        }
+        overhangs.clear();
+        mates.clear();
+        let mut kinds = [overhangs, mates];
+        reads.iter().for_each(|&read| kinds[usize::from(read.header.insert_start().is_some())].push(read));
+    }
+
+    #[inline(never)]
+    fn vote(&mut self, anchor: Sequence, caller: Caller) -> Extension {
+        Instructions::best().run(
+            #[inline(always)]
+            || self.call_bases(anchor, caller),
+        )
+    }
+
+    #[inline(always)]
+    fn call_bases(&mut self, anchor: Sequence, caller: Caller) -> Extension {
+        self.begin(anchor);
+        let (end, mut first_contested, mut stop) = (self.end, None, Stop::OutOfReads);
+        let (mut reach, limit) = (caller.reach(end), end + self.library.longest as usize);
+        // The first seed ends before this position, and lacks its last base.
+        let (mut position, mut seed) = (SEED - 1, (self.consensus.window(0) as u32) << 2);
 
         while position < limit {
-            let (bases, known) = match position.checked_sub(end) {
-                None => (anchor.window((anchor.len() - end + position) as isize), (end - position).min(32)),
-                Some(_) => self.pileup.unanimous(position),
+            let (mut bases, known) = match position < end {
+                true => (self.consensus.window(position as i32), (end - position).min(32)),
+                false => self.pileup.unanimous(position),
             };
             if known > 0 {
                 // A mate that is placed may dispute the next base, so the run ends at the first seed that a mate may have.
-                let (most, mut taken) = (known.min(limit - position), 0);
-                while taken < most && (taken == 0 || self.slots[slot_of(seed)] == NO_SEED) {
-                    seed = with_base(seed, (bases >> (2 * taken)) as u8 & 3);
-                    taken += 1;
+                let (run, first, last) = (bases, position, limit.min(position + known));
+                loop {
+                    (seed, bases, position) = (with_base(seed, bases as u8 & 3), bases >> 2, position + 1);
+                    if (position == last) | self.seeds.may_have(seed) {
+                        break;
+                    }
                 }
-                if position >= end {
-                    self.consensus.extend_from_slice(&unpacked(bases));
-                    self.consensus.truncate(position + taken);
-                    reach.note(position + taken - 1, true);
+                if first >= end {
+                    self.consensus.append(run, position - first);
+                    reach.note(position - 1, true);
                 }
-                position += taken;
-                self.try_seed(reads, seed, position, end, library);
-                continue;
-            }
-            let mut votes = self.votes(reads);
-            if votes == [0; 4]
-                && caller.short_overlaps().any(|overlap| self.try_overlap(reads, seed, overlap, end, library))
-            {
-                votes = self.votes(reads);
-            }
-            let call = caller.call(votes, &self.consensus, &reach);
-            let (base, penalty) = match call {
-                Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
-                Call::Allele(base) => (base, MOST_MISMATCHES),
-                Call::Stop(reason) => {
-                    stop = reason;
-                    break;
+            } else {
+                let mut votes = self.votes();
+                if votes == [0; 4] && caller.short_overlaps().any(|overlap| self.try_overlap(seed, overlap)) {
+                    votes = self.votes();
                 }
-            };
-            if call != Call::Clear(base) {
-                first_contested.get_or_insert(position);
+                let call = caller.call(votes, &self.consensus, &reach);
+                let (base, penalty) = match call {
+                    Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
+                    Call::Allele(base) => (base, MOST_MISMATCHES),
+                    Call::Stop(reason) => {
+                        stop = reason;
+                        break;
+                    }
+                };
+                if call != Call::Clear(base) {
+                    first_contested.get_or_insert(position);
+                }
+                reach.note(position, call != Call::Unconfirmed(base));
+                self.penalise_dissent(base, penalty, limit);
+                self.consensus.append(base.into(), 1);
+                (seed, position) = (with_base(seed, base), position + 1);
             }
-            reach.note(position, call != Call::Unconfirmed(base));
-            self.penalise_dissent(reads, base, penalty);
-            self.consensus.push(base);
-            (seed, position) = (with_base(seed, base), position + 1);
-            self.try_seed(reads, seed, position, end, library);
+            self.try_seed(seed, position);
         }
         let (kept, stop) = reach.kept(stop);
         let uncontested = first_contested.unwrap_or(kept) - end;
-        Extension { bases: SequenceBuf::from_bases(&self.consensus[end..kept]), uncontested, stop }
+        Extension { bases: self.consensus.part(end..kept), uncontested, stop }
     }
 
-    /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates. Gives
-    /// the position at which the extension begins.
-    fn begin(&mut self, anchor: Sequence, reads: &[Read], library: &Library) -> usize {
-        self.consensus.clear();
-        let end = anchor.len().min(CONTEXT);
+    /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates.
+    #[inline(always)]
+    fn begin(&mut self, anchor: Sequence) {
+        self.end = anchor.len().min(CONTEXT);
+        let (end, positions) = (self.end, self.end + self.library.longest as usize);
+        self.consensus.clear(positions);
         for at in (anchor.len() - end..anchor.len()).step_by(32) {
-            self.consensus.extend_from_slice(&unpacked(anchor.window(at as isize)));
+            self.consensus.append(anchor.window(at as isize), (anchor.len() - at).min(32));
         }
-        self.consensus.truncate(end);
-        self.pileup.clear(end + library.longest as usize);
-        self.is_placed.fill(false);
+        self.pileup.clear(positions);
         self.voters.clear();
-        self.seeds.drain(..).for_each(|seed| self.slots[slot_of(seed.bases)] = NO_SEED);
-
-        for (number, read) in (0..=u8::MAX).zip(reads) {
-            if read.header.insert_start().is_none() {
-                self.pileup.add(read, end as i32);
-                self.voters.push(Voter { read: number, start: end as i32, mismatches: 0 });
-                continue;
-            }
-            // A list is read from the seed that was added last, and the first seed of a mate must be tried first.
-            let seeds = &read.words.as_flattened().as_chunks::<{ SEED / 4 }>().0[..read.header.len() / SEED];
-            for (index, bases) in seeds.iter().copied().map(u32::from_le_bytes).enumerate().rev() {
-                let next = std::mem::replace(&mut self.slots[slot_of(bases)], self.seeds.len() as u16);
-                self.seeds.push(Seed { bases, read: number, end: ((index + 1) * SEED) as u16, is_tried: false, next });
-            }
+        for &read in &self.overhangs {
+            self.pileup.add(read, end as i32);
+            self.voters.push(Voter { read, start: end as i32, mismatches: 0, vote: 0 });
         }
-        end
+        self.seeds.list(&self.mates);
     }
 
     /// Tries to place the mates that have the seed with which the consensus ends before this position.
-    #[inline]
-    fn try_seed(&mut self, reads: &[Read], seed: u32, position: usize, end: usize, library: &Library) {
-        let mut next = self.slots[slot_of(seed)];
-        if next == NO_SEED || is_periodic(seed) {
-            return;
-        }
-        while next != NO_SEED {
-            let found = self.seeds[usize::from(next)];
-            self.seeds[usize::from(next)].is_tried |= found.bases == seed;
-            if found.bases == seed
-                && !found.is_tried
-                && !self.is_placed[usize::from(found.read)]
-                && self.try_to_place(reads, found.read, position as i32 - i32::from(found.end), end, library)
-            {
-                self.is_placed[usize::from(found.read)] = true;
-                self.unlist_later_seeds(usize::from(next));
+    #[inline(always)]
+    fn try_seed(&mut self, seed: u32, position: usize) {
+        let mut next = self.seeds.slots[slot_of(seed)];
+        while let Some(number) = next.checked_sub(self.seeds.first).map(usize::from) {
+            let (mate, index) = (number / SEEDS_PER_MATE, number % SEEDS_PER_MATE);
+            let (read, tried) = (self.mates[mate], &mut self.seeds.tried[mate]);
+            if (u32::from_le_bytes(seeds_of(read)[index]) == seed) & (*tried >> index & 1 == 0) && !is_periodic(seed) {
+                *tried |= 1 << index;
+                if self.try_to_place(read, position as i32 - ((index + 1) * SEED) as i32) {
+                    self.seeds.retire(mate, read, index + 1);
+                }
             }
-            next = found.next;
+            next = self.seeds.next[number];
         }
     }
 
     /// Tries to place one mate that begins with the last `overlap` bases of `seed`, with which the consensus ends.
-    fn try_overlap(&mut self, reads: &[Read], seed: u32, overlap: usize, end: usize, library: &Library) -> bool {
-        let (spare_bits, start) = (2 * (SEED - overlap), (self.consensus.len() - overlap) as i32);
-        for (number, read) in (0..=u8::MAX).zip(reads) {
-            if self.is_placed[usize::from(number)] || read.header.insert_start().is_none() || read.header.len() <= SEED
-            {
+    #[inline(never)]
+    fn try_overlap(&mut self, seed: u32, overlap: usize) -> bool {
+        let (spare_bits, start) = (2 * (SEED - overlap), (self.consensus.bases() - overlap) as i32);
+        for mate in 0..self.mates.len() {
+            let read = self.mates[mate];
+            if self.seeds.tried[mate] == u32::MAX || read.header.len() <= SEED {
                 continue;
             }
-            let first_seed = u64::from_le_bytes(read.words[0]) as u32;
+            let first_seed = u32::from_le_bytes(seeds_of(read)[0]);
             if (first_seed ^ seed >> spare_bits) << spare_bits == 0
                 && !is_periodic(first_seed)
-                && self.try_to_place(reads, number, start, end, library)
+                && self.try_to_place(read, start)
             {
-                self.is_placed[usize::from(number)] = true;
+                self.seeds.retire(mate, read, 0);
                 return true;
             }
         }
         false
     }
 
-    /// Takes those seeds of a placed mate out of the table that come after this one in the mate, and that are first in
-    /// their lists. Most of them would soon be found, each at the cost of a mispredicted branch.
-    fn unlist_later_seeds(&mut self, index: usize) {
-        let read = self.seeds[index].read;
-        for (index, seed) in self.seeds[..index].iter().enumerate().rev().take_while(|(_, seed)| seed.read == read) {
-            let first = &mut self.slots[slot_of(seed.bases)];
-            *first = std::hint::select_unpredictable(usize::from(*first) == index, seed.next, *first);
-        }
-    }
-
     /// Places a mate with its first base at `start`, if the insert and the mismatches allow it.
-    fn try_to_place(&mut self, reads: &[Read], number: u8, start: i32, end: usize, library: &Library) -> bool {
-        let read = &reads[usize::from(number)];
-        let (len, insert_start) =
-            (read.header.len() as i32, read.header.insert_start().expect("only mates have seeds"));
-        if !(library.shortest..=library.longest).contains(&(start + len - end as i32 - insert_start)) {
+    #[inline(always)]
+    fn try_to_place(&mut self, read: Read<'a>, start: i32) -> bool {
+        let (len, insert_start) = (read.header.len() as i32, read.header.insert_start().expect("it is a mate"));
+        if !(self.library.shortest..=self.library.longest).contains(&(start + len - self.end as i32 - insert_start)) {
             return false;
         }
-        let before_end = len.min(self.consensus.len() as i32 - start);
-        // A mate may begin before the context does. Most are placed by their first seed, which is known to match.
-        let (mut mismatches, mut at) = (0, if before_end <= SEED as i32 { SEED } else { (-start).max(0) as usize });
-        while at < before_end as usize {
-            let (first, count) = (at % 32, (32 - at % 32).min(before_end as usize - at));
-            let own = &unpacked(u64::from_le_bytes(read.words[at / 32]))[first..first + count];
-            mismatches +=
-                own.iter().zip(&self.consensus[(start + at as i32) as usize..]).filter(|(a, b)| a != b).count();
-            at += count;
-        }
+        let before_end = len.min(self.consensus.bases() as i32 - start);
+        // Most mates are placed by their first seed, which is known to match.
+        let mismatches = if before_end <= SEED as i32 { 0 } else { self.consensus.mismatches(read, start) };
         let is_placed = may_place(mismatches, before_end as usize);
         if is_placed && mismatches < MOST_MISMATCHES && before_end < len {
             self.pileup.add(read, start);
-            self.voters.push(Voter { read: number, start, mismatches });
+            self.voters.push(Voter { read, start, mismatches: mismatches as u8, vote: 0 });
         }
         is_placed
     }
 
     /// Counts the votes for the next position, and drops the voters that have ended.
-    fn votes(&mut self, reads: &[Read]) -> [u8; 4] {
-        let (position, mut votes) = (self.consensus.len() as i32, 0_u32);
-        self.voters.retain(|voter| position - voter.start < reads[usize::from(voter.read)].header.len() as i32);
-        for voter in &self.voters {
-            votes += 1 << (8 * reads[usize::from(voter.read)].base((position - voter.start) as usize));
+    #[inline(always)]
+    fn votes(&mut self) -> [u8; 4] {
+        let (position, voters, mut votes, mut kept) = (self.consensus.bases() as i32, &mut self.voters[..], 0_u32, 0);
+        for at in 0..voters.len() {
+            let voter = voters[at];
+            let (offset, len) = ((position - voter.start) as usize, voter.read.header.len());
+            let vote = voter.read.base(offset.min(len - 1));
+            voters[kept] = Voter { vote, ..voter };
+            (votes, kept) = (votes + (u32::from(offset < len) << (8 * vote)), kept + usize::from(offset < len));
         }
+        self.voters.truncate(kept);
         // No more than 255 reads vote, so no byte overflows.
         votes.to_le_bytes()
     }
 
-    /// Charges the voters that do not have `base` at the next position, and drops those with too many mismatches.
-    fn penalise_dissent(&mut self, reads: &[Read], base: u8, penalty: usize) {
-        let (position, voters) = (self.consensus.len() as i32, self.voters.len());
-        self.voters.retain_mut(|voter| {
-            let dissents = reads[usize::from(voter.read)].base((position - voter.start) as usize) != base;
-            voter.mismatches += penalty * usize::from(dissents);
-            voter.mismatches < MOST_MISMATCHES
-        });
-        if self.voters.len() < voters {
-            self.pileup.0.fill(Column::default());
-            self.voters.iter().for_each(|voter| self.pileup.add(&reads[usize::from(voter.read)], voter.start));
+    /// Charges the voters that have not voted for `base`, and drops those with too many mismatches.
+    #[inline(always)]
+    fn penalise_dissent(&mut self, base: u8, penalty: usize, positions: usize) {
+        let mut most = 0;
+        for voter in &mut self.voters {
+            voter.mismatches += penalty as u8 * u8::from(voter.vote != base);
+            most = most.max(voter.mismatches);
+        }
+        if usize::from(most) >= MOST_MISMATCHES {
+            self.voters.retain(|voter| usize::from(voter.mismatches) < MOST_MISMATCHES);
+            self.pileup.clear(positions);
+            for voter in &self.voters {
+                self.pileup.add(voter.read, voter.start);
+            }
         }
     }
 }
 
-/// The 32 bases of a word, a byte each.
-#[inline]
-fn unpacked(bases: u64) -> [u8; 32] {
-    let mut bytes = [0; 32];
-    for (eight, first) in bytes.as_chunks_mut::<8>().0.iter_mut().zip((0..64).step_by(16)) {
-        let halves = bases >> first & 0xffff;
-        let quarters = (halves | halves << 24) & 0x0000_00ff_0000_00ff;
-        let eighths = (quarters | quarters << 12) & 0x000f_000f_000f_000f;
-        *eight = ((eighths | eighths << 6) & 0x0303_0303_0303_0303).to_le_bytes();
-    }
-    bytes
+#[inline(always)]
+fn seeds_of(mate: Read<'_>) -> &[[u8; SEED / 4]] {
+    &<[Word]>::as_flattened(&mate.record[1..]).as_chunks().0[..mate.header.len() / SEED]
 }
 
 /// Moves a seed on by one base.
-#[inline]
+#[inline(always)]
 fn with_base(seed: u32, base: u8) -> u32 {
     seed >> 2 | u32::from(base) << (2 * SEED - 2)
 }
 
-#[inline]
+#[inline(always)]
 fn slot_of(seed: u32) -> usize {
     (seed.wrapping_mul(0x9e37_79b1) >> (32 - SLOT_BITS)) as usize
 }

@@ -1,7 +1,7 @@
 //! Extends the ends of the anchors on the nodes that own them, and finds the paths of the extensions.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, counts_to_starts};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{SequenceBuf, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
@@ -89,23 +89,21 @@ impl<'a> Evidence<'a> {
         let extended = team.map(graph.buckets(), |bucket| {
             let unitigs = graph.bucket(bucket)?;
             let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
-            let (known, mut new, mut extender) = (recalled.take(bucket)?, Vec::new(), Extender::new());
-            let (mut received, mut bases) = (0, 0);
-            recruits.for_each_end(team, bucket, &anchors, |end, records| {
-                let mut reads = Vec::with_capacity(records.len() / 2);
-                reads.extend(Read::read_all(records));
-                (received, bases) =
-                    (received + reads.len(), bases + reads.iter().map(|it| it.header.len()).sum::<usize>());
-                if !is_among(&known, end) {
-                    let caller = setting.rules.caller(anchors.coverage(end.unitig()));
-                    new.push((
-                        end,
-                        extender.extend(unitigs.get(end.unitig()).towards(end), &reads, setting.library, caller),
-                    ));
+            let (known, mut new) = (recalled.take(bucket)?, Vec::new());
+            let tally = recruits.sort(team, bucket, &anchors, |records| {
+                let (mut all, mut reads) = (Read::read_all(records).peekable(), Vec::new());
+                let mut extender = Extender::new(setting.library);
+                while let Some(place) = all.peek().map(|read| anchors.place_of(read.header)) {
+                    reads.clear();
+                    reads.extend(std::iter::from_fn(|| all.next_if(|read| anchors.place_of(read.header) == place)));
+                    let end = anchors.end_at(place);
+                    if !is_among(&known, end) {
+                        let caller = setting.rules.caller(anchors.coverage(end.unitig()));
+                        new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
+                    }
                 }
             })?;
-            setting.totals.recruited_reads.came_out(received);
-            setting.totals.recruited_bases.came_out(bases);
+            tally.came_out(setting.totals);
             memo.remember(team, &new)?;
             let extended = adopt(&mut anchors, 0, known.into_iter().chain(new));
             Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
@@ -138,30 +136,20 @@ impl<'a> Evidence<'a> {
             let ((bucket, anchors), requests) = task;
             let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
             requests.sort_unstable_by_key(|request| request.behind);
-            // The requests for the reads of an end begin at the index that is noted in its place, and end at the next.
-            let mut firsts = vec![0; anchors.ends() + 1];
-            requests.iter().for_each(|request| firsts[anchors.place(request.behind)] += 1);
-            counts_to_starts(&mut firsts);
-            let (mut moved, mut received, mut bases) = (vec![Vec::new(); requests.len()], 0, 0);
-            recruits.for_each(bucket, |read| {
-                (received, bases) = (received + 1, bases + read.header.len());
-                let place = anchors.place_of(read.header);
-                let own = firsts[place]..firsts[place + 1];
-                for (request, out) in requests[own.clone()].iter().zip(&mut moved[own]) {
-                    read.write_moved(request.open, request.distance, setting.library, out);
-                }
+            let (by_end, mut moved) = (Vec::from_iter(requests.chunk_by(|a, b| a.behind == b.behind)), Vec::new());
+            let ends = Vec::from_iter(by_end.iter().map(|requests| requests[0].behind));
+            let tally = recruits.for_each_of(bucket, &anchors, &ends, |at, records| {
+                by_end[at].iter().try_for_each(|&Request { behind, open, distance }| {
+                    moved.clear();
+                    Read::read_all(records).for_each(|it| it.write_moved(open, distance, setting.library, &mut moved));
+                    let coverage = anchors.coverage(behind.unitig());
+                    setting.send(outbox, open.unitig(), &Supplied { open, coverage, reads: &moved })
+                })
             })?;
             if are_new {
-                setting.totals.recruited_reads.came_out(received);
-                setting.totals.recruited_bases.came_out(bases);
+                tally.came_out(setting.totals);
             }
-            requests.iter().zip(&moved).try_for_each(|(&Request { behind, open, .. }, reads)| {
-                setting.send(
-                    outbox,
-                    open.unitig(),
-                    &Supplied { open, coverage: anchors.coverage(behind.unitig()), reads },
-                )
-            })
+            Ok(())
         })?;
 
         drop(recruits);
@@ -169,16 +157,13 @@ impl<'a> Evidence<'a> {
             let (unitigs, bucket) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
             let mut supplied: Vec<Supplied> = bucket.records().collect();
             supplied.sort_unstable_by_key(|supplied| supplied.open);
-            let (mut new, mut extender) = (Vec::new(), Extender::new());
+            let (mut new, mut extender) = (Vec::new(), Extender::new(setting.library));
             for supplied in supplied.chunk_by(|a, b| a.open == b.open) {
                 let (end, reads) =
                     (supplied[0].open, Vec::from_iter(supplied.iter().flat_map(|it| Read::read_all(it.reads))));
                 let caller = setting.rules.caller(supplied.iter().map(|it| it.coverage).sum()).for_later_extension();
                 if !reads.is_empty() {
-                    new.push((
-                        end,
-                        extender.extend(unitigs.get(end.unitig()).towards(end), &reads, setting.library, caller),
-                    ));
+                    new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
                 }
             }
             Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, pass, new.into_iter()))?, team.pool())?)

@@ -10,6 +10,7 @@ mod connections;
 mod consensus;
 mod extend;
 mod memo;
+mod pileup;
 mod read;
 mod recruit;
 mod saved;

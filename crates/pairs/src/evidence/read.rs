@@ -94,10 +94,11 @@ fn end_bits(ids: &Range<UnitigId>) -> u32 {
 #[derive(Clone, Copy)]
 pub(crate) struct Read<'a> {
     pub header: Header,
-    pub words: &'a [Word],
+    /// Its header and its bases, and any words that follow them in memory. Those let it be read in whole blocks.
+    pub record: &'a [Word],
 }
 
-impl Read<'_> {
+impl<'a> Read<'a> {
     /// Appends the record of a read to a bucket, given its header and then its packed bases.
     #[inline(always)]
     pub fn unpack(header: Header, bits: &mut BitReader, bucket: usize, stage: &mut Stage) -> io::Result<()> {
@@ -116,32 +117,25 @@ impl Read<'_> {
         stage.append(bucket, &record[..words])
     }
 
-    #[inline]
-    pub fn base(&self, at: usize) -> u8 {
-        self.words.as_flattened()[at / 4] >> (at % 4 * 2) & 3
+    /// Its header and its bases.
+    #[inline(always)]
+    pub fn words(self) -> &'a [Word] {
+        &self.record[..1 + self.header.len().div_ceil(32)]
     }
 
-    /// Writes its record at the start of `out`, and gives the number of its words.
-    #[inline]
-    pub fn write_over(&self, out: &mut [Word]) -> usize {
-        out[0] = self.header.0.to_le_bytes();
-        out[1..=self.words.len()].copy_from_slice(self.words);
-        1 + self.words.len()
+    #[inline(always)]
+    pub fn base(self, at: usize) -> u8 {
+        self.record.as_flattened()[size_of::<Word>() + at / 4] >> (at % 4 * 2) & 3
     }
 
-    /// Orders the reads of one end by their headers and then by their bases, and gives the first of each signature, up to
-    /// the `most` that are wanted.
-    pub fn first_of_each_signature(reads: &[Self], most: usize) -> Vec<Self> {
-        // Plain numbers are sorted several times as fast as the reads would be.
-        assert!(u32::try_from(reads.len()).is_ok(), "an end has far fewer than 2^32 reads");
-        let mut keys = Vec::from_iter((0..).zip(reads).map(|(at, read)| u64::from(read.header.signature()) << 32 | at));
-        keys.sort_unstable();
-        let words = |read: &Self| read.words.iter().copied().map(u64::from_le_bytes);
-        let order = |a: &Self, b: &Self| a.header.cmp(&b.header).then_with(|| words(a).cmp(words(b)));
-        let first = |same: &[u64]| same.iter().map(|&key| reads[key as u32 as usize]).min_by(order);
-        let mut firsts = Vec::with_capacity(most.min(reads.len()));
-        firsts.extend(keys.chunk_by(|a, b| a >> 32 == b >> 32).take(most).filter_map(first));
-        firsts
+    /// The first of two reads of one end, by their headers and then by their bases.
+    #[inline(always)]
+    pub fn first(self, other: Self) -> Self {
+        let words = |read: Self| read.words().iter().copied().map(u64::from_le_bytes);
+        if self.header == other.header {
+            return if words(self).le(words(other)) { self } else { other };
+        }
+        std::hint::select_unpredictable(self.header < other.header, self, other)
     }
 
     /// Appends the record of this read for an end that lies `distance` bases further on, if it can reach beyond that.
@@ -149,10 +143,11 @@ impl Read<'_> {
         let (signature, len) = (self.header.signature(), self.header.len());
         match self.header.insert_start().map(|start| start - distance) {
             Some(start) if start + library.longest > 0 => {
-                Read { header: Header::new(end, signature, Some(start), len), words: self.words }.write(out);
+                Header::new(end, signature, Some(start), len).0.write(out);
+                out.extend_from_slice(&self.words()[1..]);
             }
             None if len > distance as usize => {
-                let mut bases = BitReader::new(self.words);
+                let mut bases = BitReader::new(&self.record[1..]);
                 bases.skip(2 * distance as usize);
                 let left = len - distance as usize;
                 Header::new(end, signature, None, left).0.write(out);
@@ -174,13 +169,13 @@ fn take_bases(bits: &mut BitReader, len: usize, out: &mut Vec<Word>) {
 impl<'a> Record<'a> for Read<'a> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        self.header.0.write(out);
-        out.extend_from_slice(self.words);
+        out.extend_from_slice(self.words());
     }
 
     #[inline]
     fn take(words: &mut &'a [Word]) -> Self {
-        let header = Header(u64::take(words));
-        Self { header, words: words.split_off(..header.len().div_ceil(32)).expect("a record is never cut short") }
+        let read = Self { header: Header(u64::from_le_bytes(words[0])), record: words };
+        *words = &words[read.words().len()..];
+        read
     }
 }

@@ -4,13 +4,13 @@
 //! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
 //! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{Record, RecordBuckets, Stage, Word, counts_to_starts};
-use thresh_pool::Priority;
+use thresh_graph::shuffle::{Record, RecordBuckets, RecordList, Stage, Word, counts_to_starts};
+use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::{Recruit, Signature};
 
 use super::anchors::AnchorBucket;
@@ -20,6 +20,7 @@ use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
 use crate::placing::{BLOCK_PAIRS, Batches, PlacedBatch, PlacedBlock, PlacedReads, Strands, UsableReads};
 use crate::setting::Setting;
+use crate::totals::Totals;
 
 /// The memory that a task may take for recruited reads when the pool has none to give.
 const UNRESERVED_BYTES: usize = 4 << 20;
@@ -63,6 +64,39 @@ impl<'a> Recruiter<'a> {
 pub(super) struct Recruits {
     /// For each bucket of the graph, the records of its reads in no particular order.
     buckets: Arc<RecordBuckets>,
+    /// A bucket that has been sorted stays so if there is room, and is then here instead.
+    sorted: Arc<[OnceLock<SortedReads>]>,
+}
+
+/// The reads of one bucket, in the order of their ends.
+struct SortedReads {
+    records: RecordList,
+    /// For each end, the word before which its reads stop.
+    stops: SpillCell<Vec<usize>>,
+}
+
+/// A number of reads, and that of their bases.
+#[derive(Default)]
+pub(super) struct Tally {
+    reads: usize,
+    bases: usize,
+}
+
+impl Tally {
+    #[inline(always)]
+    fn add(&mut self, bases: usize) {
+        (self.reads, self.bases) = (self.reads + 1, self.bases + bases);
+    }
+
+    fn went_in(self, totals: &Totals) {
+        totals.recruited_reads.went_in(self.reads);
+        totals.recruited_bases.went_in(self.bases);
+    }
+
+    pub fn came_out(self, totals: &Totals) {
+        totals.recruited_reads.came_out(self.reads);
+        totals.recruited_bases.came_out(self.bases);
+    }
 }
 
 impl Recruits {
@@ -86,12 +120,12 @@ impl Recruits {
                 )?;
             }
             setting.totals.recruiting_batches.came_out(1);
-            setting.totals.recruited_reads.went_in(sent.sent_reads);
-            setting.totals.recruited_bases.went_in(sent.sent_bases);
+            sent.tally.went_in(setting.totals);
             Ok(())
         };
         let (ids, own) = (setting.graph.ids().clone(), setting.graph.ids().local());
         Ok(Self {
+            sorted: (0..ids.local_buckets()).map(|_| OnceLock::new()).collect(),
             buckets: all_to_all_packed(
                 team,
                 placed.batches.iter().collect(),
@@ -106,18 +140,17 @@ impl Recruits {
         })
     }
 
-    /// Visits each end in one bucket that has reads, with the records of all of them. The bucket is sorted by end for that,
-    /// in as many parts as memory demands.
-    pub(super) fn for_each_end(
+    /// Sorts a bucket by end, in as many parts as memory demands, and visits each part. Gives the tally of all its reads.
+    pub(super) fn sort(
         &self,
         team: &Team,
         bucket: usize,
         anchors: &AnchorBucket,
-        mut visit: impl FnMut(UnitigEnd, &[Word]),
-    ) -> Result<()> {
+        mut visit: impl FnMut(&[Word]),
+    ) -> Result<Tally> {
         // This is a counting sort. Each place first counts the words of an end, and then says where its next read goes.
-        let mut places = vec![0; anchors.ends()];
-        self.for_each(bucket, |read| places[anchors.place_of(read.header)] += 1 + read.words.len())?;
+        let (mut places, mut tally) = (vec![0; anchors.ends()], Tally::default());
+        self.for_each(bucket, |read| places[anchors.place_of(read.header)] += read.words().len())?;
         let words = counts_to_starts(&mut places);
         let reservation = team.pool().try_reserve(words * size_of::<Word>(), Priority::Working);
         let part_words = if reservation.is_some() { words } else { UNRESERVED_BYTES / size_of::<Word>() };
@@ -130,23 +163,50 @@ impl Recruits {
             self.for_each(bucket, |read| {
                 let end = anchors.place_of(read.header);
                 if part.contains(&end) {
-                    places[end] += read.write_over(&mut records[places[end] - offset..]);
+                    records[places[end] - offset..][..read.words().len()].copy_from_slice(read.words());
+                    places[end] += read.words().len();
+                    tally.add(read.header.len());
                 }
             })?;
-            let mut start = 0;
-            for place in part.clone() {
-                let reads = &records[std::mem::replace(&mut start, places[place] - offset)..start];
-                if !reads.is_empty() {
-                    visit(anchors.end_at(place), reads);
-                }
-            }
+            visit(&records);
             first = part.end;
         }
-        Ok(())
+        if reservation.is_some() && !team.pool().is_short() {
+            drop((self.buckets.take(bucket)?, reservation));
+            let (records, stops) = (RecordList::new(records, team.pool())?, SpillCell::new(places, team.pool())?);
+            assert!(self.sorted[bucket].set(SortedReads { records, stops }).is_ok(), "a bucket is sorted once");
+        }
+        Ok(tally)
+    }
+
+    /// Visits some distinct `ends` of one bucket by their places in that list, each with the records of its reads. Gives the
+    /// tally of all reads of the bucket, unless it has been sorted.
+    pub(super) fn for_each_of(
+        &self,
+        bucket: usize,
+        anchors: &AnchorBucket,
+        ends: &[UnitigEnd],
+        mut visit: impl FnMut(usize, &[Word]) -> Result<()>,
+    ) -> Result<Tally> {
+        let mut tally = Tally::default();
+        if let Some(SortedReads { records, stops }) = self.sorted[bucket].get() {
+            let (records, stops) = (records.read()?, stops.read()?);
+            let of = |place: usize| &records[place.checked_sub(1).map_or(0, |before| stops[before])..stops[place]];
+            ends.iter().enumerate().try_for_each(|(at, &end)| visit(at, of(anchors.place(end))))?;
+            return Ok(tally);
+        }
+        let (mut numbers, mut lists) = (vec![usize::MAX; anchors.ends()], vec![Vec::new(); ends.len()]);
+        ends.iter().enumerate().for_each(|(at, &end)| numbers[anchors.place(end)] = at);
+        self.for_each(bucket, |read| {
+            tally.add(read.header.len());
+            lists.get_mut(numbers[anchors.place_of(read.header)]).into_iter().for_each(|list| read.write(list));
+        })?;
+        lists.iter().enumerate().try_for_each(|(at, records)| visit(at, records))?;
+        Ok(tally)
     }
 
     /// Visits the reads of one bucket one by one.
-    pub(super) fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
+    fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
         Ok(self.buckets.scan(bucket, |mut records| {
             while !records.is_empty() {
                 // Each record says where the next begins, so the processor cannot read ahead by itself.
@@ -170,14 +230,13 @@ struct Sender<'a, 'b> {
     strands: Strands<'a>,
     lens: [[u16; BLOCK_PAIRS]; 2],
     signatures: [[Signature; BLOCK_PAIRS]; 2],
-    sent_reads: usize,
-    sent_bases: usize,
+    tally: Tally,
 }
 
 impl<'a, 'b> Sender<'a, 'b> {
     fn new(setting: Setting<'a>, wanted: &'a WantedEnds, reads: &'a UsableReads, streams: &'a mut Streams<'b>) -> Self {
         let (strands, lens, signatures) = (Strands::default(), [[0; _]; 2], [[Signature::new(0, 0); _]; 2]);
-        Self { setting, wanted, reads, streams, strands, lens, signatures, sent_reads: 0, sent_bases: 0 }
+        Self { setting, wanted, reads, streams, strands, lens, signatures, tally: Tally::default() }
     }
 
     #[inline(always)]
@@ -230,7 +289,7 @@ impl<'a, 'b> Sender<'a, 'b> {
                 Recruit::Mate { end, insert_start } => (end, read, true, Some(insert_start)),
             };
             if self.wanted.contains(end) {
-                (self.sent_reads, self.sent_bases) = (self.sent_reads + 1, self.sent_bases + range.len());
+                self.tally.add(range.len());
                 let (rank, _) = graph.ids().locate(end.unitig());
                 let header = Header::new(end, signatures[pair].short(), insert_start, range.len());
                 self.streams.send(

@@ -45,7 +45,7 @@ impl ChosenKmers {
         let halves = bytes.as_chunks().0.iter().map(|&half| u32::from(u16::from_le_bytes(half)));
         groups.clear();
         groups.extend(halves.clone().zip(halves.clone().skip(1)).map(|(low, high)| high << 16 | low));
-        groups.extend(halves.last());
+        groups.extend(halves.clone().next_back());
         groups.resize((groups.len() + size_of::<u64>()).next_multiple_of(GROUPS_AT_ONCE), 0);
         mark_indexed(groups);
         marks.clear();
@@ -147,7 +147,7 @@ mod tests {
                 indexed.for_each_probe(|at| probes.push(at as i32));
             });
             assert_eq!(all, plain);
-            let rules = DepthSurvey::default().rules(&Options::default(), k, 1, 1, Some(100));
+            let rules = DepthSurvey::default().rules(&Options::DEFAULT, k, 1, 1, Some(100));
             assert!(rules.probes(plain.into_iter()).eq(probes));
         }
     }

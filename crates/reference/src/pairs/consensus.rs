@@ -112,7 +112,7 @@ fn vote(context: &[u8], reads: &[Read], library: &Library, caller: Caller) -> Ex
         }
         let mut votes = [0; 4];
         voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
-        let call = caller.call(votes, &consensus, &reach);
+        let call = caller.call(votes, &consensus[..], &reach);
         let (base, penalty) = match call {
             Call::Clear(base) => (base, 1),
             Call::Contested(base) | Call::Unconfirmed(base) => {

@@ -52,7 +52,7 @@ const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
 const LEAST_OVERLAP: usize = 10;
 
 /// A consensus in which a word of this length occurs twice has run into a tandem repeat.
-const TANDEM_WORD: usize = 24;
+pub const TANDEM_WORD: usize = 24;
 /// How much more likely one copy must be than two, as a natural logarithm, for a disagreement to be taken for alleles.
 const LEAST_A_STATISTIC: i128 = 15;
 
@@ -148,14 +148,14 @@ impl Caller {
     }
 
     /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
-    #[inline]
-    pub fn call(self, votes: [u8; 4], consensus: &[u8], reach: &Reach) -> Call {
+    #[inline(always)]
+    pub fn call(self, votes: [u8; 4], consensus: &(impl Consensus + ?Sized), reach: &Reach) -> Call {
         let base = (0..4).max_by_key(|&base| votes[base]).expect("there are four bases");
         let rival = (0..4).filter(|&other| other != base).map(|other| votes[other]).max().expect("three are left");
         let (top, rival, base) = (u32::from(votes[base]), u32::from(rival), base as u8);
         if rival < 2 {
-            let dip = consensus.len() - reach.confirmed;
-            let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && ends_in_tandem_repeat(consensus);
+            let dip = consensus.bases() - reach.confirmed;
+            let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && consensus.ends_in_tandem_repeat();
             return match top - rival {
                 2.. => Call::Clear(base),
                 1 if self.crosses_dips && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
@@ -168,7 +168,7 @@ impl Caller {
             Call::Contested(base)
         } else if self.expects_alleles {
             Call::Allele(base)
-        } else if has_tandem_repeat(consensus) {
+        } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)
         } else if top >= 3 * rival {
             Call::Contested(base)
@@ -210,24 +210,41 @@ impl Reach {
     }
 }
 
-/// Whether the last word of a consensus occurs in it before. A single read must not decide how many copies of the unit
-/// there are.
-fn ends_in_tandem_repeat(consensus: &[u8]) -> bool {
-    let mut words = consensus.windows(TANDEM_WORD);
-    words.next_back().is_some_and(|last| words.any(|word| word == last))
+/// What a [`Caller`] needs to know of the context and the extension so far.
+pub trait Consensus {
+    /// The number of its bases.
+    fn bases(&self) -> usize;
+
+    /// Whether its last word occurs in it before. A single read must not decide how many copies of the unit there are.
+    fn ends_in_tandem_repeat(&self) -> bool;
+
+    /// Whether any word occurs in it twice. In a tandem repeat, mates from later copies are placed on the first, and may
+    /// outvote the reads that belong there.
+    fn has_tandem_repeat(&self) -> bool;
 }
 
-/// In a tandem repeat, mates from later copies are placed on the first, and may outvote the reads that belong there.
-#[cold]
-pub(super) fn has_tandem_repeat(consensus: &[u8]) -> bool {
-    let mut word = 0;
-    let words = consensus.iter().map(|&base| {
-        word = word >> 2 | u64::from(base) << (2 * TANDEM_WORD - 2);
-        word
-    });
-    let mut words: Vec<u64> = words.skip(TANDEM_WORD - 1).collect();
-    words.sort_unstable();
-    words.windows(2).any(|two| two[0] == two[1])
+/// A byte for each base.
+impl Consensus for [u8] {
+    fn bases(&self) -> usize {
+        self.len()
+    }
+
+    fn ends_in_tandem_repeat(&self) -> bool {
+        let mut words = self.windows(TANDEM_WORD);
+        words.next_back().is_some_and(|last| words.any(|word| word == last))
+    }
+
+    #[cold]
+    fn has_tandem_repeat(&self) -> bool {
+        let mut word = 0;
+        let words = self.iter().map(|&base| {
+            word = word >> 2 | u64::from(base) << (2 * TANDEM_WORD - 2);
+            word
+        });
+        let mut words: Vec<u64> = words.skip(TANDEM_WORD - 1).collect();
+        words.sort_unstable();
+        words.windows(2).any(|two| two[0] == two[1])
+    }
 }
 
 impl Stop {

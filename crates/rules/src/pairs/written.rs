@@ -1,7 +1,7 @@
 //! Which sequences are written, once the anchors have been joined.
 
 use super::connections::LONGEST_REPEAT_KMERS;
-use super::consensus::has_tandem_repeat;
+use super::consensus::Consensus;
 use super::{Depth, PairRules, Role};
 use crate::Coverage;
 
@@ -48,7 +48,7 @@ impl PairRules {
     /// far as the reads reach that have a k-mer in the anchor, because their places are exact.
     pub fn doubtful_bases(&self, flank: usize, inwards: impl Iterator<Item = u8>) -> usize {
         let from_mates = flank.saturating_sub(self.kmers_per_read as usize - 1);
-        let is_doubtful = from_mates > 0 && has_tandem_repeat(&inwards.take(SEARCHED_BASES).collect::<Vec<_>>());
+        let is_doubtful = from_mates > 0 && Vec::from_iter(inwards.take(SEARCHED_BASES)).has_tandem_repeat();
         if is_doubtful { from_mates } else { 0 }
     }
 
