@@ -10,13 +10,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use thresh_pool::{Buckets, Pool};
 
 use crate::merge_policy::MergePolicy;
 use crate::message;
 use crate::plan::Plan;
 use crate::record::SLACK;
+use crate::unsorted::Unsorted;
 
 /// A bin that grows to its expected size is due so many times on the way.
 const MERGES_PER_BIN: u64 = 3;
@@ -25,6 +26,10 @@ const MERGES_PER_BIN: u64 = 3;
 pub struct Bins {
     /// The shards in ascending order. A shard's position here is the number of its bin.
     shards: Vec<u32>,
+    /// The bin of each shard that messages are for, in ascending order.
+    expected: RwLock<Vec<usize>>,
+    /// If shards are sent in groups, the records that have yet to be sorted into the bins.
+    unsorted: Option<Unsorted>,
     records: Buckets,
     /// The state of each bin, or `None` once it has been counted.
     states: Vec<Mutex<Option<BinState>>>,
@@ -32,7 +37,7 @@ pub struct Bins {
     received_bytes: AtomicU64,
     /// The growth after which a bin is due again.
     period: usize,
-    due_shards: Mutex<Vec<u32>>,
+    due_bins: Mutex<Vec<usize>>,
     policy: Mutex<MergePolicy>,
 }
 
@@ -45,7 +50,7 @@ struct BinState {
 
 /// A bin whose records have been taken out for merging, and must be put back.
 pub(crate) struct Merging {
-    shard: u32,
+    bin: usize,
     bytes: usize,
 }
 
@@ -59,28 +64,59 @@ impl Bins {
         let state = |bin| BinState { bytes_until_due: period.div_ceil(2) + period * bin / count, inserts: 0 };
         Self {
             shards,
+            expected: RwLock::new((0..count).collect()),
+            unsorted: Unsorted::new(plan, count, pool),
             records: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
             states: (0..count).map(|bin| Mutex::new(Some(state(bin)))).collect(),
             pool: pool.clone(),
             received_bytes: AtomicU64::new(0),
             period,
-            due_shards: Mutex::default(),
+            due_bins: Mutex::default(),
             policy: Mutex::new(MergePolicy::new(plan.shard_bytes * count as u64 > pool.limit())),
         }
+    }
+
+    /// Says that the next messages are for these shards alone. At first they are for all. After an error the bins must be
+    /// dropped.
+    pub fn expect(&self, shards: &[u32]) -> io::Result<()> {
+        self.flush()?;
+        let mut bins = shards.iter().map(|&shard| self.bin_of(shard)).collect::<io::Result<Vec<_>>>()?;
+        bins.sort_unstable();
+        *self.expected.write() = bins;
+        Ok(())
     }
 
     /// Adds a message from a [`Cutter`](crate::Cutter). After an error the bins may hold part of it, and must be dropped.
     pub fn add(&self, mut message: &[u8]) -> io::Result<()> {
         self.received_bytes.fetch_add(message.len() as u64, Relaxed);
+        let expected = self.expected.read();
+        let append = |position: usize, records: &[u8]| self.append(&expected, position, records);
         while !message.is_empty() {
-            let (shard, records) = message::take(&mut message)?;
-            let (bin, mut state) = self.lock(shard)?;
-            self.records.append(bin, records)?;
-            if (1..=records.len()).contains(&state.bytes_until_due) {
-                self.due_shards.lock().push(shard);
+            let (group, records) = message::take(&mut message)?;
+            match &self.unsorted {
+                Some(unsorted) => unsorted.add(group, records, append)?,
+                None => append(group, records)?,
             }
-            state.bytes_until_due = state.bytes_until_due.saturating_sub(records.len());
         }
+        Ok(())
+    }
+
+    /// Must be called between the last message and counting. After an error the bins must be dropped.
+    pub fn flush(&self) -> io::Result<()> {
+        let expected = self.expected.read();
+        let append = |position: usize, records: &[u8]| self.append(&expected, position, records);
+        self.unsorted.iter().try_for_each(|unsorted| unsorted.flush(append))
+    }
+
+    /// Appends records to the bin at this position among the expected ones.
+    fn append(&self, expected: &[usize], position: usize, records: &[u8]) -> io::Result<()> {
+        let bin = *expected.get(position).ok_or_else(|| io::Error::other("records came for a shard with no bin"))?;
+        let mut state = self.lock(bin)?;
+        self.records.append(bin, records)?;
+        if (1..=records.len()).contains(&state.bytes_until_due) {
+            self.due_bins.lock().push(bin);
+        }
+        state.bytes_until_due = state.bytes_until_due.saturating_sub(records.len());
         Ok(())
     }
 
@@ -92,21 +128,21 @@ impl Bins {
     /// Removes the records that a due bin has in memory, and visits them in slices that end in [`SLACK`] further bytes.
     pub(crate) fn take_due(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<Merging>> {
         let is_worthwhile = self.policy.lock().should_merge(self.records.is_memory_slow());
-        let Some(shard) = self.due_shards.lock().pop_if(|_| is_worthwhile) else { return Ok(None) };
-        let (bin, mut bytes) = (self.lock(shard)?.0, 0);
+        let Some(bin) = self.due_bins.lock().pop_if(|_| is_worthwhile) else { return Ok(None) };
+        let mut bytes = 0;
         for chunk in self.records.take_resident(bin) {
             visit(chunk.padded());
             bytes += chunk.records().len();
             self.records.recycle(chunk);
         }
-        Ok(Some(Merging { shard, bytes }))
+        Ok(Some(Merging { bin, bytes }))
     }
 
     /// Gives a bin the merged form of the records that were taken from it. After an error the bins must be dropped.
     pub(crate) fn put_back(&self, merging: Merging, merged: &[Vec<u8>], inserts: usize) -> io::Result<()> {
         let bytes = merged.iter().map(Vec::len).sum();
         self.policy.lock().note_merged(merging.bytes, bytes);
-        let (bin, mut state) = self.lock(merging.shard)?;
+        let (bin, mut state) = (merging.bin, self.lock(merging.bin)?);
         // A bin must double before it is due again, so merging reads at most twice what the bin has received.
         state.bytes_until_due = self.period.max(bytes);
         state.inserts += inserts;
@@ -116,8 +152,9 @@ impl Bins {
     /// Closes a shard's bin, and visits its records in slices that end in [`SLACK`] further bytes. Each slice is freed
     /// after its visit. Returns the number of inserts that merging the bin has cost.
     pub(crate) fn drain(&self, shard: u32, visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<usize> {
-        self.due_shards.lock().clear();
+        self.due_bins.lock().clear();
         let bin = self.bin_of(shard)?;
+        assert!(self.unsorted.as_ref().is_none_or(Unsorted::is_empty), "the bins have been flushed");
         let state = self.states[bin].lock().take().ok_or_else(|| already_counted(shard))?;
         self.records.drain(bin, visit)?;
         Ok(state.inserts)
@@ -131,10 +168,8 @@ impl Bins {
         self.shards.binary_search(&shard).map_err(|_| io::Error::other(format!("shard {shard} has no bin here")))
     }
 
-    fn lock(&self, shard: u32) -> io::Result<(usize, MappedMutexGuard<'_, BinState>)> {
-        let bin = self.bin_of(shard)?;
-        let state = MutexGuard::try_map(self.states[bin].lock(), Option::as_mut);
-        Ok((bin, state.map_err(|_| already_counted(shard))?))
+    fn lock(&self, bin: usize) -> io::Result<MappedMutexGuard<'_, BinState>> {
+        MutexGuard::try_map(self.states[bin].lock(), Option::as_mut).map_err(|_| already_counted(self.shards[bin]))
     }
 }
 

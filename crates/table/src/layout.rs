@@ -27,8 +27,12 @@ const SHARDS_PER_NODE: u64 = 16;
 /// More shards than this would balance the nodes better, but each costs every sender a buffer, which outweighs the
 /// gain.
 const BALANCING_SHARD_BITS_MAX: u32 = 12;
-/// A message names a shard in two bytes.
+/// A route names a group of shards in two bytes.
 const SHARD_BITS_MAX: u32 = 16;
+/// With more shards than this, a sender's buffers would not stay in the cache, and each would get only a few records from
+/// a batch. They are then sent in groups of [`GROUP_SHARDS`].
+const UNGROUPED_SHARDS_MAX: usize = 4096;
+const GROUP_SHARDS: usize = 64;
 /// A record names its partition in one byte, and half of the numbers are kept for the junctions of split minimizers.
 const PARTITION_BITS_MAX: u32 = 7;
 
@@ -86,6 +90,11 @@ impl Layout {
 
     pub fn shards(&self) -> usize {
         1 << self.shard_bits
+    }
+
+    /// The number of shards whose records travel together in a message.
+    pub fn group_shards(&self) -> usize {
+        if self.shards() > UNGROUPED_SHARDS_MAX { GROUP_SHARDS } else { 1 }
     }
 
     pub fn home_bits(&self) -> u32 {

@@ -113,6 +113,10 @@ fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> 
         let destinations: Vec<_> =
             shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
         let routes = Routes::new(plan, &destinations, 3);
+        for (destination, bins) in (0..).zip(&all_bins) {
+            let is_sent = |&shard: &u32| destinations[shard as usize] == Some(destination);
+            bins.expect(&shards.clone().filter(is_sent).collect::<Vec<_>>()).unwrap();
+        }
         for batch in batches {
             let mut emitted = Vec::new();
             let Ok(()) = cutter.cut(batch.stretches(), batch.origin, &routes, |destination, message| {
@@ -125,6 +129,7 @@ fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> 
             all_bins[..2].iter().for_each(|bins| counter.condense(bins).unwrap());
         }
     }
+    all_bins.iter().for_each(|bins| bins.flush().unwrap());
     shards.map(|shard| all_bins[shard as usize % 3].clone()).collect()
 }
 
@@ -311,24 +316,28 @@ fn counts_are_exact_in_many_partitions_with_no_sample() {
     check_each_k(2, u64::MAX, 1, |_, k| plan_from(&[], k, 30_000_000, 3, Remedies::default()));
 }
 
-/// Senders then sort their records in two steps.
+/// Senders then send the shards in groups. In the small pool, owners sort each group many times.
 #[test]
 fn counts_are_exact_in_the_many_shards_of_a_large_job() {
     let (k, batches) = (83, hostile_batches(83, &mut Rng::with_seed(9)));
     let plan = plan_from(&batches, k, 100_000_000_000, 240, Remedies::default());
     assert!(plan.shards() > 4096);
-    let all_bins = scatter::<3>(&plan, &batches, &Pool::unlimited());
-    let (mut counter, mut counted) = (Counter::<3>::new(&plan), Twin::new());
-    for (shard, bins) in (0..).zip(&all_bins) {
-        let note = |solids: &[Solid<3>]| {
-            for solid in solids.iter().filter(|solid| solid.owned) {
-                assert_eq!(counted.insert(solid.kmer, (solid.count, solid.carried)), None);
-            }
-            Ok(())
-        };
-        counter.count(bins, shard, 1, Keep::Nothing, note).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    for pool in [Pool::unlimited(), Pool::new(4_000_000, dir.path())] {
+        let all_bins = scatter::<3>(&plan, &batches, &pool);
+        let (mut counter, mut counted) = (Counter::<3>::new(&plan), Twin::new());
+        for (shard, bins) in (0..).zip(&all_bins) {
+            let note = |solids: &[Solid<3>]| {
+                for solid in solids.iter().filter(|solid| solid.owned) {
+                    assert_eq!(plan.locate_kmer(solid.kmer).shard, shard);
+                    assert_eq!(counted.insert(solid.kmer, (solid.count, solid.carried)), None);
+                }
+                Ok(())
+            };
+            counter.count(bins, shard, 1, Keep::Nothing, note).unwrap();
+        }
+        assert!(counted == twin_of(&batches, k));
     }
-    assert!(counted == twin_of(&batches, k));
 }
 
 #[test]

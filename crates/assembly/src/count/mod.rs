@@ -202,10 +202,11 @@ impl Table {
             let fragments = Some(Fragments::from_bytes(fragments, context.team.pool())?);
             self.sealed.insert(shard, Sealed { tally, fragments, is_settled: true, resident: None, replica_on: None });
         }
-        for (index, (shards, _)) in self.inboxes.iter_mut().enumerate() {
+        for (index, (shards, inbox)) in self.inboxes.iter_mut().enumerate() {
             shards.retain(
                 |&shard| matches!(own(shard), Some(ShardSource::Complete(at) | ShardSource::Incomplete(at)) if at == index),
             );
+            inbox.expect(shards)?;
         }
         loop {
             let is_new = |&shard: &u32| own(shard) == Some(ShardSource::Incomplete(self.inboxes.len()));

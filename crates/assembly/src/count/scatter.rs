@@ -51,6 +51,11 @@ impl Inbox {
         counter.condense(&self.bins).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
     }
 
+    /// Says which of its shards it is still to receive. The others have been placed elsewhere after a fault.
+    pub fn expect(&self, shards: &[u32]) -> io::Result<()> {
+        self.bins.expect(shards).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.had.lock().is_full()
     }
@@ -70,6 +75,7 @@ impl Sink for Inboxes {
         }
         inbox.bins.add(message).inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))?;
         if inbox.unbinned.fetch_sub(1, SeqCst) == 1 {
+            inbox.bins.flush().inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))?;
             inbox.filled.set(()).expect("one message is the last");
         }
         Ok(())

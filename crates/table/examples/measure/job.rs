@@ -67,6 +67,7 @@ pub fn scatter(
         let emit = |owner: u32, message: &[u8]| deliver(&all_bins[owner as usize], message);
         cutter.cut(batch.stretches(&mut spans), Origin::Reads, &routes, emit)?;
     }
+    all_bins.iter().try_for_each(Bins::flush)?;
     Ok(all_bins)
 }
 

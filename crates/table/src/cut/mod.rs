@@ -57,7 +57,7 @@ impl Cutter {
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.sorter.sort(stretches, origin.weight(), routes);
-        let mut destinations = 0..routes.shards_of_destination.len();
+        let mut destinations = 0..routes.groups_of_destination.len();
         destinations.try_for_each(|destination| emit(destination as u32, self.sorter.message(routes, destination)))
     }
 }

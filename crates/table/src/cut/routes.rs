@@ -1,5 +1,7 @@
 //! Says which shards a sender wants, and where each of them goes.
 
+use std::ops::Range;
+
 use crate::plan::{Heat, Plan};
 use crate::scan::{BLOCK, Block};
 
@@ -8,17 +10,20 @@ const COLD: u8 = 1;
 const HOT: u8 = 2;
 
 /// Where one shard is sent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Route {
-    pub destination: u16,
-    /// The position of the shard among those of its destination.
-    pub position: u16,
+    /// The number of its group among those of all destinations.
+    pub group: u16,
+    /// Its position in that group.
+    pub position: u8,
 }
 
 /// Says which shards are wanted, and which destination each of them is sent to.
 #[derive(Clone, Debug)]
 pub struct Routes {
-    pub(super) shards_of_destination: Vec<Vec<u32>>,
+    pub(super) groups_of_destination: Vec<Range<usize>>,
+    /// The expected load of each group.
+    pub(super) group_weights: Vec<u64>,
     /// The route of each shard. That of a skipped shard means nothing.
     pub(super) of_shard: Vec<Route>,
     pub(super) routed: Vec<bool>,
@@ -28,17 +33,24 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// Shards whose destination is `None` are skipped.
+    /// Shards whose destination is `None` are skipped. The bins at each destination must [expect](crate::Bins::expect)
+    /// exactly the shards that are sent there.
     pub fn new(plan: &Plan, destination_of_shard: &[Option<u32>], destinations: usize) -> Self {
         assert_eq!(destination_of_shard.len(), plan.shards(), "every shard has a destination or is skipped");
-        assert!(destinations <= 1 << 16, "there are no more destinations than there can be shards");
         let mut shards_of_destination = vec![Vec::new(); destinations];
-        let mut of_shard = vec![Route { destination: 0, position: 0 }; plan.shards()];
-        for (shard, &destination) in destination_of_shard.iter().enumerate() {
-            let Some(destination) = destination else { continue };
-            let shards = &mut shards_of_destination[destination as usize];
-            of_shard[shard] = Route { destination: destination as u16, position: shards.len() as u16 };
-            shards.push(shard as u32);
+        for (shard, destination) in destination_of_shard.iter().enumerate() {
+            destination.inspect(|&destination| shards_of_destination[destination as usize].push(shard));
+        }
+        let (mut groups_of_destination, mut group_weights) = (Vec::new(), Vec::new());
+        let mut of_shard = vec![Route::default(); plan.shards()];
+        for shards in shards_of_destination {
+            let first = group_weights.len();
+            for members in shards.chunks(plan.layout.group_shards()) {
+                let group = u16::try_from(group_weights.len()).expect("there are at most 2^16 shards");
+                members.iter().zip(0..).for_each(|(&shard, position)| of_shard[shard] = Route { group, position });
+                group_weights.push(members.iter().map(|&shard| plan.weights[shard]).sum());
+            }
+            groups_of_destination.push(first..group_weights.len());
         }
         let routed: Vec<bool> = destination_of_shard.iter().map(Option::is_some).collect();
         let fate = |(slot, heat): (usize, &Heat)| match (heat, routed[plan.layout.shard_of_slot(slot)]) {
@@ -47,7 +59,7 @@ impl Routes {
             (_, false) => SKIPPED,
         };
         let fates = plan.heat.iter().enumerate().map(fate).chain([SKIPPED]).collect();
-        Self { shards_of_destination, of_shard, routed, fates }
+        Self { groups_of_destination, group_weights, of_shard, routed, fates }
     }
 
     /// Lists the numbers of the cold and of the hot super-k-mers of a block. The loop has no branches, and is all that
