@@ -17,6 +17,12 @@ impl Spectrum {
         }
     }
 
+    /// Takes back one k-mer that was added with this count.
+    pub fn remove(&mut self, count: u64) {
+        let kmers = self.0.remove(&count).expect("such a k-mer was added");
+        self.add(count, kmers - 1);
+    }
+
     /// Adds the spectrum of a disjoint set of k-mers.
     pub fn merge(&mut self, other: &Spectrum) {
         other.rows().for_each(|(count, kmers)| self.add(count, kmers));

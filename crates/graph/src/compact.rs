@@ -7,7 +7,7 @@
 //! that end. Its last k-mer is also the open end of exactly one piece in the other partition, and the two are glued
 //! later. The count of that k-mer is added only to the piece of the partition that owns the k-mer.
 
-use thresh_dna::Solid;
+use thresh_dna::{Instructions, Solid};
 
 use crate::fragments::Fragments;
 use crate::partners::{self, NONE, Partners};
@@ -34,7 +34,10 @@ impl<const W: usize> Compactor<W> {
         assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
         let Self { k, ref mut partners, ref mut walked, ref mut bases } = *self;
         if partners::is_large(solids) {
-            let partners = &mut partners::find_in_little_memory(solids, k);
+            let partners = &mut Instructions::best().run(
+                #[inline(always)]
+                || partners::find_in_little_memory(solids, k),
+            );
             let mut walker = Walker { k, partners, walked: &mut vec![false; solids.len()], bases };
             for end in 0..2 * solids.len() {
                 if walker.partners[end] == NONE {
@@ -43,7 +46,10 @@ impl<const W: usize> Compactor<W> {
             }
             walker.write_cycles(solids, out);
         } else {
-            partners.find_quickly(solids, k);
+            Instructions::best().run(
+                #[inline(always)]
+                || partners.find_quickly(solids, k),
+            );
             walked.clear();
             walked.resize(solids.len(), false);
             let mut walker = Walker { k, partners: &mut partners.partners, walked, bases };

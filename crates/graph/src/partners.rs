@@ -8,7 +8,7 @@
 //! for each k-mer. The copies of a repeat can make a partition of any size, so large partitions use a slower one that
 //! takes 18 bytes for each k-mer.
 
-use thresh_dna::{Kmer, Solid};
+use thresh_dna::{Kmer, Solid, prefetch};
 
 use crate::junction::JunctionSide;
 
@@ -19,6 +19,9 @@ const BLOCKED: u32 = NONE - 1;
 /// A partition with more k-mers than this is large. Above k = 32 the limit is twice this, because threads are then
 /// given more memory.
 const QUICK_KMERS_MAX: usize = 1 << 14;
+
+/// The k-mers of a large partition are looked up so many at a time.
+const BLOCK_KMERS: usize = 32;
 
 /// Counts the ends at one junction.
 #[derive(Clone, Copy, Default)]
@@ -62,12 +65,14 @@ pub(crate) fn is_large<const W: usize>(solids: &[Solid<W>]) -> bool {
 }
 
 impl<const W: usize> Partners<W> {
+    #[inline(always)]
     pub fn find_quickly(&mut self, solids: &[Solid<W>], k: usize) {
         self.find_junctions(solids, k);
         self.group_ends();
         self.find_partners();
     }
 
+    #[inline(always)]
     fn find_junctions(&mut self, solids: &[Solid<W>], k: usize) {
         self.junctions.resize(2 * solids.len(), Kmer([0; W]));
         self.hashed_ends.resize(2 * solids.len(), HashedEnd::default());
@@ -83,6 +88,7 @@ impl<const W: usize> Partners<W> {
     }
 
     /// Groups the ends by junction. This is a short loop of its own so that the processor can overlap its cache misses.
+    #[inline(always)]
     fn group_ends(&mut self) {
         let ends = self.junctions.len();
         // The table is kept so sparse that the probing loop, which is the only branch here, is nearly always predicted.
@@ -98,6 +104,7 @@ impl<const W: usize> Partners<W> {
         }
     }
 
+    #[inline(always)]
     fn find_partners(&mut self) {
         self.starts.resize(self.partners.len(), NONE);
         let mut starts = 0;
@@ -114,21 +121,45 @@ impl<const W: usize> Partners<W> {
 
 /// Returns the partner of each end. To save memory it stores no junction, and computes each again from the first end
 /// that was seen there.
+///
+/// The table is too large for the cache, so the ends are taken in blocks whose slots are prefetched. A slot holds the
+/// number of an end, and in the bits above it some of the junction's hash, so that few junctions are computed in vain.
+#[inline(always)]
 pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
     // Even if no two ends meet, a fifth of the slots stay empty.
     let (mut slots, mut partners) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
-    for end in (0..partners.len() as u32).filter(|&end| !solids[end as usize / 2].foreign[end as usize % 2]) {
-        let own = side_of(solids, end, k);
-        let mut slot = slot_of(hash(own.junction), &slots);
-        while slots[slot] != NONE {
-            let other = side_of(solids, slots[slot], k);
-            if other.junction == own.junction {
-                add_end(&mut partners, slots[slot], end, other.enters != own.enters);
-                break;
+    let (end_bits, mut block) = ((partners.len() as u32 + 1).next_power_of_two() - 1, Vec::new());
+    for (first, kmers) in (0u32..).step_by(2 * BLOCK_KMERS).zip(solids.chunks(BLOCK_KMERS)) {
+        block.clear();
+        for solid in kmers {
+            let reverse = solid.kmer.reverse_complement(k);
+            for side in [JunctionSide::before(solid.kmer, reverse, k), JunctionSide::before(reverse, solid.kmer, k)] {
+                let hash = hash(side.junction);
+                prefetch(slots.as_ptr().wrapping_add(slot_of(hash, &slots)));
+                block.push((side, hash));
             }
-            slot = if slot + 1 == slots.len() { 0 } else { slot + 1 };
         }
-        slots[slot] = slots[slot].min(end);
+        for (end, (own, hash)) in (first..).zip(&block) {
+            if solids[end as usize / 2].foreign[end as usize % 2] {
+                continue;
+            }
+            let (mut slot, tag) = (slot_of(*hash, &slots), hash.swap_bytes() & !end_bits);
+            while slots[slot] != NONE {
+                if slots[slot] & !end_bits == tag {
+                    let earlier = slots[slot] & end_bits;
+                    let other = match earlier.checked_sub(first) {
+                        Some(at) => block[at as usize].0,
+                        None => side_of(solids, earlier, k),
+                    };
+                    if other.junction == own.junction {
+                        add_end(&mut partners, earlier, end, other.enters != own.enters);
+                        break;
+                    }
+                }
+                slot = if slot + 1 == slots.len() { 0 } else { slot + 1 };
+            }
+            slots[slot] = slots[slot].min(tag | end);
+        }
     }
     partners.iter_mut().filter(|partner| **partner == BLOCKED).for_each(|partner| *partner = NONE);
     partners

@@ -37,8 +37,8 @@ pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
 /// A table starts with room for at most so many k-mers, since a large partition may have few distinct ones.
 const EXPECTED_MAX: usize = 1 << 17;
 
-/// The factor by which [`KmerRuns`] grow if memory allows. It is large because growing hashes every k-mer again.
-const GROWTH: usize = 4;
+/// The greatest factor by which [`KmerRuns`] grow at a time. It is large because growing hashes every k-mer again.
+const GROWTH_MAX: usize = 16;
 
 /// The memory that the receiver of solid k-mers may use for each, to compact or to copy them.
 const HANDLING_BYTES: usize = 20;
@@ -156,25 +156,33 @@ impl<const W: usize> KmerCounter<W> {
         } else {
             self.kmers.expect(expected)
         }
+        if Self::USES_RUNS {
+            return self.fill_runs(records, pool);
+        }
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
-            if Self::USES_RUNS {
-                let needed = self.runs.len + entry.header.kmers();
-                if !self.runs.can_take(entry) || needed > self.runs.capacity && !self.grow_runs(records, needed, pool) {
-                    return Err(Overflow { offset });
-                }
-                self.runs.add(records, entry)
-            } else {
-                if !self.table_quota.admits(self.kmers.len_bound(), Self::KEY_BYTES, pool) {
-                    return Err(Overflow { offset });
-                }
-                add_kmers(records, entry, &mut self.kmers)
+            if !self.table_quota.admits(self.kmers.len_bound(), Self::KEY_BYTES, pool) {
+                return Err(Overflow { offset });
             }
+            add_kmers(records, entry, &mut self.kmers);
             inserts += entry.header.kmers();
         }
-        if Self::USES_RUNS {
-            self.recent = (self.recent.0 * 7 / 8 + self.runs.len, self.recent.1 * 7 / 8 + records.len() + 1);
+        Ok(inserts)
+    }
+
+    #[inline(always)]
+    fn fill_runs(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
+        let (mut offset, mut inserts) = (0, 0);
+        while offset < records.len() {
+            let needed = self.runs.len + records.entry(offset).header.kmers();
+            let has_room = needed <= self.runs.capacity || self.grow_runs(records, offset, needed, pool);
+            if !(has_room && self.runs.can_take(records)) {
+                return Err(Overflow { offset });
+            }
+            let (next, kmers) = self.runs.add(records, offset);
+            (offset, inserts) = (next, inserts + kmers);
         }
+        self.recent = (self.recent.0 * 7 / 8 + self.runs.len, self.recent.1 * 7 / 8 + records.len() + 1);
         Ok(inserts)
     }
 
@@ -184,11 +192,20 @@ impl<const W: usize> KmerCounter<W> {
         wanted.min(self.table_quota.keys())
     }
 
-    /// Grows the runs as far as the pool allows, and says whether they then hold the needed k-mers.
+    /// Grows the runs as far as the pool allows, and says whether they then hold the needed k-mers. The records before
+    /// the offset have filled them.
     #[cold]
-    fn grow_runs(&mut self, records: RecordSlice, needed: usize, pool: &Arc<Pool>) -> bool {
-        let capacity = self.admitted(GROWTH * self.runs.capacity, pool);
-        (capacity >= needed).then(|| self.runs.grow(records, capacity)).is_some()
+    fn grow_runs(&mut self, records: RecordSlice, offset: usize, needed: usize, pool: &Arc<Pool>) -> bool {
+        // Later records bring fewer new k-mers, so this is seldom too little.
+        let likely = self.runs.len * records.len() / offset.max(1);
+        let capacity = self.admitted(likely.clamp(2 * self.runs.capacity, GROWTH_MAX * self.runs.capacity), pool);
+        if capacity >= needed {
+            self.instructions.run(
+                #[inline(always)]
+                || self.runs.grow(records, capacity),
+            );
+        }
+        capacity >= needed
     }
 
     /// Does the work of [`KmerCounter::count`] for a partition of about so many distinct k-mers that does not fit.
@@ -319,11 +336,11 @@ fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Co
     let mut forward = bases_at::<W>(records.padded, first, k);
     let mut reverse = forward.reverse_complement(k);
     let Kmer([mut coming, mut later]) = bases_at(records.padded, first + k, 64);
-    let (first_flipped, mut flipped) = (less(reverse, forward), false);
+    let (first_flipped, mut flipped) = (reverse.is_less_than(forward), false);
     let canonical = std::iter::repeat_with(
         #[inline(always)]
         || {
-            flipped = less(reverse, forward);
+            flipped = reverse.is_less_than(forward);
             let kmer = forward.replaced_if(flipped, reverse);
             let base = coming as u8 & 3;
             (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
@@ -337,10 +354,4 @@ fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Co
     let foreign = entry.header.foreign().map(u64::from);
     counts.flag(kmers - 1, foreign[0] << u32::from(first_flipped));
     counts.flag(0, foreign[1] << u32::from(!flipped));
-}
-
-/// Computes `a < b` without a branch.
-#[inline(always)]
-fn less<const W: usize>(a: Kmer<W>, b: Kmer<W>) -> bool {
-    a.0.iter().zip(b.0).fold(false, |borrow, (a, b)| a.borrowing_sub(b, borrow).1)
 }

@@ -26,7 +26,7 @@ pub const CARRIED: u64 = 0;
 pub const HEADER_BASES: usize = 8;
 /// How far ahead of the present record a reader prefetches. The hardware's own prefetching stops at every page
 /// boundary.
-const READ_AHEAD: usize = 1024;
+pub const READ_AHEAD: usize = 2048;
 const LONG_WEIGHT: u64 = 64;
 
 /// The first two bytes of a record.

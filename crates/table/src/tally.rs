@@ -66,6 +66,22 @@ impl<const W: usize> Tallier<W> {
         }
     }
 
+    /// Adds so many owned k-mers that were seen once.
+    #[inline(always)]
+    pub fn add_singletons(&mut self, kmers: u64) {
+        self.common[1] += kmers;
+    }
+
+    /// Takes back a k-mer that was added as owned, if it is not.
+    #[inline(always)]
+    pub fn take_back(&mut self, count: u64, is_disowned: bool) {
+        match self.common.get_mut(count as usize) {
+            Some(kmers) => *kmers -= u64::from(is_disowned & (count > 0)),
+            None if is_disowned => self.tally.spectrum.remove(count),
+            None => {}
+        }
+    }
+
     #[inline(always)]
     pub fn add_solids(&mut self, solids: &[Solid<W>]) {
         for solid in solids {
