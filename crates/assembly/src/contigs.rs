@@ -5,6 +5,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
 use thresh_report::{MatePairs, Pairing, Round};
 use thresh_rules::Rules;
+use thresh_rules::pairs::PairRules;
 use thresh_rules::table::DepthScale;
 use thresh_table::Tally;
 
@@ -20,8 +21,19 @@ pub(crate) struct Assembly {
     pub rules: Rules,
     /// The checksum of the k-mers in the whole graph, against which a stage that changes it checks its result.
     pub kmers: KmerChecksum,
+    /// What the graph has shown, if it was built for pairs.
+    pub surveyed: Option<Surveyed>,
     /// The figures so far, which are the same on every node.
     pub statistics: Statistics,
+}
+
+/// What the depths of the unitigs have shown, before any alleles were merged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Surveyed {
+    pub rules: PairRules,
+    /// The substitutions that have half of one copy's depth, and those that have all of it.
+    pub substitutions: [u64; 2],
+    pub merged_bubbles: u64,
 }
 
 /// One node's share of all that is published.
@@ -64,7 +76,8 @@ pub struct Statistics {
 
 /// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
-    let (summary, chunks) = ((assembly.rules, assembly.kmers, &assembly.statistics), assembly.graph.chunks());
+    let (summary, chunks) =
+        ((assembly.rules, assembly.kmers, assembly.surveyed, &assembly.statistics), assembly.graph.chunks());
     slot.save(&summary, chunks.len(), |index| Ok(chunks[index].read()?.to_bytes()))?;
     Ok(assembly)
 }
@@ -72,12 +85,12 @@ pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
 /// Reads back what [`save`] saved, and spreads the graph over the present team. Gives `None` unless it then has the
 /// k-mers that were saved. The whole team must call this.
 pub(crate) fn load(team: &Team, checkpoint: Checkpoint) -> Result<Option<Assembly>> {
-    let (rules, kmers, statistics): (Rules, _, _) = checkpoint.summary();
+    let (rules, kmers, surveyed, statistics): (Rules, _, _, _) = checkpoint.summary();
     let read = |index: usize| (checkpoint.read)(checkpoint.share[index]);
     let graph = UnitigGraph::restore(team, rules.k, checkpoint.share.len(), read)?;
     let found = team.all_reduce(graph.kmer_checksum(team)?, |a, b| a + b)?;
     if found != kmers && team.rank() == 0 {
         tracing::warn!("the restored graph fails its checksum, so it is built again; this is a bug or faulty memory");
     }
-    Ok((found == kmers).then_some(Assembly { graph, rules, kmers, statistics }))
+    Ok((found == kmers).then_some(Assembly { graph, rules, kmers, surveyed, statistics }))
 }

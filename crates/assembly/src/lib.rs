@@ -43,7 +43,7 @@ mod stage;
 mod trim;
 
 use thresh_exchange::Result;
-use thresh_graph::{Filter, Sequences};
+use thresh_graph::Sequences;
 use thresh_rules::{Options, RoundSpec};
 
 use crate::carry::Carried;
@@ -57,6 +57,7 @@ pub use crate::memory::{Room, Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Lane, MateLibrary, Reads, WorkStealing};
+use crate::round::Use;
 pub use crate::series::LocalSample;
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
@@ -70,8 +71,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
     if let Some(rounds) = &series.with_pairs {
         context.progress.set_course(course(context.options, rounds, true));
-        // Short unitigs can be joined, so the filter on length waits for the contigs.
-        let graph = build_graph(context, tables, rounds, 0);
+        let graph = build_graph(context, tables, rounds, Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
         match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
             Ok(mut finished) => {
@@ -82,7 +82,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
         }
     }
     context.progress.set_course(course(context.options, &series.without_pairs, false));
-    let mut assembly = build_graph(context, tables, &series.without_pairs, context.options.min_contig_len).run()?;
+    let mut assembly = build_graph(context, tables, &series.without_pairs, Use::Contigs).run()?;
     assembly.statistics.warnings.extend(warnings);
     assembly.statistics.sample = sample;
     let sequences = match context.options.unitigs {
@@ -96,7 +96,7 @@ fn course(options: &Options, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
     Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs }
 }
 
-/// The stages that build the graph, and leave out its likely errors and its unitigs of fewer than `min_len` bases.
+/// The stages that build the graph for one use.
 ///
 /// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its unitigs
 /// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
@@ -104,18 +104,20 @@ fn build_graph<'a>(
     context: &'a Context,
     tables: &'a Tables,
     rounds: &'a [RoundSpec],
-    min_len: usize,
+    used: Use,
 ) -> Stage<'a, Assembly> {
     let options = round::options(context.options);
     let mut carried = Stage::first(context, Carried::default());
     for (&spec, next) in rounds.iter().zip(&rounds[1..]) {
         carried = carried
-            .then("round", (spec, next.k, options), move |carried| round::run(context, tables, carried, spec, None))
+            .then("round", (spec, next.k, options), move |carried| {
+                round::run(context, tables, carried, spec, Use::NextRound)
+            })
             .checkpoint(move |assembly, slot| carry::save(assembly, next.k, slot), carry::load);
     }
     let last = *rounds.last().expect("there is at least one round");
-    let run = move |carried| round::run(context, tables, carried, last, Some(Filter { min_len }));
-    let graph = carried.then("last round", (last, options, min_len), run);
+    let run = move |carried| round::run(context, tables, carried, last, used);
+    let graph = carried.then("last round", (last, options, used), run);
     if context.options.unitigs {
         return graph;
     }

@@ -15,7 +15,7 @@ use thresh_rules::{Haplotypes, Options};
 
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
-use crate::contigs::{Assembly, Finished, Statistics};
+use crate::contigs::{Assembly, Finished, Statistics, Surveyed};
 use crate::progress::Phase;
 use crate::stage::digest;
 
@@ -92,14 +92,8 @@ pub(crate) fn run(
     mut assembly: Assembly,
     key: u64,
 ) -> Result<Result<Finished, Unusable>> {
-    let (k, summary) = (assembly.graph.k(), context.reads.summary);
-    context.enter(k, ANCHOR);
-    let survey = thresh_pairs::survey(context.team, &assembly.graph)?;
-    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
-    let mut merged_bubbles = 0;
-    if rules.collapses {
-        (assembly, merged_bubbles) = merge_alleles(context, assembly, &rules)?;
-    }
+    let Surveyed { rules, substitutions, merged_bubbles } = assembly.surveyed.expect("the graph was built for pairs");
+    context.enter(rules.k, ANCHOR);
     let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);
     // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
     if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
@@ -114,7 +108,7 @@ pub(crate) fn run(
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
 
-    let [half_depth_substitutions, full_depth_substitutions] = survey.substitutions(rules.copy_tenths);
+    let [half_depth_substitutions, full_depth_substitutions] = substitutions;
     let pairing = Pairing {
         shortest_insert: library.shortest as u64,
         median_insert: library.median as u64,
@@ -149,8 +143,8 @@ pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Re
         return Ok(sequences);
     }
     context.enter(k, SPELL);
-    let survey = thresh_pairs::survey(team, &assembly.graph)?;
-    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k), assembly.rules.copy_tenths);
+    let survey = assembly.graph.survey(team, assembly.rules.copy_tenths)?;
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
     let scaffold = |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut sequences);
     let (libraries, totals) = with_batches(context, scaffold)?;
     totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
@@ -165,16 +159,6 @@ fn record_mate_pairs(context: &Context, measured: MateLibraries, statistics: &mu
             Err(reason) => statistics.warnings.push(reason.warning(&given.name)),
         }
     }
-}
-
-/// Merges the alleles of the graph's simple bubbles, and checks that every other k-mer is still there. Also gives their number.
-fn merge_alleles(context: &Context, assembly: Assembly, rules: &PairRules) -> Result<(Assembly, u64)> {
-    let team = context.team;
-    let (graph, merged) = with_width!(rules.k, W => thresh_graph::merge_alleles::<W>(team, assembly.graph, rules))?;
-    let own = (graph.kmer_checksum(team)?, merged.kmers, merged.arms);
-    let (kmers, left_out, arms) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))?;
-    context.verify("the k-mers in the graph, with those of the merged alleles,", kmers + left_out, assembly.kmers)?;
-    Ok((Assembly { graph, kmers, ..assembly }, arms))
 }
 
 fn join(

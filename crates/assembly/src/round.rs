@@ -7,14 +7,15 @@ use std::io;
 use serde::Serialize;
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, Filter, KmerChecksum, KmerTable, Lookup, UnitigGraph};
+use thresh_graph::{Changes, EditableGraph, Filter, KmerChecksum, KmerTable, Lookup, UnitigGraph};
 use thresh_report::Round;
-use thresh_rules::{Options, RoundSpec};
+use thresh_rules::pairs::{DepthSurvey, PairRules};
+use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
 use thresh_table::{Place, Plan};
 
 use crate::carry::Carried;
 use crate::context::Context;
-use crate::contigs::Assembly;
+use crate::contigs::{Assembly, Surveyed};
 use crate::count::{Counted, Input, Table, Tables};
 use crate::progress::Phase;
 
@@ -34,37 +35,46 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
     (unitigs, min_contig_len)
 }
 
-/// Assembles the reads and the carried contigs at one k. The whole team must call this.
-///
-/// Only the last round has a filter, since a later round can make use of short unitigs and likely errors. `--unitigs`
-/// neither cleans nor filters.
+/// What the graph of a round is for.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+pub(crate) enum Use {
+    /// It is carried into the next round, which can make use of short unitigs and likely errors.
+    NextRound,
+    /// Its unitigs are the contigs. Likely errors and short ones are left out.
+    Contigs,
+    /// Its unitigs are joined by the pairs, so short ones stay. Alleles may be merged.
+    Pairs(Haplotypes),
+}
+
+/// Assembles the reads and the carried contigs at one k. The whole team must call this. `--unitigs` neither cleans nor
+/// filters.
 pub(crate) fn run(
     context: &Context,
     tables: &Tables,
     carried: Carried,
     spec: RoundSpec,
-    filter: Option<Filter>,
+    used: Use,
 ) -> Result<Assembly> {
     let input = Input { context, carried: carried.contigs.as_ref() };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
-    let (graph, kmers, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, filter))?;
+    let (graph, kmers, surveyed, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, used))?;
 
     let mut statistics = carried.statistics;
     if statistics.rounds.is_empty() {
         statistics.tally = counted.tally;
     }
     statistics.rounds.push(round);
-    Ok(Assembly { graph, rules: counted.rules, kmers, statistics })
+    Ok(Assembly { graph, rules: counted.rules, kmers, surveyed, statistics })
 }
 
-/// Returns the graph, the checksum of its k-mers on all nodes together, and the round's figures for the report.
+/// Returns the graph, the checksum of its k-mers on all nodes together, any survey, and the round's figures for the report.
 fn build_graph<const W: usize>(
     context: &Context,
     table: &Table,
     counted: &Counted,
-    filter: Option<Filter>,
-) -> Result<(UnitigGraph, KmerChecksum, Round)> {
+    used: Use,
+) -> Result<(UnitigGraph, KmerChecksum, Option<Surveyed>, Round)> {
     let (team, Counted { rules, tally, .. }) = (context.team, counted);
     context.enter(rules.k, Phase::LINK);
     let counts = CountedTable { table, plan: table.plan(), counted };
@@ -72,18 +82,25 @@ fn build_graph<const W: usize>(
     let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments(), rescue)?;
     context.enter(rules.k, Phase::JOIN);
     let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
-    let (graph, changes) = if context.options.unitigs {
-        (unitigs.into_graph::<W>(team)?, Changes::default())
+    let ((graph, changes), survey) = if context.options.unitigs {
+        ((unitigs.into_graph::<W>(team)?, Changes::default()), None)
     } else {
         context.enter(rules.k, Phase::CLEAN);
-        thresh_graph::clean::<W>(team, unitigs, rules, filter)?
+        let filter = match used {
+            Use::NextRound => None,
+            Use::Contigs => Some(Filter { min_len: context.options.min_contig_len }),
+            Use::Pairs(_) => Some(Filter { min_len: 0 }),
+        };
+        let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, filter)?;
+        let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
+        (graph.finish()?, survey)
     };
 
     let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
     let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
     context.verify(
         "the k-mers in the contigs, with those removed,",
-        kmers + changes.removed,
+        kmers + changes.removed + changes.merged,
         solid + changes.rescued,
     )?;
     let round = Round {
@@ -93,9 +110,28 @@ fn build_graph<const W: usize>(
         kmers_rescued: changes.rescued.kmers,
         kmers_removed: changes.removed.kmers,
         join_rounds,
-        contigs: graph.ids().total(),
+        contigs: survey.as_ref().map_or(graph.ids().total(), |(survey, _)| survey.unitigs),
     };
-    Ok((graph, kmers, round))
+    let surveyed = survey.map(|(survey, rules)| Surveyed {
+        rules,
+        substitutions: survey.substitutions(rules.copy_tenths),
+        merged_bubbles: changes.merged_arms,
+    });
+    Ok((graph, kmers, surveyed, round))
+}
+
+/// Derives the rules for the pairs from the depths of the unitigs, and merges alleles if those rules collapse them.
+fn merge_alleles<const W: usize>(
+    context: &Context,
+    graph: &mut EditableGraph<W>,
+    &Rules { k, copy_tenths, .. }: &Rules,
+) -> Result<(DepthSurvey, PairRules)> {
+    let (survey, summary) = (graph.survey(copy_tenths)?, context.reads.summary);
+    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
+    if rules.collapses {
+        graph.merge_alleles(&rules)?;
+    }
+    Ok((survey, rules))
 }
 
 /// Gives the search for bridges access to the k-mer table. A partition is numbered with its shard in the high 32 bits,

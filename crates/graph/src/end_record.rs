@@ -6,6 +6,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Coverage;
+use thresh_rules::pairs::GcBin;
 
 use crate::graph::UnitigGraph;
 use crate::junction::JunctionSide;
@@ -13,12 +14,12 @@ use crate::outbox::sorted_by_hash;
 use crate::piece::Piece;
 use crate::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Word};
 
-/// The first word of a record holds five bits of flags, and then `reply_to` and `end` in so many bits each.
-const BUCKET_BITS: u32 = 24;
-const END_BITS: u32 = 35;
+/// The first word of a record holds 15 bits of small fields, and then `reply_to` and `end` in so many bits each.
+const BUCKET_BITS: u32 = 23;
+const END_BITS: u32 = 26;
 
 /// What the owner of a junction is told about one unitig end that is there.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct EndRecord {
     /// The [fingerprint](JunctionSide::fingerprint) of the junction.
     pub junction: u64,
@@ -31,31 +32,46 @@ pub(crate) struct EndRecord {
     pub is_removed: bool,
     /// The bucket that holds the unitig, to which any reply is sent.
     pub reply_to: BucketId,
-    /// Twice the number of the unitig, plus one for its last end.
-    pub end: u64,
+    /// Twice the position of the unitig in that bucket, plus one for its last end.
+    pub end: u32,
     pub coverage: Coverage,
+    pub gc_bin: GcBin,
+    /// Five bits of the fingerprint at the unitig's other end. The two arms of a bubble agree in them.
+    pub far_junction: u8,
 }
 
 impl EndRecord {
     /// The length of a record in words, unless its unitig is extremely long or deep.
     pub const WORDS: usize = 3;
 
-    /// Sends the records of both ends of a unitig to their junctions. Replies will identify the unitig by `number`.
+    /// Sends the records of both ends of a unitig to their junctions. It has this `position` in its bucket.
     #[inline]
     pub fn send_both<const W: usize>(
         unitig: &Piece,
         k: usize,
         reply_to: BucketId,
-        number: u64,
+        position: usize,
         is_removed: bool,
         outbox: &mut Outbox,
     ) -> Result<()> {
+        assert!(reply_to >> BUCKET_BITS == 0 && (2 * position) >> END_BITS == 0, "a graph has less than a terabyte");
+        let sides = [0, 1].map(|end| JunctionSide::<W>::at_end(unitig.sequence, end, k));
+        let (junctions, coverage) = (sides.map(|side| side.fingerprint()), unitig.coverage(k));
+        let gc_bin = GcBin::of(coverage, unitig.sequence.gc_bases(), k);
         (0..2).try_for_each(|end| {
-            let side @ JunctionSide { enters, palindrome, .. } = JunctionSide::<W>::at_end(unitig.sequence, end, k);
-            let (junction, base) = (side.fingerprint(), unitig.sequence.reversed_if(end == 1).base(k - 1));
-            let (end, coverage) = (2 * number + end as u64, unitig.coverage(k));
-            let record = Self { junction, enters, palindrome, base, is_removed, reply_to, end, coverage };
-            outbox.send_by_hash(side.junction.digest(), &record)
+            let record = Self {
+                junction: junctions[end],
+                enters: sides[end].enters,
+                palindrome: sides[end].palindrome,
+                base: unitig.sequence.reversed_if(end == 1).base(k - 1),
+                is_removed,
+                reply_to,
+                end: (2 * position + end) as u32,
+                coverage,
+                gc_bin,
+                far_junction: junctions[end ^ 1] as u8 & 31,
+            };
+            outbox.send_by_hash(sides[end].junction.digest(), &record)
         })
     }
 
@@ -90,10 +106,11 @@ impl EndRecord {
 impl Record<'_> for EndRecord {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let Self { junction, enters, palindrome, base, is_removed, reply_to, end, coverage } = *self;
-        assert!(reply_to >> BUCKET_BITS == 0 && end >> END_BITS == 0, "a graph has fewer than 2^34 unitigs");
+        let Self { junction, enters, palindrome, base, is_removed, reply_to, end, coverage, gc_bin, far_junction } =
+            *self;
         let flags = base | u8::from(is_removed) << 2 | u8::from(enters) << 3 | u8::from(palindrome) << 4;
-        ((end << BUCKET_BITS | u64::from(reply_to)) << 5 | u64::from(flags), junction, coverage).write(out);
+        let small = u64::from(far_junction) << 10 | u64::from(gc_bin.0) << 5 | u64::from(flags);
+        ((u64::from(end) << BUCKET_BITS | u64::from(reply_to)) << 15 | small, junction, coverage).write(out);
     }
 
     #[inline]
@@ -105,15 +122,17 @@ impl Record<'_> for EndRecord {
             palindrome: small & 16 != 0,
             base: small as u8 & 3,
             is_removed: small & 4 != 0,
-            reply_to: (small >> 5) as BucketId & ((1 << BUCKET_BITS) - 1),
-            end: small >> (5 + BUCKET_BITS),
+            reply_to: (small >> 15) as BucketId & ((1 << BUCKET_BITS) - 1),
+            end: (small >> (15 + BUCKET_BITS)) as u32,
             coverage,
+            gc_bin: GcBin((small >> 5) as u8 & 31),
+            far_junction: (small >> 10) as u8 & 31,
         }
     }
 }
 
-/// Calls `reply` once for each junction at which unitigs of the graph end, with all the ends that are there. The
-/// records number the unitigs by their ids. Returns the replies, in the buckets of the graph.
+/// Calls `reply` once for each junction at which unitigs of the graph end, with all the ends that are there.
+/// Returns the replies, in the buckets of the graph.
 pub(crate) fn for_each_junction<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
@@ -123,10 +142,9 @@ pub(crate) fn for_each_junction<const W: usize>(
     let (_, ends) =
         shuffle::all_to_all(team, BucketLayout::for_words(team, words), graph.buckets(), |bucket, outbox| {
             let reply_to = graph.ids().local_bucket_id(bucket);
-            graph
-                .bucket(bucket)?
-                .pieces()
-                .try_for_each(|(id, unitig)| EndRecord::send_both::<W>(&unitig, graph.k(), reply_to, id, false, outbox))
+            graph.bucket(bucket)?.pieces().enumerate().try_for_each(|(at, (_, unitig))| {
+                EndRecord::send_both::<W>(&unitig, graph.k(), reply_to, at, false, outbox)
+            })
         })?;
     let (_, replies) =
         shuffle::all_to_all(team, graph.ids().layout(team, words), ends.non_empty(), |index, outbox| {
@@ -144,15 +162,21 @@ mod tests {
     #[test]
     fn the_greatest_numbers_come_back_as_they_were_written() {
         for (kmers, total_count) in [(1, 0), ((1 << 24) - 1, (1 << 40) - 1), (1 << 24, 5), (7, 1 << 40)] {
-            let (junction, enters) = (u64::MAX, true);
-            let (reply_to, end, coverage) =
-                ((1 << BUCKET_BITS) - 1, (1 << END_BITS) - 2, Coverage::new(kmers, total_count));
+            let record = EndRecord {
+                junction: u64::MAX,
+                enters: true,
+                palindrome: false,
+                base: 2,
+                is_removed: false,
+                reply_to: (1 << BUCKET_BITS) - 1,
+                end: (1 << END_BITS) - 2,
+                coverage: Coverage::new(kmers, total_count),
+                gc_bin: GcBin(29),
+                far_junction: 30,
+            };
             let mut words = Vec::new();
-            EndRecord { junction, enters, palindrome: false, base: 2, is_removed: false, reply_to, end, coverage }
-                .write(&mut words);
-            let read = EndRecord::read_all(&words)
-                .map(|it| (it.junction, it.enters, it.base, it.reply_to, it.end, it.coverage));
-            assert_eq!(read.collect::<Vec<_>>(), [(junction, enters, 2, reply_to, end, coverage)]);
+            record.write(&mut words);
+            assert_eq!(Vec::from_iter(EndRecord::read_all(&words)), [record]);
         }
     }
 }

@@ -19,6 +19,8 @@
 //!
 //! Other work that takes many rounds can be done in the same exchanges, as a [`Companion`].
 
+use std::cmp::Reverse;
+
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::{Result, Team};
 
@@ -167,8 +169,10 @@ impl Gluing {
         if gathers {
             tasks.extend(self.waiting.non_empty().into_iter().filter(|&at| self.arrived.buckets().words_in(at) == 0));
         }
-        // The companion's tasks are the less even ones, so they go first.
-        tasks.reverse();
+        // The companion's tasks are the less even ones, so they go first, beginning with the largest.
+        let companions_words =
+            |at: usize| if at < layout.buckets_per_node { 0 } else { self.arrived.buckets().words_in(at) };
+        tasks.sort_by_cached_key(|&at| Reverse(companions_words(at)));
         (_, self.arrived) = shuffle::all_to_all(team, layout, tasks, |index, outbox| {
             let arrived = self.arrived.take(index)?;
             match index.checked_sub(layout.buckets_per_node) {

@@ -16,12 +16,12 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::Loaded;
 use thresh_rules::Coverage;
-use thresh_rules::pairs::PairRules;
+use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::table::SHORTEST_CIRCLE;
 
 use crate::checksum::KmerChecksum;
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
-use crate::piece::{self, Piece};
+use crate::piece::Piece;
 use crate::sequence::Sequence;
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
 use crate::storage::Source;
@@ -41,7 +41,7 @@ pub struct Unitig<'a> {
     pub sequence: Sequence<'a>,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
-    /// Whether alleles have been [merged](crate::merge_alleles) in it.
+    /// Whether alleles have been [merged](crate::EditableGraph::merge_alleles) in it.
     pub has_alleles: bool,
 }
 
@@ -115,13 +115,6 @@ impl UnitigGraph {
         Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?) })
     }
 
-    /// Makes a graph of the unitigs that the nodes give, each on its canonical strand and with its total count.
-    pub fn of_unitigs<'a>(team: &Team, k: usize, unitigs: impl Iterator<Item = (Sequence<'a>, u64)>) -> Result<Self> {
-        let mut records = Vec::new();
-        unitigs.for_each(|(bases, count)| piece::write(&mut records, [false; 2], count, bases.len(), bases.words()));
-        Self::restore(team, k, 1, |_| Ok(records.as_flattened().to_vec()))
-    }
-
     /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node reads any share of those, which
     /// it numbers from 0 to `count`. The unitigs get the same ids as before, even if the team is of another size.
     pub fn restore(
@@ -158,6 +151,13 @@ impl UnitigGraph {
         UnitigBucket::load(&self.unitigs, bucket)
     }
 
+    /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known.
+    pub fn survey(&self, team: &Team, copy_tenths: Option<u64>) -> Result<DepthSurvey> {
+        survey(team, self.k(), copy_tenths, self.chunks().len(), |chunk, add| {
+            Ok(self.chunks()[chunk].read().map(|chunk| chunk.pieces().for_each(add))?)
+        })
+    }
+
     /// Computes the checksum of the k-mers in this node's unitigs from their sequences. No other node is involved.
     pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
         let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
@@ -166,4 +166,19 @@ impl UnitigGraph {
         })?;
         Ok(sums.into_iter().sum())
     }
+}
+
+/// Surveys the unitigs of all nodes. This one has so many `buckets`, and `visit` goes through one of them.
+pub(crate) fn survey(
+    team: &Team,
+    k: usize,
+    copy_tenths: Option<u64>,
+    buckets: usize,
+    visit: impl Fn(usize, &mut dyn FnMut(Piece)) -> Result<()> + Sync,
+) -> Result<DepthSurvey> {
+    let empty = || DepthSurvey::new(copy_tenths);
+    let parts = team.for_each(buckets, empty, |survey, bucket| {
+        visit(bucket, &mut |piece| survey.add(piece.coverage(k), piece.sequence.gc_bases(), k))
+    })?;
+    team.all_reduce(parts.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge)
 }

@@ -152,6 +152,12 @@ impl IdRanges {
         self.buckets.get(self.local_bucket_id(bucket) as usize)
     }
 
+    /// The first id in any bucket of the team.
+    #[inline]
+    pub(crate) fn first_in(&self, bucket: BucketId) -> u64 {
+        self.buckets.starts[bucket as usize]
+    }
+
     #[inline]
     pub(crate) fn local_bucket_id(&self, bucket: usize) -> BucketId {
         self.layout.bucket_id(self.rank, bucket)

@@ -1,5 +1,7 @@
 //! Joins the fragments of all shards into maximal unitigs, and looks for bridges over gaps in the same exchanges.
 
+use std::cmp::Reverse;
+
 use thresh_exchange::{Result, Team};
 use thresh_rules::Rules;
 
@@ -7,7 +9,9 @@ use crate::checksum::KmerChecksum;
 use crate::fragments::Fragments;
 use crate::glue::{Companion, Gluing, OverlapLength};
 use crate::graph::UnitigGraph;
+use crate::piece;
 use crate::rescue::{KmerTable, Walks};
+use crate::sequence::Sequence;
 use crate::shuffle::BucketLayout;
 use crate::storage::{RecordBuckets, Source};
 
@@ -30,7 +34,9 @@ pub fn link<'a, const W: usize>(
     shards: &[&'a Fragments],
     rescue: Option<(&'a Rules, &'a dyn KmerTable<W>)>,
 ) -> Result<Linked<'a, W>> {
-    let groups: Vec<_> = shards.iter().flat_map(|shard| shard.groups()).collect();
+    let mut groups: Vec<_> = shards.iter().flat_map(|shard| shard.groups()).collect();
+    // The walks in the partition of a deep repeat can take one thread as long as this whole step, so those begin first.
+    groups.sort_by_key(|[open, whole]| Reverse(open.words() + whole.words()));
     let (open, whole): (Vec<_>, _) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
     let mut layout = BucketLayout::for_sources(team, &open)?;
     let walks = rescue.map(|(rules, table)| {
@@ -64,6 +70,14 @@ pub fn join<'a, const W: usize>(team: &Team, linked: Linked<'a, W>) -> Result<(U
 }
 
 impl Unitigs<'_> {
+    /// Takes unitigs that were made elsewhere, each on its canonical strand and with its total count.
+    pub fn of<'a>(team: &Team, k: usize, unitigs: impl Iterator<Item = (Sequence<'a>, u64)>) -> Result<Self> {
+        let (made, mut records) = (RecordBuckets::new(1, team.pool()), Vec::new());
+        unitigs.for_each(|(bases, count)| piece::write(&mut records, [false; 2], count, bases.len(), bases.words()));
+        made.append(0, &records)?;
+        Ok(Self { k, whole: Vec::new(), made, rescued: KmerChecksum::default() })
+    }
+
     /// Sorts and numbers the unitigs as they are.
     pub fn into_graph<const W: usize>(self, team: &Team) -> Result<UnitigGraph> {
         assert_eq!(self.rescued.kmers, 0, "only cleaning glues the bridges in");

@@ -9,8 +9,8 @@
 //!    In the same rounds, walks through the [`KmerTable`] find the bridges over gaps in coverage.
 //! 4. [`clean()`] glues those bridges in, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
 //!    also leaves out the unitigs that are too short or too likely to be errors to be written.
-//! 5. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
-//! 6. [`merge_alleles()`] merges the simple bubbles of a heterozygous sample, before the read pairs are used.
+//! 5. [`EditableGraph::merge_alleles`] merges the simple bubbles of a heterozygous sample, if there are read pairs.
+//! 6. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
 //! 7. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
 //!    named, and give the [`Text`] of each file.
 //!
@@ -23,7 +23,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod alleles;
 mod checksum;
 mod clean;
 mod compact;
@@ -47,9 +46,8 @@ mod sorted;
 mod staging;
 mod storage;
 
-pub use alleles::{Merged, merge_alleles};
 pub use checksum::KmerChecksum;
-pub use clean::{Changes, Filter, clean};
+pub use clean::{Changes, EditableGraph, Filter, clean};
 pub use compact::Compactor;
 pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
 pub use fragments::Fragments;

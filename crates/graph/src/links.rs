@@ -7,7 +7,7 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill, SpillCell};
 
-use crate::end_record::for_each_junction;
+use crate::end_record::{EndRecord, for_each_junction};
 use crate::graph::UnitigGraph;
 use crate::ids::{IdRanges, UnitigEnd};
 use crate::shuffle::{Bucket, Inbox, Record, Word};
@@ -63,9 +63,10 @@ impl BucketLinks<'_> {
 }
 
 fn send_links<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<Inbox> {
+    let number = |end: &EndRecord| 2 * graph.ids().first_in(end.reply_to) + u64::from(end.end);
     for_each_junction::<W>(team, graph, |ends, outbox| {
         for from in ends {
-            from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(from.end, to.end)))?;
+            from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(number(from), number(to))))?;
         }
         Ok(())
     })

@@ -4,8 +4,7 @@
 //!
 //! | Stage | Step | Who does the work | What travels |
 //! |---|---|---|---|
-//! | `placing` | [`survey`] | Every node, for its own unitigs | Histograms of depth |
-//! | | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 9 to 13 bytes for every third k-mer near an end of an anchor |
+//! | `placing` | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 9 to 13 bytes for every third k-mer near an end of an anchor |
 //! | | `PlacedReads::place` | The same owners | 5 bytes there and up to 8 back, for one or two k-mers of each read |
 //! | `evidence` | `Recruiter` | The node that holds each batch | About one read for each pair, to its anchor's owner |
 //! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
@@ -46,7 +45,7 @@ pub use crate::evidence::{PassStore, SavedPass};
 pub use crate::layout::Figures;
 use crate::layout::Layout;
 use crate::placing::{AnchorIndex, PlacedReads, PlacementMemo};
-pub use crate::placing::{Batches, MateLibraries, survey};
+pub use crate::placing::{Batches, MateLibraries};
 use crate::setting::Setting;
 pub use crate::totals::Total;
 use crate::totals::Totals;

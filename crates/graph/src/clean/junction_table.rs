@@ -4,73 +4,31 @@ use std::borrow::Cow;
 
 use thresh_exchange::Result;
 use thresh_pool::Spill;
+use thresh_rules::pairs::PairRules;
 use thresh_rules::{EndKind, Rules};
 
+use super::alleles::report_fork;
+use super::reply::{Reply, ReplyRecord};
 use crate::end_record::EndRecord;
 use crate::shuffle::{Outbox, Record, Word};
 
 /// What is to be done at the junctions that have changed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
+#[derive(Clone, Copy)]
+pub(super) enum Purpose<'a> {
     /// Classify the ends there, and glue nothing. This is used when the graph is already compact. The only junctions
     /// with one end on either side are then those at which cycles were cut open, and gluing would only cut them there again.
-    ClassifyEnds,
+    ClassifyEnds(&'a Rules),
     /// Have the unitigs glued wherever there is one end on either side, and classify the ends at the other junctions.
-    Compact,
+    Compact(&'a Rules),
     /// Reply only to the ends at which a unitig looks like an error, but at all junctions, whether they have changed or not.
-    FindLikelyErrors,
+    FindLikelyErrors(&'a Rules),
+    /// Describe the forks of bubbles to their arms, likewise at all junctions.
+    FindForks(&'a PairRules),
 }
 
-/// What a junction table tells the unitig store about one end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reply {
-    /// The end stays where it is, and is of this kind.
-    Kind(EndKind),
-    /// The unitig is to be glued to its neighbour at this end.
-    Glue,
-    /// The unitig is likely to be an error.
-    LikelyError,
-}
-
-/// A reply, together with the number of the end that it is for.
-pub(super) struct ReplyRecord {
-    pub end: u64,
-    pub reply: Reply,
-}
-
-/// A reply is sent as its position in this list.
-const REPLIES: [Reply; 5] = [
-    Reply::Kind(EndKind::DeadEnd),
-    Reply::Kind(EndKind::WeakBranch),
-    Reply::Kind(EndKind::Supported),
-    Reply::Glue,
-    Reply::LikelyError,
-];
-
-impl Reply {
-    /// Encodes the reply in three bits.
-    #[inline]
-    pub fn code(self) -> u64 {
-        REPLIES.iter().position(|&reply| reply == self).expect("every reply is listed") as u64
-    }
-
-    /// Decodes the lowest three bits of a word.
-    #[inline]
-    pub fn from_code(word: u64) -> Self {
-        REPLIES[word as usize & 7]
-    }
-}
-
-impl Record<'_> for ReplyRecord {
-    #[inline]
-    fn write(&self, out: &mut Vec<Word>) {
-        (self.end << 3 | self.reply.code()).write(out);
-    }
-
-    #[inline]
-    fn take(words: &mut &[Word]) -> Self {
-        let word = u64::take(words);
-        Self { end: word >> 3, reply: Reply::from_code(word) }
+impl Purpose<'_> {
+    pub fn is_for_all_junctions(self) -> bool {
+        matches!(self, Self::FindLikelyErrors(_) | Self::FindForks(_))
     }
 }
 
@@ -86,13 +44,7 @@ impl JunctionTable {
     ///
     /// An end is identified by its k-mer. When unitigs have been glued, the two ends of the new unitig therefore
     /// replace the outer ends of the old ones, whose removal need not be announced.
-    pub fn update(
-        &mut self,
-        changes: &[EndRecord],
-        purpose: Purpose,
-        rules: &Rules,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
+    pub fn update(&mut self, changes: &[EndRecord], purpose: Purpose, outbox: &mut Outbox) -> Result<()> {
         let mut updated = Vec::with_capacity(self.ends.len() + changes.iter().filter(|end| !end.is_removed).count());
         let mut old = &self.ends[..];
         for changes in changes.chunk_by(EndRecord::is_at_same_junction) {
@@ -103,27 +55,24 @@ impl JunctionTable {
                 |old: &&EndRecord| changes.iter().all(|new| (new.enters, new.base) != (old.enters, old.base));
             updated.extend(take_while(&mut old, |end| end.junction == junction).iter().filter(is_unchanged));
             updated.extend(changes.iter().filter(|new| !new.is_removed));
-            match &updated[start..] {
-                both @ [one, other] if purpose == Purpose::Compact && one.enters != other.enters => {
+            match (&updated[start..], purpose) {
+                (both @ [one, other], Purpose::Compact(_)) if one.enters != other.enters => {
                     both.iter().try_for_each(|end| send(end, Reply::Glue, outbox))?;
                     updated.truncate(start);
                 }
-                _ if purpose == Purpose::FindLikelyErrors => (),
-                ends => classify(ends, rules, outbox)?,
+                (ends, Purpose::Compact(rules) | Purpose::ClassifyEnds(rules)) => classify(ends, rules, outbox)?,
+                _ => (),
             }
         }
         updated.extend_from_slice(old);
         updated.shrink_to_fit();
         self.ends = updated;
-        if purpose == Purpose::FindLikelyErrors { self.send_likely_errors(rules, outbox) } else { Ok(()) }
-    }
-
-    fn send_likely_errors(&self, rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-        self.ends.chunk_by(EndRecord::is_at_same_junction).try_for_each(|ends| {
-            ends.iter()
-                .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
-                .try_for_each(|end| send(end, Reply::LikelyError, outbox))
-        })
+        let mut junctions = self.ends.chunk_by(EndRecord::is_at_same_junction);
+        match purpose {
+            Purpose::FindLikelyErrors(rules) => junctions.try_for_each(|ends| report_errors(ends, rules, outbox)),
+            Purpose::FindForks(rules) => junctions.try_for_each(|ends| report_fork(ends, rules, outbox)),
+            Purpose::ClassifyEnds(_) | Purpose::Compact(_) => Ok(()),
+        }
     }
 }
 
@@ -152,6 +101,12 @@ fn classify(ends: &[EndRecord], rules: &Rules, outbox: &mut Outbox) -> Result<()
         send(end, Reply::Kind(EndKind::of(end.coverage, end.is_dead_end(ends), end.branches(ends))), outbox)?;
     }
     Ok(())
+}
+
+fn report_errors(ends: &[EndRecord], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+    ends.iter()
+        .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
+        .try_for_each(|end| send(end, Reply::LikelyError, outbox))
 }
 
 fn send(to: &EndRecord, reply: Reply, outbox: &mut Outbox) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Cleans a unitig graph: glues in the bridges over gaps in coverage, and then removes tips, bubbles, erroneous connections and islands.
 //!
-//! The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
+//! For read pairs, it then merges [`alleles`]. The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
 //!
 //! While it is being cleaned, the graph is kept in a form that can be edited. Each unitig is in a [`UnitigStore`] on the
 //! node that made it, and each of its ends is registered in the [`JunctionTable`] that owns its junction. The stores
@@ -11,7 +11,9 @@
 //! Every decision is made after a barrier, from all that was announced before it. No decision depends on the order in
 //! which records arrive, or on which node holds a unitig.
 
+mod alleles;
 mod junction_table;
+mod reply;
 mod unitig_store;
 
 use std::ops::Add;
@@ -19,6 +21,7 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_pool::SpillCell;
+use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
@@ -26,25 +29,35 @@ use self::unitig_store::{StoreCell, UnitigStore};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::glue::{OverlapLength, glue};
-use crate::graph::UnitigGraph;
+use crate::graph::{UnitigGraph, survey};
 use crate::join::Unitigs;
+use crate::piece::Piece;
 use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
-/// plus the rescued ones equal the k-mers after cleaning plus the removed ones.
+/// plus the rescued ones equal the k-mers after cleaning plus the removed ones and those of merged alleles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     /// The k-mers that were added to bridge gaps.
     pub rescued: KmerChecksum,
     /// The k-mers that were removed, or that the filter left out.
     pub removed: KmerChecksum,
+    /// The k-mers of the arms of bubbles that were merged into the other arm.
+    pub merged: KmerChecksum,
+    /// The number of those arms.
+    pub merged_arms: u64,
 }
 
 impl Add for Changes {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { rescued: self.rescued + other.rescued, removed: self.removed + other.removed }
+        Self {
+            rescued: self.rescued + other.rescued,
+            removed: self.removed + other.removed,
+            merged: self.merged + other.merged,
+            merged_arms: self.merged_arms + other.merged_arms,
+        }
     }
 }
 
@@ -56,30 +69,31 @@ pub struct Filter {
     pub min_len: usize,
 }
 
-/// Returns the cleaned graph, and what this node changed. Without a filter, the graph's unitigs are maximal again.
-pub fn clean<const W: usize>(
-    team: &Team,
+/// Returns the cleaned graph. Without a filter, its unitigs are maximal again.
+pub fn clean<'a, const W: usize>(
+    team: &'a Team,
     unitigs: Unitigs,
     rules: &Rules,
     filter: Option<Filter>,
-) -> Result<(UnitigGraph, Changes)> {
-    let mut changes = Changes { rescued: unitigs.rescued, removed: KmerChecksum::default() };
-    let mut graph = EditableGraph::<W>::new(team, unitigs, rules)?;
-    graph.compact()?;
+) -> Result<EditableGraph<'a, W>> {
+    assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
+    let mut graph = EditableGraph::new(team, unitigs)?;
+    graph.compact(rules)?;
     for _ in 0..CLEANING_PASSES {
-        changes.removed = changes.removed + graph.remove_artifacts()?;
-        graph.compact()?;
+        graph.remove_artifacts(rules)?;
+        graph.compact(rules)?;
     }
-    if let Some(filter) = filter {
-        changes.removed = changes.removed + graph.leave_out(filter)?;
+    if let Some(Filter { min_len }) = filter {
+        graph.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
     }
-    Ok((graph.finish()?, changes))
+    Ok(graph)
 }
 
-/// One node's share of a graph that is being cleaned.
-struct EditableGraph<'a, const W: usize> {
+/// One node's share of a graph whose unitigs have no ids yet.
+pub struct EditableGraph<'a, const W: usize> {
     team: &'a Team,
-    rules: &'a Rules,
+    k: usize,
+    changes: Changes,
     /// One store for each of this node's buckets in `store_layout`.
     stores: Vec<StoreCell>,
     store_layout: BucketLayout,
@@ -94,8 +108,9 @@ struct EditableGraph<'a, const W: usize> {
 }
 
 impl<'a, const W: usize> EditableGraph<'a, W> {
-    fn new(team: &'a Team, unitigs: Unitigs, rules: &'a Rules) -> Result<Self> {
-        assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
+    /// Takes the unitigs as they are.
+    pub fn new(team: &'a Team, unitigs: Unitigs) -> Result<Self> {
+        let (k, changes) = (unitigs.k, Changes { rescued: unitigs.rescued, ..Changes::default() });
         let sources = unitigs.sources();
         let words = shuffle::total(team, sources.iter().map(|source| source.words()).sum())?;
         let store_layout = BucketLayout::for_words(team, words);
@@ -115,30 +130,65 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let junctions = (0..junction_layout.buckets_per_node)
             .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
             .collect::<Result<_, _>>()?;
-        Ok(Self { team, rules, stores, store_layout, junctions, junction_layout, changed_ends_max, replies: 0 })
+        Ok(Self { team, k, changes, stores, store_layout, junctions, junction_layout, changed_ends_max, replies: 0 })
     }
 
     /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once.
-    fn remove_artifacts(&mut self) -> Result<KmerChecksum> {
-        self.update_junctions(Purpose::ClassifyEnds)?;
+    fn remove_artifacts(&mut self, rules: &Rules) -> Result<()> {
+        self.update_ends(Purpose::ClassifyEnds(rules))?;
         self.changed_ends_max = self.replies;
-        let stores = self.stores.iter_mut().collect();
-        let removed = self.team.map(stores, |store| store.update(|store| store.remove_artifacts::<W>(self.rules)))?;
-        Ok(removed.into_iter().sum())
+        self.remove(|store| store.remove_artifacts::<W>(rules))
     }
 
-    /// Takes the unitigs that are not fit to be written out of their stores. No other change may follow.
-    fn leave_out(&mut self, Filter { min_len }: Filter) -> Result<KmerChecksum> {
-        self.update_junctions(Purpose::FindLikelyErrors)?;
-        let (stores, rules) = (self.stores.iter_mut().collect(), &Rules { min_contig_len: min_len, ..*self.rules });
-        let left_out = self.team.map(stores, |store| store.update(|store| store.leave_out::<W>(rules)))?;
-        Ok(left_out.into_iter().sum())
+    /// Takes the unitigs that are not fit to be written out of their stores. Only merging alleles may follow.
+    fn leave_out(&mut self, rules: &Rules) -> Result<()> {
+        self.update_ends(Purpose::FindLikelyErrors(rules))?;
+        // One reply is enough for a likely error to go, and a short unitig needs none.
+        self.changed_ends_max =
+            if rules.min_contig_len <= rules.k { 2 * self.changed_ends_max } else { u32::MAX.into() };
+        self.remove(|store| store.leave_out::<W>(rules))
+    }
+
+    fn remove(&mut self, from_store: impl Fn(&mut UnitigStore) -> KmerChecksum + Sync) -> Result<()> {
+        let removed = self.team.map(self.stores.iter_mut().collect(), |store| store.update(&from_store))?;
+        self.changes.removed = self.changes.removed + removed.into_iter().sum();
+        Ok(())
+    }
+
+    /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known.
+    pub fn survey(&self, copy_tenths: Option<u64>) -> Result<DepthSurvey> {
+        survey(self.team, self.k, copy_tenths, self.stores.len(), |store, add: &mut dyn FnMut(Piece)| {
+            self.stores[store].read().map(|store| store.pieces().for_each(add))
+        })
+    }
+
+    /// Merges the alleles of the simple bubbles. No other change may follow.
+    pub fn merge_alleles(&mut self, rules: &PairRules) -> Result<()> {
+        let (team, forks) = (self.team, self.update_junctions(Purpose::FindForks(rules))?);
+        self.junctions.clear();
+        let to_glue = RecordBuckets::new(self.stores.len(), team.pool());
+        let layout = self.store_layout.with_volume(team, forks.team_words() / 3);
+        let tasks = with_records(&mut self.stores, &forks);
+        let (merged, flanks) = shuffle::all_to_all(team, layout, tasks, |(index, store), outbox| {
+            let reports = forks.take(index)?;
+            let decided = store.update(|store| alleles::decide::<W>(store, &reports, rules, outbox))??;
+            to_glue.append(index, &decided.to_glue)?;
+            Ok(Changes { merged: decided.kmers, merged_arms: decided.merged, ..Changes::default() })
+        })?;
+        self.changes = merged.into_iter().fold(self.changes, Add::add);
+        self.receive_replies(&flanks, &to_glue)?;
+        self.glue(&to_glue)
     }
 
     /// Glues unitigs together at each junction where the latest changes have left just one on either side.
-    fn compact(&mut self) -> Result<()> {
-        let to_glue = self.update_junctions(Purpose::Compact)?;
-        let glued = glue::<W>(self.team, OverlapLength::junctions(self.rules.k), to_glue.sources().collect())?;
+    fn compact(&mut self, rules: &Rules) -> Result<()> {
+        let to_glue = self.update_ends(Purpose::Compact(rules))?;
+        self.glue(&to_glue)
+    }
+
+    /// Glues pieces that have been taken out of the stores, and puts the results into them.
+    fn glue(&mut self, pieces: &RecordBuckets) -> Result<()> {
+        let glued = glue::<W>(self.team, OverlapLength::junctions(self.k), pieces.sources().collect())?;
         let stores = self.stores.len();
         self.team.map(self.stores.iter_mut().enumerate().take(glued.count()).collect(), |(index, store)| {
             let mut records = Vec::new();
@@ -150,44 +200,60 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         Ok(())
     }
 
-    /// Tells the junction tables which unitigs have been added or removed, and passes their replies to the stores.
-    /// Returns the records of the unitigs that have been taken out of the stores to be glued.
-    fn update_junctions(&mut self, purpose: Purpose) -> Result<RecordBuckets> {
-        let (team, rules) = (self.team, self.rules);
+    /// Updates the junctions, and passes their replies to the stores. Returns the records of the unitigs that have been
+    /// taken out of the stores to be glued.
+    fn update_ends(&mut self, purpose: Purpose) -> Result<RecordBuckets> {
+        let replies = self.update_junctions(purpose)?;
+        (self.changed_ends_max, self.replies) = (replies.team_words(), self.replies + replies.team_words());
+        let to_glue = RecordBuckets::new(self.stores.len(), self.team.pool());
+        self.receive_replies(&replies, &to_glue).map(|()| to_glue)
+    }
+
+    /// Tells the junction tables which unitigs have been added or removed, and gives what they send to the stores.
+    fn update_junctions(&mut self, purpose: Purpose) -> Result<Inbox> {
+        let (team, k) = (self.team, self.k);
         let layout = self.junction_layout.with_volume(team, self.changed_ends_max * EndRecord::WORDS as u64);
         let stores = self.stores.iter_mut().filter(|store| store.unannounced > 0).collect();
         let (_, ends) = shuffle::all_to_all(team, layout, stores, |store, outbox| {
-            store.update(|store| store.announce::<W>(rules.k, outbox))?
+            store.update(|store| store.announce::<W>(k, outbox))?
         })?;
 
         // A reply is much shorter than the record of an end, so the replies seldom take more words than the records.
-        let (layout, tables) = if purpose == Purpose::FindLikelyErrors {
-            (self.store_layout.with_guessed_volume(team, self.replies), self.junctions.iter_mut().enumerate().collect())
-        } else {
-            (self.store_layout.with_volume(team, ends.team_words()), with_records(&mut self.junctions, &ends))
+        // Most ends get none. Bubbles are far more common than likely errors.
+        let layout = match purpose {
+            Purpose::FindForks(_) => self.store_layout,
+            Purpose::FindLikelyErrors(_) => self.store_layout.with_guessed_volume(team, self.replies / 8),
+            _ => {
+                self.store_layout.with_volume(team, ends.team_words()).with_guessed_volume(team, ends.team_words() / 8)
+            }
+        };
+        let tables = match purpose.is_for_all_junctions() {
+            true => self.junctions.iter_mut().enumerate().collect(),
+            false => with_records(&mut self.junctions, &ends),
         };
         let (_, replies) = shuffle::all_to_all(team, layout, tables, |(bucket, table), outbox| {
             let changes = EndRecord::sorted(&ends.take(bucket)?);
-            table.update(|table| table.update(&changes, purpose, rules, outbox))?
+            table.update(|table| table.update(&changes, purpose, outbox))?
         })?;
+        Ok(replies)
+    }
 
-        (self.changed_ends_max, self.replies) = (replies.team_words(), self.replies + replies.team_words());
-        let to_glue = RecordBuckets::new(self.stores.len(), team.pool());
-        team.map(with_records(&mut self.stores, &replies), |(index, store)| {
+    fn receive_replies(&mut self, replies: &Inbox, to_glue: &RecordBuckets) -> Result<()> {
+        self.team.map(with_records(&mut self.stores, replies), |(index, store)| {
             let bucket = replies.take(index)?;
             Ok(to_glue.append(index, &store.update(|store| store.receive_replies(&bucket))?)?)
         })?;
-        Ok(to_glue)
+        Ok(())
     }
 
-    /// Sorts and numbers the unitigs that are left.
-    fn finish(self) -> Result<UnitigGraph> {
+    /// Sorts and numbers the unitigs that are left. Also gives what this node has changed.
+    pub fn finish(self) -> Result<(UnitigGraph, Changes)> {
         drop(self.junctions);
         let left = RecordBuckets::new(self.stores.len(), self.team.pool());
         self.team.map(self.stores.into_iter().enumerate().collect(), |(index, store)| {
             Ok(left.append(index, &store.into_inner()?.into_records())?)
         })?;
-        UnitigGraph::new::<W>(self.team, self.rules.k, left.sources().collect())
+        Ok((UnitigGraph::new::<W>(self.team, self.k, left.sources().collect())?, self.changes))
     }
 }
 

@@ -4,10 +4,10 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use thresh_exchange::Result;
-use thresh_pool::{Pool, Spill, SpillCell};
+use thresh_pool::{Loaded, Pool, Spill, SpillCell};
 use thresh_rules::{EndKind, Rules};
 
-use super::junction_table::{Reply, ReplyRecord};
+use super::reply::{Reply, ReplyRecord};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::piece::{self, Piece};
@@ -36,6 +36,10 @@ impl StoreCell {
         })?)
     }
 
+    pub fn read(&self) -> Result<Loaded<'_, UnitigStore>> {
+        Ok(self.cell.read()?)
+    }
+
     pub fn into_inner(self) -> Result<UnitigStore> {
         Ok(self.cell.into_inner()?)
     }
@@ -44,7 +48,7 @@ impl StoreCell {
 /// The unitigs of one bucket. Junction tables refer to a unitig by its position here, so positions never change, and a
 /// unitig that is removed is only marked as absent.
 pub(super) struct UnitigStore {
-    bucket_id: BucketId,
+    pub bucket_id: BucketId,
     records: Vec<Word>,
     entries: Vec<Entry>,
     /// The junction tables have been told about the unitigs before this position.
@@ -82,7 +86,7 @@ impl UnitigStore {
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
         for index in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.entries.len()) {
             let is_removed = !self.entries[index].is_present;
-            EndRecord::send_both::<W>(&self.piece(index), k, self.bucket_id, index as u64, is_removed, outbox)?;
+            EndRecord::send_both::<W>(&self.piece(index), k, self.bucket_id, index, is_removed, outbox)?;
         }
         self.announced = self.entries.len();
         Ok(())
@@ -125,7 +129,7 @@ impl UnitigStore {
     }
 
     /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the checksum of
-    /// their k-mers. The junction tables are never told of this.
+    /// their k-mers.
     pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
         let is_unfit = |&index: &usize| {
             self.entries[index].replies.contains(&Reply::LikelyError)
@@ -133,14 +137,24 @@ impl UnitigStore {
         };
         let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_unfit).collect();
         unfit.retain(|&index| std::mem::take(&mut self.entries[index].is_present));
+        self.removed.extend(&unfit);
         KmerChecksum::of::<W>(unfit.into_iter().map(|index| self.piece(index)), rules.k)
     }
 
-    /// Returns the records of the unitigs that are still present.
+    /// Removes a unitig, and never tells the junction tables of this.
+    pub fn take_out(&mut self, index: usize) {
+        self.entries[index].is_present = false;
+    }
+
+    /// The unitigs that are still present.
+    pub fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {
+        (0..self.entries.len()).filter(|&index| self.entries[index].is_present).map(|index| self.piece(index))
+    }
+
+    /// Returns their records.
     pub fn into_records(self) -> Vec<Word> {
         let mut records = Vec::with_capacity(self.records.len());
-        let present = (0..self.entries.len()).filter(|&index| self.entries[index].is_present);
-        present.for_each(|index| self.piece(index).write(&mut records));
+        self.pieces().for_each(|piece| piece.write(&mut records));
         records
     }
 
@@ -150,7 +164,7 @@ impl UnitigStore {
         self.entries.shrink_to_fit();
     }
 
-    fn piece(&self, index: usize) -> Piece<'_> {
+    pub fn piece(&self, index: usize) -> Piece<'_> {
         Piece::read(&self.records[self.entries[index].offset as usize..])
     }
 

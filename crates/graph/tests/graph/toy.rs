@@ -94,7 +94,7 @@ pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layo
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
     let filter = last.then_some(Filter { min_len: rules.min_contig_len });
     run(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs| {
-        clean::<W>(team, unitigs, rules, filter).unwrap()
+        clean::<W>(team, unitigs, rules, filter).unwrap().finish().unwrap()
     })
 }
 
@@ -107,7 +107,7 @@ pub fn with_cleaned_graph<const W: usize, T: Send>(
     inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
 ) -> Vec<T> {
     with_graph(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs, _| {
-        inspect(team, clean::<W>(team, unitigs, rules, filter).unwrap().0)
+        inspect(team, clean::<W>(team, unitigs, rules, filter).unwrap().finish().unwrap().0)
     })
 }
 

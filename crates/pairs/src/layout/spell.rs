@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn an_anchor_is_read_back_though_two_before_it_each_differ_from_it() {
-        let rules = DepthSurvey::default().rules(&Options::DEFAULT, 21, 100, 10_000, Some(300));
+        let rules = DepthSurvey::new(Some(300)).rules(&Options::DEFAULT, 21, 100, 10_000);
         assert!(rules.may_overlap(1) && !rules.may_overlap(2));
         // All three have the bases from 80 to 100, and the first and the last each have an error.
         let anchors = [(0..100, 90), (60..120, 0), (80..200, 110)].map(|(span, error)| {

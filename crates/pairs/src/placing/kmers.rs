@@ -147,7 +147,7 @@ mod tests {
                 indexed.for_each_probe(|at| probes.push(at as i32));
             });
             assert_eq!(all, plain);
-            let rules = DepthSurvey::default().rules(&Options::DEFAULT, k, 1, 1, Some(100));
+            let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, k, 1, 1);
             assert!(rules.probes(plain.into_iter()).eq(probes));
         }
     }

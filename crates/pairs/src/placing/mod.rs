@@ -15,10 +15,6 @@ mod syncmers;
 mod table;
 mod usable;
 
-use thresh_exchange::{Result, Team};
-use thresh_graph::UnitigGraph;
-use thresh_rules::pairs::DepthSurvey;
-
 pub(crate) use self::index::AnchorIndex;
 pub(crate) use self::kmers::ChosenKmers;
 pub use self::mate_pairs::MateLibraries;
@@ -26,15 +22,3 @@ pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
 pub use self::reads::Batches;
 pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads, PlacementMemo};
 pub(crate) use self::usable::{Strands, UsableReads};
-
-/// Surveys the depths of the unitigs on all nodes.
-pub fn survey(team: &Team, graph: &UnitigGraph) -> Result<DepthSurvey> {
-    let parts = team.for_each(graph.buckets().len(), DepthSurvey::default, |survey, bucket| {
-        graph
-            .bucket(bucket)?
-            .iter()
-            .for_each(|unitig| survey.add(unitig.coverage(graph.k()), unitig.sequence.gc_bases(), graph.k()));
-        Ok(())
-    })?;
-    team.all_reduce(parts.into_iter().fold(DepthSurvey::default(), DepthSurvey::merge), DepthSurvey::merge)
-}

@@ -2,7 +2,7 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{SequenceBuf, Text, UnitigGraph};
+use thresh_graph::{EditableGraph, SequenceBuf, Text, Unitigs};
 use thresh_pairs::{Batches, Joined, Memo};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
@@ -48,11 +48,15 @@ pub fn join_with_memos(
     let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
         let own = graph.unitigs.iter().skip(team.rank()).step_by(nodes);
         let own: Vec<_> = own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
-        let mut graph = UnitigGraph::of_unitigs(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
-        let rules = thresh_pairs::survey(team, &graph)?.rules(options, k, summary.reads, summary.kmers(k), None);
-        if rules.collapses {
-            (graph, _) = with_width!(k, W => thresh_graph::merge_alleles::<W>(team, graph, &rules))?;
-        }
+        let unitigs = Unitigs::of(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
+        let (graph, rules) = with_width!(k, W => {
+            let mut graph = EditableGraph::<W>::new(team, unitigs)?;
+            let rules = graph.survey(None)?.rules(options, k, summary.reads, summary.kmers(k));
+            if rules.collapses {
+                graph.merge_alleles(&rules)?;
+            }
+            (graph.finish()?.0, rules)
+        });
 
         let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
         let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);

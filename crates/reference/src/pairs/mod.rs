@@ -67,9 +67,9 @@ pub fn scaffold_unitigs(
 }
 
 fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
-    let (k, mut survey) = (graph.k, DepthSurvey::default());
+    let (k, mut survey) = (graph.k, DepthSurvey::new(copy_tenths));
     graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
-    survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k), copy_tenths)
+    survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k))
 }
 
 fn join<const W: usize>(

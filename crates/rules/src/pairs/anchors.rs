@@ -22,11 +22,18 @@ const THIN_TENTHS: u64 = 90;
 /// Chance gives half of its depth to about one in 30 of the variants between subgenomes. Unless more than one in so many
 /// has that, the sample has next to no alleles, and it is not worth the time to look for them.
 const CHANCE_RATIO: u64 = 16;
+/// Unitigs of more copies than this say nothing about one copy. The depths of a large genome's repeats would make up most
+/// of its survey, which every node sends.
+const MOST_SURVEYED_COPIES: u64 = 6;
 
 /// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DepthSurvey {
-    /// The k-mers in all unitigs.
+    /// The depth of one copy by the [profile](crate::GenomeProfile) of the genome, if it has one.
+    copy_tenths: Option<u64>,
+    /// The number of unitigs, however deep.
+    pub unitigs: u64,
+    /// The k-mers in all unitigs. This and the next are needed only without a profile.
     all: Spectrum,
     /// The k-mers in unitigs of more than 2k k-mers, which are seldom errors, alleles or repeats.
     long: Spectrum,
@@ -36,17 +43,30 @@ pub struct DepthSurvey {
 }
 
 impl DepthSurvey {
+    /// Begins a survey, given the depth of one copy if the genome's profile shows it.
+    pub fn new(copy_tenths: Option<u64>) -> Self {
+        Self { copy_tenths, ..Self::default() }
+    }
+
     /// Adds a unitig of a graph of k-mers of length `k`. So many of its bases are G or C.
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
-        self.by_gc.add(unitig, gc_bases, k);
         let tenths = unitig.mean_tenths();
-        self.all.add(tenths, unitig.kmers);
-        self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
+        self.unitigs += 1;
+        match self.copy_tenths {
+            Some(copy_tenths) if tenths > MOST_SURVEYED_COPIES * copy_tenths => return,
+            Some(_) => (),
+            None => {
+                self.all.add(tenths, unitig.kmers);
+                self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
+            }
+        }
+        self.by_gc.add(unitig, gc_bases, k);
         self.substitutions.add(tenths, u64::from(unitig.kmers == k as u64));
     }
 
     /// Adds the survey of other unitigs of the same graph.
     pub fn merge(mut self, other: Self) -> Self {
+        self.unitigs += other.unitigs;
         self.all.merge(&other.all);
         self.long.merge(&other.long);
         self.substitutions.merge(&other.substitutions);
@@ -66,17 +86,9 @@ impl DepthSurvey {
         [(35, 65), (75, 135)].map(|percents| within(&self.substitutions, copy_tenths, percents))
     }
 
-    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all. `copy_tenths` is the depth of one
-    /// copy by the [profile](crate::GenomeProfile) of the genome.
-    pub fn rules(
-        &self,
-        options: &Options,
-        k: usize,
-        reads: u64,
-        occurrences: u64,
-        copy_tenths: Option<u64>,
-    ) -> PairRules {
-        let copy_tenths = copy_tenths.unwrap_or_else(|| self.usual_tenths()).max(1);
+    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all.
+    pub fn rules(&self, options: &Options, k: usize, reads: u64, occurrences: u64) -> PairRules {
+        let copy_tenths = self.copy_tenths.unwrap_or_else(|| self.usual_tenths()).max(1);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
         // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
         let outnumber =

@@ -28,16 +28,25 @@ pub(super) struct GcSurvey([Spectrum; BINS]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GcBias([u8; BINS]);
 
-fn bin(unitig: Coverage, gc_bases: u64, k: usize) -> usize {
-    let bases = unitig.kmers + k as u64 - 1;
-    (((50 * gc_bases + bases / 2) / bases).saturating_sub(FIRST_BIN) as usize).min(BINS - 1)
+/// The bin of GC in which a unitig is. Its number has five bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GcBin(pub u8);
+
+impl GcBin {
+    /// The bin of a unitig with so many G and C.
+    #[inline]
+    pub fn of(unitig: Coverage, gc_bases: u64, k: usize) -> Self {
+        let bases = unitig.kmers + k as u64 - 1;
+        Self(((50 * gc_bases + bases / 2) / bases).saturating_sub(FIRST_BIN).min(BINS as u64 - 1) as u8)
+    }
 }
 
 impl GcSurvey {
     /// Adds a unitig, unless it is so short that a single SNP or error could have made it.
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
         if unitig.kmers > k as u64 {
-            self.0[bin(unitig, gc_bases, k)].add(unitig.mean_tenths(), unitig.kmers.min(MOST_WEIGHT));
+            self.0[usize::from(GcBin::of(unitig, gc_bases, k).0)]
+                .add(unitig.mean_tenths(), unitig.kmers.min(MOST_WEIGHT));
         }
     }
 
@@ -87,7 +96,13 @@ fn weight(bin: &Spectrum, tenths: u64) -> u64 {
 impl GcBias {
     /// The coverage that a unitig with so many G and C would have without the bias.
     pub fn correct(&self, unitig: Coverage, gc_bases: u64, k: usize) -> Coverage {
-        Coverage { total_count: 100 * unitig.total_count / u64::from(self.0[bin(unitig, gc_bases, k)]), ..unitig }
+        self.correct_in(GcBin::of(unitig, gc_bases, k), unitig)
+    }
+
+    /// The same for a unitig whose bin is known.
+    #[inline]
+    pub fn correct_in(&self, bin: GcBin, unitig: Coverage) -> Coverage {
+        Coverage { total_count: 100 * unitig.total_count / u64::from(self.0[usize::from(bin.0)]), ..unitig }
     }
 }
 

@@ -67,7 +67,7 @@ use serde::{Deserialize, Serialize};
 pub use self::alleles::Bubble;
 pub use self::anchors::{Depth, DepthSurvey, Position};
 pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
-pub use self::gc_bias::GcBias;
+pub use self::gc_bias::{GcBias, GcBin};
 pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
 pub use self::library::{
     InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_of_mate_pairs, warning_of_lanes,
