@@ -110,6 +110,7 @@ impl Pages<u8> {
         #[cfg(target_os = "linux")]
         if let Self::Allocated(bytes) = self
             && bytes.len() >= APART_MIN
+            && !KEEPS_FREED_MEMORY.load(Relaxed)
         {
             let page = rustix::param::page_size();
             let skipped = bytes.as_ptr().align_offset(page).min(bytes.len());

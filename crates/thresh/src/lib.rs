@@ -13,6 +13,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod allocation;
+mod allocator;
 mod args;
 mod client;
 mod demand;
@@ -42,6 +43,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use thresh_cluster::Platform;
 use tracing::Level;
+
+pub use crate::allocator::Allocator;
 
 /// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
 pub type PlatformHook = fn(Platform) -> Platform;

@@ -1,7 +1,7 @@
 //! The `thresh` executable.
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: thresh::Allocator = thresh::Allocator;
 
 fn main() {
     thresh::main(std::env::args_os(), |platform| platform)

@@ -13,6 +13,7 @@ use std::sync::{Arc, mpsc};
 use parking_lot::Mutex;
 use thresh_cluster::{Config, Observer, Phase, Room};
 
+use crate::allocator::{self, return_free_memory};
 use crate::machine;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -21,6 +22,9 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 /// This is longer than the time from one large phase to the next.
 const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
+/// Freed memory is returned when less than one byte in this many of a node's memory is left. The margin is for pages that
+/// have been allocated and are touched only later.
+const MEMORY_PER_MARGIN_BYTE: u64 = 10;
 /// The super-k-mers of a batch take about this many times its bytes.
 const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
 /// At most one byte in this many of a node's memory is touched ahead of time.
@@ -32,6 +36,7 @@ const READING_SLACK: u64 = 16;
 
 /// Watches a node, and tunes the allocator to the room that the node finds it has.
 pub struct AllocatorTuning {
+    memory: u64,
     room: Mutex<Room>,
     reserve: Mutex<Option<Reserve>>,
 }
@@ -39,7 +44,7 @@ pub struct AllocatorTuning {
 impl AllocatorTuning {
     /// Tunes the allocator at once if the node would otherwise exceed its limit just by reading its input.
     pub fn new(config: &Config) -> Self {
-        let tuning = Self { room: Mutex::new(Room::Enough), reserve: Mutex::new(None) };
+        let tuning = Self { memory: config.memory, room: Mutex::new(Room::Enough), reserve: Mutex::new(None) };
         if is_short(config) {
             tuning.note_room(Room::Short);
         } else {
@@ -67,7 +72,8 @@ impl Observer for AllocatorTuning {
         match *present {
             Room::Short => {
                 disable_huge_pages();
-                set_purge_delay(SHORT_PURGE_DELAY_MILLISECONDS);
+                let has_ceiling = allocator::set_ceiling(self.memory - self.memory / MEMORY_PER_MARGIN_BYTE);
+                set_purge_delay(if has_ceiling { LONG_PURGE_DELAY_MILLISECONDS } else { SHORT_PURGE_DELAY_MILLISECONDS });
             }
             Room::Enough => (),
             Room::Ample => set_purge_delay(LONG_PURGE_DELAY_MILLISECONDS),
@@ -152,11 +158,6 @@ pub fn prepare_children(config: &Config) {
 
 fn is_short(config: &Config) -> bool {
     config.memory < READING_SLACK * config.workload(0).minimum()
-}
-
-fn return_free_memory() {
-    // SAFETY: collecting touches only memory that is free.
-    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 fn disable_huge_pages() {
