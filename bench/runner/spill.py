@@ -1,7 +1,7 @@
 """Times the default assembly in one byte of memory for five bases of reads, against the same without a limit.
 
 Spills are written through the page cache, which on a large machine would hold them all. So a thread for each node
-drops its spill file from the cache whenever more than a twentieth of the node's memory is cached. That takes Linux 6.5.
+drops its spill files from the cache whenever more than a twentieth of the node's memory is cached. That takes Linux 6.5.
 The saved reads are left in the cache in both runs.
 """
 
@@ -56,25 +56,24 @@ def spill(bench):
 
 
 def evict(job, node, most_bytes):
-    """Keeps a node's spill file out of the page cache until the job ends. Gives the mean number of bytes that were cached."""
-    while not (spills := open_spill_file(job, node)):
-        if job.ended.wait(0.02):
-            return 0
+    """Keeps a node's spill files out of the page cache until the job ends. Gives the mean number of bytes that were cached."""
     samples = []
-    with spills:
-        while not job.ended.wait(0.02):
-            samples.append(cached_bytes(spills.fileno()))
-            if samples[-1] > most_bytes:
-                os.posix_fadvise(spills.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    while not job.ended.wait(0.02):
+        with contextlib.ExitStack() as stack:
+            spills = [stack.enter_context(file).fileno() for file in open_spill_files(job, node)]
+            samples += [sum(map(cached_bytes, spills))] if spills else []
+            for spill in spills if spills and samples[-1] > most_bytes else []:
+                os.posix_fadvise(spill, 0, 0, os.POSIX_FADV_DONTNEED)
     return statistics.mean(samples or [0])
 
 
-def open_spill_file(job, node):
-    """The spill file has no name, but it can be opened through the node's descriptor."""
+def open_spill_files(job, node):
+    """Spill files have no names, but they can be opened through the node's descriptors."""
     with contextlib.suppress(OSError):
         for descriptor in Path(f"/proc/{pid_of(job, node)}/fd").iterdir():
-            if os.readlink(descriptor).endswith("(deleted)"):
-                return open(descriptor, "rb")
+            with contextlib.suppress(OSError):
+                if os.readlink(descriptor).endswith("(deleted)"):
+                    yield open(descriptor, "rb")
 
 
 def cached_bytes(descriptor):

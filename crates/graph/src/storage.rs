@@ -91,6 +91,11 @@ impl RecordBuckets {
         self.0.seal();
     }
 
+    /// Lets the sealed buckets go to disk before other records do.
+    pub fn demote(&self) {
+        self.0.demote();
+    }
+
     pub(crate) fn sources(&self) -> impl Iterator<Item = Source<'_>> {
         self.non_empty().into_iter().map(|index| Source::Bucket(self, index))
     }

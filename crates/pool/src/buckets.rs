@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::file::Extent;
 use crate::pages::{HUGE_PAGE, MAPPED_MIN, Pages};
-use crate::pool::{Evictable, Pool, Priority, Reservation};
+use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
 /// The least and the greatest size of a write buffer.
 const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, 128 << 10);
@@ -115,7 +115,7 @@ impl Buckets {
                 content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat())?);
             }
             if !std::mem::replace(&mut content.is_registered, true) {
-                self.pool.register(shared, self.priority);
+                self.pool.register(shared, Queue::of(self.priority));
             }
         }
         content.bytes += records.len();
@@ -125,6 +125,8 @@ impl Buckets {
     /// Makes room for so many bytes in a bucket, unless the pool is full and they are best written to disk at once.
     fn make_room(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
         let (least, greatest) = GROWING_CHUNK_BYTES;
+        // A chunk of this size has its pages to itself, so the allocator can use them again or return them, as it needs.
+        let greatest = if self.pool.is_short() { MAPPED_MIN } else { greatest };
         let usual = self.chunk_bytes.unwrap_or_else(|| (content.bytes / 2).next_power_of_two().clamp(least, greatest));
         let capacity = usual.max(bytes + self.padding);
         if let Some(chunk) = self.reuse_chunk(capacity).or_else(|| self.allocate_chunk(capacity)) {
@@ -187,9 +189,14 @@ impl Buckets {
             let Some(last) = content.chunks.last_mut() else { continue };
             last.role = Role::Storage;
             if !std::mem::replace(&mut content.is_registered, true) {
-                self.pool.register(shared, self.priority);
+                self.pool.register(shared, Queue::of(self.priority));
             }
         }
+    }
+
+    /// Gives sealed buckets the priority [`Priority::Low`], because other data is going to be read more often.
+    pub fn demote(&self) {
+        self.buckets.iter().for_each(|shared| self.pool.register(shared, Queue::Low));
     }
 
     /// Empties a bucket and gives all its records in memory. This suits buckets that are small beside the pool.
@@ -304,7 +311,7 @@ impl Content {
 }
 
 impl Evictable for Shared {
-    fn try_evict(&self) -> io::Result<bool> {
+    fn try_evict(&self, _: Queue) -> io::Result<bool> {
         let Some(mut content) = self.content.try_lock() else { return Ok(false) };
         let Content { chunks, spilled, is_registered, .. } = &mut *content;
         let mut evicted = chunks.len() - usize::from(chunks.last().is_some_and(|last| last.role == Role::WriteBuffer));

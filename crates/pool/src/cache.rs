@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::cell::Loaded;
-use crate::pool::{Evictable, Pool, Priority, Reservation};
+use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
 /// Holds a value, with the priority [`Priority::Low`], or nothing.
 pub struct Cache<T>(Arc<Slot<T>>);
@@ -29,13 +29,13 @@ impl<T: Send + Sync + 'static> Cache<T> {
     pub fn offer(&self, bytes: usize, value: T, pool: &Arc<Pool>) {
         let Some(reservation) = pool.try_reserve(bytes, Priority::Low) else { return };
         if self.0.0.lock().replace(Arc::new((value, reservation))).is_none() {
-            pool.register(&self.0, Priority::Low);
+            pool.register(&self.0, Queue::Low);
         }
     }
 }
 
 impl<T: Send + Sync> Evictable for Slot<T> {
-    fn try_evict(&self) -> io::Result<bool> {
+    fn try_evict(&self, _: Queue) -> io::Result<bool> {
         Ok(self.0.try_lock().map(|mut value| *value = None).is_some())
     }
 }

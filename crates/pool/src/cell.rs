@@ -10,18 +10,30 @@ use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::file::Extent;
-use crate::pool::{Evictable, Pool, Priority, Reservation};
+use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
 /// A value that can be written to disk and read back by the same process.
-pub trait Spill: Send + Sync + 'static {
+pub trait Spill: Sized + Send + Sync + 'static {
     /// The memory that the value holds.
     fn heap_bytes(&self) -> usize;
+
+    /// What is reserved for it. Cells are many and outlive the buffers around them, which leaves the allocator with pages that
+    /// are only partly in use.
+    fn reserved_bytes(&self) -> usize {
+        self.heap_bytes() + self.heap_bytes() / 4
+    }
 
     /// The form in which the value is written. This is called only when it has to go to disk.
     fn to_bytes(&self) -> Cow<'_, [u8]>;
 
     /// The inverse of [`Spill::to_bytes`].
     fn from_bytes(bytes: &[u8]) -> Self;
+
+    /// The same for `len` bytes that `fill` has yet to read. A value that is plain memory can have them read into place.
+    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
+        let mut bytes = vec![0; len];
+        fill(&mut bytes).map(|()| Self::from_bytes(&bytes))
+    }
 }
 
 impl<T: Pod + Send + Sync> Spill for Vec<T> {
@@ -38,6 +50,11 @@ impl<T: Pod + Send + Sync> Spill for Vec<T> {
         bytemuck::cast_slice_mut(&mut items).copy_from_slice(bytes);
         items
     }
+
+    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
+        let mut items = vec![T::zeroed(); len / size_of::<T>()];
+        fill(bytemuck::cast_slice_mut(&mut items)).map(|()| items)
+    }
 }
 
 /// A value that the pool may move to disk whenever no thread is using it. All of its methods fail only if the disk does.
@@ -49,18 +66,13 @@ struct Shared<T> {
     state: Mutex<State<T>>,
 }
 
+/// The value is in neither place while it is being updated, or if an update has failed.
 struct State<T> {
-    content: Content<T>,
-    /// Whether the pool lists this cell as evictable.
-    is_registered: bool,
-}
-
-enum Content<T> {
-    /// The value is being updated, or an update has failed.
-    Taken,
     /// Readers share the value, so its memory stays reserved until the last of them is done.
-    Memory(Arc<(T, Reservation)>),
-    Disk(Arc<Extent>),
+    memory: Option<Arc<(T, Reservation)>>,
+    disk: Option<Arc<Extent>>,
+    /// The list in which the pool has this cell. An entry in another list is left from earlier, and is ignored.
+    queue: Option<Queue>,
 }
 
 impl<T: Spill> SpillCell<T> {
@@ -72,25 +84,32 @@ impl<T: Spill> SpillCell<T> {
     /// Keeps a value with a low or a high priority.
     pub fn with_priority(value: T, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
         assert!(priority < Priority::Working, "working memory cannot be spilled");
-        let state = Mutex::new(State { content: Content::Taken, is_registered: false });
+        let state = Mutex::new(State { memory: None, disk: None, queue: None });
         let mut cell = Self(Arc::new(Shared { pool: pool.clone(), priority, state }));
         cell.put(value)?;
         Ok(cell)
     }
 
-    /// Lends the value. If it is on disk, it is read for this caller alone and stays on disk.
+    /// Lends the value. If it is on disk it stays there, and also in the memory that it is read into, until that is wanted.
     pub fn read(&self) -> io::Result<Loaded<'_, T>> {
-        let extent = match &self.0.state.lock().content {
-            Content::Memory(value) => return Ok(Loaded::new(value.clone())),
-            Content::Disk(extent) => extent.clone(),
-            Content::Taken => return Err(lost()),
+        let extent = match &*self.0.state.lock() {
+            State { memory: Some(value), .. } => return Ok(Loaded::new(value.clone())),
+            State { disk, .. } => disk.clone().ok_or_else(lost)?,
         };
-        Ok(Loaded::new(Arc::new(self.load(&extent)?)))
+        let (Shared { pool, priority, state }, (value, working)) = (&*self.0, self.load(&extent)?);
+        drop(working);
+        let Some(reservation) = pool.try_reserve(value.reserved_bytes(), *priority) else {
+            let working = pool.reserve(value.heap_bytes())?;
+            return Ok(Loaded::new(Arc::new((value, working))));
+        };
+        let mut state = state.lock();
+        self.register(&mut state, Queue::of_clean(*priority));
+        Ok(Loaded::new(state.memory.get_or_insert_with(|| Arc::new((value, reservation))).clone()))
     }
 
     /// Asks the disk for the value if it has been spilled, because it is about to be read.
     pub fn prefetch(&self) {
-        if let Some(State { content: Content::Disk(extent), .. }) = self.0.state.try_lock().as_deref() {
+        if let Some(State { memory: None, disk: Some(extent), .. }) = self.0.state.try_lock().as_deref() {
             extent.prefetch();
         }
     }
@@ -110,54 +129,59 @@ impl<T: Spill> SpillCell<T> {
     }
 
     fn take(&mut self) -> io::Result<(T, Reservation)> {
-        let content = std::mem::replace(&mut self.0.state.lock().content, Content::Taken);
-        match content {
-            Content::Memory(value) => Ok(Arc::into_inner(value).expect("readers borrow the cell, so there are none")),
-            Content::Disk(extent) => self.load(&extent),
-            Content::Taken => Err(lost()),
+        let mut state = self.0.state.lock();
+        let (memory, disk) = (state.memory.take(), state.disk.take());
+        drop(state);
+        match memory {
+            Some(value) => Ok(Arc::into_inner(value).expect("readers borrow the cell, so there are none")),
+            None => self.load(&*disk.ok_or_else(lost)?),
         }
     }
 
     fn put(&mut self, value: T) -> io::Result<()> {
         let Shared { pool, priority, state } = &*self.0;
-        let bytes = with_slack(value.heap_bytes());
+        let bytes = value.reserved_bytes();
         let reservation = if bytes == 0 { Some(pool.count(0, *priority)) } else { pool.try_reserve(bytes, *priority) };
         let Some(reservation) = reservation else {
             let extent = pool.spill(&value.to_bytes())?;
-            state.lock().content = Content::Disk(extent.into());
+            state.lock().disk = Some(extent.into());
             return Ok(());
         };
         let mut state = state.lock();
-        state.content = Content::Memory(Arc::new((value, reservation)));
-        if bytes > 0 && !std::mem::replace(&mut state.is_registered, true) {
-            pool.register(&self.0, *priority);
+        state.memory = Some(Arc::new((value, reservation)));
+        if bytes > 0 {
+            self.register(&mut state, Queue::of(*priority));
         }
         Ok(())
     }
 
+    fn register(&self, state: &mut State<T>, queue: Queue) {
+        if state.queue.replace(queue) != Some(queue) {
+            self.0.pool.register(&self.0, queue);
+        }
+    }
+
     fn load(&self, extent: &Extent) -> io::Result<(T, Reservation)> {
         let reservation = self.0.pool.reserve(2 * extent.len())?;
-        let mut bytes = vec![0; extent.len()];
-        extent.read(&mut bytes)?;
-        Ok((T::from_bytes(&bytes), reservation))
+        Ok((T::read(extent.len(), |bytes| extent.read(bytes))?, reservation))
     }
 }
 
 impl<T: Spill> Evictable for Shared<T> {
-    fn try_evict(&self) -> io::Result<bool> {
+    fn try_evict(&self, queue: Queue) -> io::Result<bool> {
         let Some(mut state) = self.state.try_lock() else { return Ok(false) };
-        if let Content::Memory(value) = &state.content {
-            state.content = Content::Disk(self.pool.spill(&value.0.to_bytes())?.into());
+        if state.queue != Some(queue) {
+            return Ok(true);
         }
-        state.is_registered = false;
+        match (&state.memory, &state.disk) {
+            // Evicting a value that is lent would free nothing.
+            (Some(value), _) if Arc::strong_count(value) > 1 => return Ok(false),
+            (Some(value), None) => state.disk = Some(self.pool.spill(&value.0.to_bytes())?.into()),
+            _ => (),
+        }
+        (state.memory, state.queue) = (None, None);
         Ok(true)
     }
-}
-
-/// What is reserved for a value of so many bytes. Cells are many and outlive the buffers around them, which leaves the
-/// allocator with pages that are only partly in use.
-fn with_slack(bytes: usize) -> usize {
-    bytes + bytes / 4
 }
 
 fn lost() -> io::Error {

@@ -1,10 +1,13 @@
-//! The file that takes whatever does not fit in memory.
+//! The files that take whatever does not fit in memory.
 //!
-//! The file is divided into *extents* of whole blocks. One that is no longer needed is used again for later writes, so
+//! The system lets one thread at a time write to a file through the page cache, and a write is slow if it has to find fresh
+//! pages. So a thread takes the first of a few files that no other is writing to.
+//!
+//! A file is divided into *extents* of whole blocks. One that is no longer needed is used again for later writes, so
 //! the file is about as large as its live content has been at the most. Giving each extent back to the file system at
 //! once would be simpler, but that locks the file against all other threads and waits for the disk.
 //!
-//! The file is never synced, since nothing in it has to survive the process. It is written through the page cache, so
+//! It is never synced, since nothing in it has to survive the process. It is written through the page cache, so
 //! a machine with memory to spare hardly touches the disk.
 
 use std::fs::File;
@@ -22,13 +25,34 @@ use crate::ranges::FreeRanges;
 const DISK_BLOCK: usize = 4096;
 /// Free space at the end of the file is given back to the file system once there is this much.
 const RELEASE_BYTES: u64 = 256 << 20;
+/// So many threads can write at once.
+const FILES: usize = 8;
 
-pub(crate) struct SpillFile {
+pub(crate) struct SpillFiles([Arc<SpillFile>; FILES]);
+
+impl SpillFiles {
+    pub fn new(dir: PathBuf) -> Self {
+        Self(std::array::from_fn(|_| SpillFile::new(dir.clone())))
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.0.iter().map(|file| file.written_bytes.load(Relaxed)).sum()
+    }
+
+    pub fn write(&self, bytes: &[u8]) -> io::Result<Extent> {
+        let least_busy = self.0.iter().min_by_key(|file| file.writers.load(Relaxed)).expect("there are files");
+        least_busy.write(bytes)
+    }
+}
+
+struct SpillFile {
     dir: PathBuf,
     /// The file is created by the first write.
     file: OnceLock<File>,
     space: Mutex<Space>,
     written_bytes: AtomicU64,
+    /// The threads that are writing now.
+    writers: AtomicU64,
 }
 
 #[derive(Default)]
@@ -39,15 +63,13 @@ struct Space {
 }
 
 impl SpillFile {
-    pub fn new(dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self { dir, file: OnceLock::new(), space: Mutex::default(), written_bytes: AtomicU64::new(0) })
+    fn new(dir: PathBuf) -> Arc<Self> {
+        let (file, space, written_bytes, writers) = Default::default();
+        Arc::new(Self { dir, file, space, written_bytes, writers })
     }
 
-    pub fn written_bytes(&self) -> u64 {
-        self.written_bytes.load(Relaxed)
-    }
-
-    pub fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Extent> {
+    fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Extent> {
+        self.writers.fetch_add(1, Relaxed);
         let offset = {
             let mut space = self.space.lock();
             let offset = space.free.take(blocks_for(bytes.len()));
@@ -56,7 +78,9 @@ impl SpillFile {
         };
         // The extent exists before the write, so that a write that fails frees its range too.
         let extent = Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes) };
-        self.write_blocks(bytes, offset).map_err(|error| self.explain(error))?;
+        let written = self.write_blocks(bytes, offset);
+        self.writers.fetch_sub(1, Relaxed);
+        written.map_err(|error| self.explain(error))?;
         self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(extent)
     }

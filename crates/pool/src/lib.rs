@@ -1,7 +1,7 @@
 //! A node's pool of memory, and containers that move to disk when it is full.
 //!
 //! Everything whose size grows with the input is counted in one [`Pool`]. The rule is *reserve or spill*: a container
-//! asks the pool for a [`Reservation`] before it grows, and writes its content to the pool's spill file if the pool
+//! asks the pool for a [`Reservation`] before it grows, and writes its content to the pool's spill files if the pool
 //! refuses. There are three containers.
 //!
 //! | Container | Use it for |
@@ -17,7 +17,7 @@
 //!
 //! - Spilling never changes content. Every read from disk is checked against a checksum that stays in memory.
 //! - No request waits for memory to be freed, so the pool cannot deadlock.
-//! - The spill file has no name. It vanishes with the process, and nothing has to be cleaned up after a crash.
+//! - The spill files have no names. They vanish with the process, and nothing has to be cleaned up after a crash.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

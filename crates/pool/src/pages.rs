@@ -105,12 +105,12 @@ impl<T: Pod> Pages<T> {
 }
 
 impl Pages<u8> {
-    /// Returns to the system the pages that lie wholly within an array from the allocator, which loses their content.
+    /// Returns to the system the pages that lie wholly within a small array from the allocator, which loses their content.
+    /// A large array shares no page with others, and is left to the allocator.
     pub(crate) fn discard(&mut self) {
         #[cfg(target_os = "linux")]
         if let Self::Allocated(bytes) = self
-            && bytes.len() >= APART_MIN
-            && !KEEPS_FREED_MEMORY.load(Relaxed)
+            && (APART_MIN..MAPPED_MIN).contains(&bytes.len())
         {
             let page = rustix::param::page_size();
             let skipped = bytes.as_ptr().align_offset(page).min(bytes.len());

@@ -2,7 +2,8 @@
 //!
 //! Every request has a [`Priority`]. When the pool is full, a request evicts containers of a lower priority, and is
 //! refused if that is not enough. A container never evicts its equals: the data of a stage is scanned from end to end,
-//! so replacing one part of it by another would only add writes.
+//! so replacing one part of it by another would only add writes. The exception is a value that has been
+//! read back and is still on disk too. It gives way to its equals, since that costs no write.
 
 use std::io;
 use std::path::PathBuf;
@@ -11,7 +12,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use crate::file::{Extent, SpillFile};
+use crate::file::{Extent, SpillFiles};
 
 /// How much it matters that something stays in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,29 +25,51 @@ pub enum Priority {
     Working,
 }
 
+/// The lists of containers, in the order in which they are evicted. A *clean* one has a copy on disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Queue {
+    CleanLow,
+    Low,
+    CleanHigh,
+    High,
+}
+
+impl Queue {
+    /// The list for data of a low or a high priority that is only in memory.
+    pub fn of(priority: Priority) -> Self {
+        if priority == Priority::Low { Self::Low } else { Self::High }
+    }
+
+    /// The list for such data that is on disk too.
+    pub fn of_clean(priority: Priority) -> Self {
+        if priority == Priority::Low { Self::CleanLow } else { Self::CleanHigh }
+    }
+}
+
 /// A container that can give its memory back to the pool.
 pub(crate) trait Evictable: Send + Sync {
     /// Writes what it has in memory to disk, and loses nothing if that fails. It returns `false`, and does not wait, if
-    /// another thread is using the container, since that thread may be trying to evict the caller's.
-    fn try_evict(&self) -> io::Result<bool>;
+    /// another thread is using the container, since that thread may be trying to evict the caller's. `queue` is the list in
+    /// which it was found.
+    fn try_evict(&self, queue: Queue) -> io::Result<bool>;
 }
 
-/// The memory that one node may use for data, and the file that takes the rest.
+/// The memory that one node may use for data, and the files that take the rest.
 pub struct Pool {
     limit: u64,
     reserved: AtomicU64,
     /// The part of `reserved` that has the priority [`Priority::Working`].
     working: AtomicU64,
-    /// The containers of low and of high priority that hold memory. The last in a list is evicted first.
-    evictable: [Mutex<Vec<Weak<dyn Evictable>>>; 2],
-    file: Arc<SpillFile>,
+    /// The containers that hold memory, by their [`Queue`]. The last in a list is evicted first.
+    evictable: [Mutex<Vec<Weak<dyn Evictable>>>; 4],
+    files: SpillFiles,
 }
 
 impl Pool {
-    /// A pool of `limit` bytes, which spills to a file in `spill_dir`.
+    /// A pool of `limit` bytes, which spills to files in `spill_dir`.
     pub fn new(limit: u64, spill_dir: impl Into<PathBuf>) -> Arc<Self> {
         let (reserved, working, evictable) = Default::default();
-        Arc::new(Self { limit, reserved, working, evictable, file: SpillFile::new(spill_dir.into()) })
+        Arc::new(Self { limit, reserved, working, evictable, files: SpillFiles::new(spill_dir.into()) })
     }
 
     /// A pool that never spills, for tests and tools.
@@ -66,7 +89,7 @@ impl Pool {
 
     /// The bytes that have ever been written to disk.
     pub fn spilled_bytes(&self) -> u64 {
-        self.file.written_bytes()
+        self.files.written_bytes()
     }
 
     /// Whether more than half of the pool is in use, or it has been full before.
@@ -108,17 +131,20 @@ impl Pool {
 
     /// Evicts containers of a lower priority until the pool is within its limit, and says whether it is.
     fn evict_below(&self, priority: Priority) -> io::Result<bool> {
-        for list in &self.evictable[..priority as usize] {
+        let queues = [Queue::CleanLow, Queue::Low, Queue::CleanHigh, Queue::High];
+        for queue in queues.into_iter().filter(|&queue| priority == Priority::Working || queue < Queue::of(priority)) {
+            let list = &self.evictable[queue as usize];
             let (mut skipped, mut outcome) = (Vec::new(), Ok(true));
             while outcome.is_ok() && self.reserved_bytes() > self.limit {
                 let Some(next) = list.lock().pop() else { break };
-                outcome = next.upgrade().map_or(Ok(true), |container| container.try_evict());
+                outcome = next.upgrade().map_or(Ok(true), |container| container.try_evict(queue));
                 if !matches!(outcome, Ok(true)) {
                     skipped.push(next);
                 }
             }
             if !skipped.is_empty() {
-                list.lock().append(&mut skipped);
+                // They go to the front, so that the next request does not meet them all again.
+                list.lock().splice(..0, skipped);
             }
             outcome?;
         }
@@ -126,8 +152,8 @@ impl Pool {
     }
 
     /// Lists a container as one that holds memory. It stays listed until it has been evicted once, or is dropped.
-    pub(crate) fn register(&self, container: &Arc<impl Evictable + 'static>, priority: Priority) {
-        let mut list = self.evictable[priority as usize].lock();
+    pub(crate) fn register(&self, container: &Arc<impl Evictable + 'static>, queue: Queue) {
+        let mut list = self.evictable[queue as usize].lock();
         if list.len() == list.capacity() {
             list.retain(|container| container.strong_count() > 0);
             let live = list.len();
@@ -137,7 +163,7 @@ impl Pool {
     }
 
     pub(crate) fn spill(&self, bytes: &[u8]) -> io::Result<Extent> {
-        self.file.write(bytes)
+        self.files.write(bytes)
     }
 }
 

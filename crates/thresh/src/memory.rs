@@ -1,8 +1,8 @@
 //! Tunes the allocator so that a node stays within `--memory`, and refuses a limit that is too low to start with.
 //!
 //! By default the allocator uses huge pages, and keeps freed memory for a second before it returns it to the system.
-//! That is fast, but can double the resident memory. A node that is short of memory therefore turns huge pages off and
-//! returns freed memory within milliseconds.
+//! That is fast, but can double the resident memory. A node that is short of memory therefore turns huge pages off, and
+//! returns freed memory [whenever it nears its limit](crate::allocator).
 //!
 //! A node with ample memory does the opposite, because fresh pages are costly in a virtual machine. It keeps what it
 //! frees, so that the graph and the pairs use the table's pages again. It also [touches the table's pages](Reserve)
@@ -18,7 +18,7 @@ use crate::machine;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// This is still long enough for a freed buffer to be reused for the next message or batch.
+/// For a system that does not tell the resident size. This is still long enough for a freed buffer to be reused for the next message or batch.
 const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 /// This is longer than the time from one large phase to the next.
 const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
@@ -73,7 +73,11 @@ impl Observer for AllocatorTuning {
             Room::Short => {
                 disable_huge_pages();
                 let has_ceiling = allocator::set_ceiling(self.memory - self.memory / MEMORY_PER_MARGIN_BYTE);
-                set_purge_delay(if has_ceiling { LONG_PURGE_DELAY_MILLISECONDS } else { SHORT_PURGE_DELAY_MILLISECONDS });
+                set_purge_delay(if has_ceiling {
+                    LONG_PURGE_DELAY_MILLISECONDS
+                } else {
+                    SHORT_PURGE_DELAY_MILLISECONDS
+                });
             }
             Room::Enough => (),
             Room::Ample => set_purge_delay(LONG_PURGE_DELAY_MILLISECONDS),

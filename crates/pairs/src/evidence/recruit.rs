@@ -44,6 +44,7 @@ impl<'a> Recruiter<'a> {
     /// Gathers the reads of all ends, and keeps them for the later passes.
     pub(super) fn recruit_all(&mut self, team: &Team) -> Result<Recruits> {
         let recruits = self.recruit(team, &WantedEnds::ALL)?;
+        recruits.buckets.demote();
         self.all = Some(recruits.clone());
         Ok(recruits)
     }

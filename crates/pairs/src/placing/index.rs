@@ -14,7 +14,7 @@ use thresh_graph::shuffle::{
     BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all, total,
 };
 use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
-use thresh_pool::SpillCell;
+use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{PairRules, Position};
 
@@ -126,7 +126,7 @@ impl AnchorIndex {
         totals.indexed_kmers.came_out(own_entries);
         let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(pass_bytes);
         let passes = team.all_reduce(passes.clamp(1, tables.into()) as usize, usize::max)?;
-        let table = |table| Ok(SpillCell::new(make_table(&entries, table)?, team.pool())?);
+        let table = |table| Ok(SpillCell::with_priority(make_table(&entries, table)?, Priority::Low, team.pool())?);
         Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
     }
 

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
+use std::io;
 
 use thresh_dna::prefetch;
 use thresh_exchange::Result;
@@ -170,6 +171,11 @@ impl Spill for Table {
         size_of_val(&*self.0)
     }
 
+    /// A table has its pages to itself.
+    fn reserved_bytes(&self) -> usize {
+        self.heap_bytes()
+    }
+
     fn to_bytes(&self) -> Cow<'_, [u8]> {
         bytemuck::cast_slice(&self.0).into()
     }
@@ -178,6 +184,11 @@ impl Spill for Table {
         let mut memory = Pages::touched(bytes.len() / size_of::<u64>());
         bytemuck::cast_slice_mut(&mut memory).copy_from_slice(bytes);
         Self(memory)
+    }
+
+    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
+        let mut memory = Pages::touched(len / size_of::<u64>());
+        fill(bytemuck::cast_slice_mut(&mut memory)).map(|()| Self(memory))
     }
 }
 
