@@ -79,6 +79,7 @@ fn a_request_evicts_only_what_has_a_lower_priority() {
     for (byte, cell) in (0..).zip(&cells) {
         assert_eq!(*cell.read().unwrap(), vec![byte; 60 * KIB]);
     }
+    drop(cells);
     assert_eq!(pool.reserved_bytes(), 0);
 }
 
@@ -105,4 +106,26 @@ fn an_eviction_that_fails_loses_nothing() {
     assert!(pool.reserve(100 * KIB).is_err());
     assert_eq!(*cell.read().unwrap(), [1; KIB]);
     assert_eq!(Vec::from_iter(buckets.take(0).unwrap().slices()), [b"ACGT"]);
+}
+
+#[test]
+fn a_value_that_was_read_back_stays_until_an_equal_wants_its_room_and_is_not_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let pool = Pool::new(100 << 10, dir.path());
+    let mut first = SpillCell::new(vec![1_u8; 60 * KIB], &pool).unwrap();
+    drop(pool.reserve(100 * KIB).unwrap());
+    let lent = first.read().unwrap();
+    drop(pool.reserve(100 * KIB).unwrap());
+    drop(lent);
+    assert!(pool.reserved_bytes() > 0, "a value that is lent is not evicted");
+    let second = SpillCell::new(vec![2_u8; 60 * KIB], &pool).unwrap();
+    assert_eq!(pool.spilled_bytes(), 60 << 10);
+
+    drop(second);
+    drop(first.read().unwrap());
+    first.update(|bytes| bytes[0] = 0).unwrap();
+    let _third = SpillCell::new(vec![3_u8; 60 * KIB], &pool).unwrap();
+    assert!(pool.spilled_bytes() == 120 << 10 && pool.reserved_bytes() > 0, "once changed, it holds its place");
+    drop(pool.reserve(100 * KIB).unwrap());
+    assert_eq!(first.read().unwrap()[..2], [0, 1]);
 }
