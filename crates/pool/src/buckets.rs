@@ -18,11 +18,13 @@ use std::time::Instant;
 use parking_lot::Mutex;
 
 use crate::file::Extent;
-use crate::pages::{HUGE_PAGE, MAPPED_MIN, Pages};
+use crate::pages::{HEADER_BYTES, HUGE_PAGE, MAPPED_MIN, Pages};
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
+/// A chunk of this size has its pages to itself, so the allocator can use them again or return them, as it needs.
+const LARGE_CHUNK_BYTES: usize = (128 << 10) - HEADER_BYTES;
 /// The least and the greatest size of a write buffer.
-const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, 128 << 10);
+const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, LARGE_CHUNK_BYTES);
 /// The least and the greatest size of a chunk in buckets whose final size is not known.
 const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
 /// How far ahead of a reader a spilled bucket is prefetched, so that the disk works while the reader does.
@@ -87,7 +89,10 @@ impl Buckets {
         // Half of each bucket's last chunk is wasted, and every bucket should get a chunk before the pool is full.
         let chunk_bytes = match (expected_bytes / 2).min(pool.limit() / count.max(1) as u64 / 4) as usize {
             HUGE_PAGE.. => HUGE_PAGE,
-            bytes => (bytes / 4).next_power_of_two(),
+            bytes => match (bytes / 4).next_power_of_two() {
+                large @ MAPPED_MIN.. => large - HEADER_BYTES,
+                small => small,
+            },
         };
         Self { priority: Priority::Low, chunk_bytes: Some(chunk_bytes), padding, ..Self::new(count, pool) }
     }
@@ -125,8 +130,7 @@ impl Buckets {
     /// Makes room for so many bytes in a bucket, unless the pool is full and they are best written to disk at once.
     fn make_room(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
         let (least, greatest) = GROWING_CHUNK_BYTES;
-        // A chunk of this size has its pages to itself, so the allocator can use them again or return them, as it needs.
-        let greatest = if self.pool.is_short() { MAPPED_MIN } else { greatest };
+        let greatest = if self.pool.is_short() { LARGE_CHUNK_BYTES } else { greatest };
         let usual = self.chunk_bytes.unwrap_or_else(|| (content.bytes / 2).next_power_of_two().clamp(least, greatest));
         let capacity = usual.max(bytes + self.padding);
         if let Some(chunk) = self.reuse_chunk(capacity).or_else(|| self.allocate_chunk(capacity)) {
@@ -157,7 +161,7 @@ impl Buckets {
     fn allocate_chunk(&self, capacity: usize) -> Option<Chunk> {
         let reservation = self.pool.try_reserve(capacity, self.priority)?;
         // The time for a small chunk is that of the call, and says nothing about the cost of its pages.
-        let began = (capacity >= MAPPED_MIN).then(Instant::now);
+        let began = (capacity >= LARGE_CHUNK_BYTES).then(Instant::now);
         let chunk = self.new_chunk(capacity, reservation);
         if let Some(began) = began {
             let is_slow = began.elapsed().as_nanos() > SLOW_NANOS_PER_BYTE * capacity as u128;

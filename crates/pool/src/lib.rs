@@ -33,4 +33,4 @@ pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
 pub use pages::{Pages, keep_freed_memory};
-pub use pool::{Pool, Priority, Reservation};
+pub use pool::{Pool, Priority, Reservation, note_process_full};

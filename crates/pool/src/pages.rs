@@ -18,6 +18,10 @@ pub(crate) const HUGE_PAGE: usize = 2 << 20;
 pub(crate) const MAPPED_MIN: usize = 128 << 10;
 /// The same limit for [`Pages::touched_apart`].
 const APART_MIN: usize = 16 << 10;
+/// The allocator lets blocks of up to this size share its pages. It gives a larger one a multiple of this size.
+const SHARING_MAX: usize = 64 << 10;
+/// Such a block has a header, for which an array should leave this much room if it is to waste nothing.
+pub(crate) const HEADER_BYTES: usize = 4 << 10;
 
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
 
@@ -110,7 +114,7 @@ impl Pages<u8> {
     pub(crate) fn discard(&mut self) {
         #[cfg(target_os = "linux")]
         if let Self::Allocated(bytes) = self
-            && (APART_MIN..MAPPED_MIN).contains(&bytes.len())
+            && (APART_MIN..=SHARING_MAX).contains(&bytes.len())
         {
             let page = rustix::param::page_size();
             let skipped = bytes.as_ptr().align_offset(page).min(bytes.len());

@@ -7,12 +7,20 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
 use crate::file::{Extent, SpillFiles};
+
+static IS_PROCESS_FULL: AtomicBool = AtomicBool::new(false);
+
+/// Says whether this process is near its limit although it has given back all the memory that is free. The allocator then
+/// wastes more than was allowed for, so a pool makes do with three quarters of its size.
+pub fn note_process_full(is_full: bool) {
+    IS_PROCESS_FULL.store(is_full, Relaxed);
+}
 
 /// How much it matters that something stays in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,7 +143,7 @@ impl Pool {
         for queue in queues.into_iter().filter(|&queue| priority == Priority::Working || queue < Queue::of(priority)) {
             let list = &self.evictable[queue as usize];
             let (mut skipped, mut outcome) = (Vec::new(), Ok(true));
-            while outcome.is_ok() && self.reserved_bytes() > self.limit {
+            while outcome.is_ok() && self.is_overfull() {
                 let Some(next) = list.lock().pop() else { break };
                 outcome = next.upgrade().map_or(Ok(true), |container| container.try_evict(queue));
                 if !matches!(outcome, Ok(true)) {
@@ -148,7 +156,11 @@ impl Pool {
             }
             outcome?;
         }
-        Ok(self.reserved_bytes() <= self.limit)
+        Ok(!self.is_overfull())
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.reserved_bytes() > self.limit - if IS_PROCESS_FULL.load(Relaxed) { self.limit / 4 } else { 0 }
     }
 
     /// Lists a container as one that holds memory. It stays listed until it has been evicted once, or is dropped.

@@ -4,12 +4,15 @@
 //! node that spills would pay that for all that it reads and writes. So freed memory is kept until the resident size
 //! reaches a [ceiling](set_ceiling). Each thread looks at that size whenever it has allocated another [`STEP_BYTES`], so
 //! the process cannot grow unseen, and one that allocates nothing pays nothing.
+//!
+//! Memory that is used again is resident as a whole, even the parts that a block leaves unused. The pool does not count
+//! those. So if the process stays above its ceiling without what is free, the pool is told to spill more.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 
 use mimalloc::MiMalloc;
 
@@ -68,13 +71,15 @@ fn make_room(bytes: usize) {
 /// if the system does not tell the resident size. Only the first ceiling that is set counts.
 pub fn set_ceiling(bytes: u64) -> bool {
     let Ok(statm) = File::open("/proc/self/statm") else { return false };
-    let ceiling = Ceiling { statm, bytes };
+    let ceiling = Ceiling { statm, bytes, turn: Mutex::new(()) };
     ceiling.resident_bytes().inspect(|_| drop(CEILING.set(ceiling))).is_some()
 }
 
 struct Ceiling {
     statm: File,
     bytes: u64,
+    /// Unlike the locks of `parking_lot`, this one never allocates.
+    turn: Mutex<()>,
 }
 
 impl Ceiling {
@@ -82,10 +87,13 @@ impl Ceiling {
     fn make_room(&self, bytes: usize) {
         let is_full = || self.resident_bytes().is_none_or(|resident| resident + bytes as u64 > self.bytes);
         let stays_full = is_full() && {
+            // The allocator would not wait for another thread that is at it, and the process would seem to stay full.
+            let _turn = self.turn.lock();
             return_free_memory();
             is_full()
         };
         thresh_pool::keep_freed_memory(!stays_full);
+        thresh_pool::note_process_full(stays_full);
     }
 
     fn resident_bytes(&self) -> Option<u64> {
