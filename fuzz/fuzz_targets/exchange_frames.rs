@@ -38,6 +38,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Frame>, &[u8])| {
             threads: 1,
             send_budget: 4096,
             link_timeout: PATIENCE,
+            spans_hosts: false,
             scheduler,
             pool: thresh_pool::Pool::unlimited(),
             gauges,

@@ -163,6 +163,7 @@ impl Epochs {
                 threads,
                 send_budget,
                 link_timeout,
+                spans_hosts: job_update.view.spans_hosts,
                 scheduler,
                 pool: self.node_context.pool.clone(),
                 gauges,

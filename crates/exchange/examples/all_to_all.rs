@@ -135,6 +135,7 @@ impl Host {
             threads: THREADS,
             send_budget,
             link_timeout: Duration::from_secs(60),
+            spans_hosts: true,
             scheduler: Arc::new(Threads),
             pool: thresh_pool::Pool::unlimited(),
             gauges: Arc::default(),

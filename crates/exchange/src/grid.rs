@@ -105,6 +105,10 @@ impl Grid {
         Self { root: if rows == 1 { step % self.size } else { step % rows * self.columns }, ..self }
     }
 
+    pub(crate) fn is_relayed(&self) -> bool {
+        self.is_relayed
+    }
+
     /// The number of nodes.
     pub fn size(&self) -> usize {
         self.size

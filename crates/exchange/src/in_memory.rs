@@ -47,7 +47,17 @@ impl Team {
             let (link_timeout, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
             let pool = Pool::new(pool_bytes, std::env::temp_dir());
             Team::new(
-                Setup { rank, grid, threads, send_budget, link_timeout, scheduler, pool, gauges: Arc::default() },
+                Setup {
+                    rank,
+                    grid,
+                    threads,
+                    send_budget,
+                    link_timeout,
+                    spans_hosts: false,
+                    scheduler,
+                    pool,
+                    gauges: Arc::default(),
+                },
                 pipes,
             )
         };

@@ -19,6 +19,11 @@ use crate::{Interrupted, Result};
 
 /// An idle link is pinged this many times within the time after which its reader would give it up.
 const PINGS_PER_TIMEOUT: u32 = 4;
+/// On a network, the last frame of a step is followed by a ping after this long, unless another frame has followed it.
+///
+/// TCP notices a lost packet quickly only if a later one arrives. Otherwise it waits for a time-out, and the whole team
+/// waits with it. On 240 hosts that cost 0.3 s in one step of 13.
+const TAIL_PING_DELAY: Duration = Duration::from_millis(25);
 /// A reader's buffer grows by at most this much at a time, so a damaged length cannot make it allocate gigabytes.
 const LARGEST_READ: usize = 1 << 20;
 
@@ -28,18 +33,24 @@ pub(crate) struct Link {
     pub switch: Arc<Switch>,
     pub port: usize,
     pub link_timeout: Duration,
+    /// Whether the last frame of each step is followed by a ping.
+    pub pings_tails: bool,
 }
 
 impl Link {
     /// Writes the port's frames, until the team is dropped or the connection breaks.
     pub async fn write(self, writer: Arc<Mutex<Writer>>, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
         let port = &self.switch.ports[self.port];
+        let mut ends_step = false;
         loop {
-            let Ok(outgoing) = timeout(self.link_timeout / PINGS_PER_TIMEOUT, queue.recv()).await else {
+            let idle =
+                if self.pings_tails && ends_step { TAIL_PING_DELAY } else { self.link_timeout / PINGS_PER_TIMEOUT };
+            let Ok(outgoing) = timeout(idle, queue.recv()).await else {
                 port.ping();
                 continue;
             };
             let mut outgoing = outgoing.expect("the switch outlives its links");
+            ends_step = matches!(outgoing.kind, Kind::End | Kind::Value);
             if outgoing.kind != Kind::Ping {
                 self.switch.gauges.count_frame(outgoing.frame.len());
             }
@@ -161,6 +172,32 @@ mod tests {
     use super::*;
     use crate::{Grid, Routing, Setup, Team, Threads};
 
+    fn first_of(nodes: usize, spans_hosts: bool) -> Setup {
+        Setup {
+            rank: 0,
+            grid: Grid::new(nodes, Routing::Direct),
+            threads: 1,
+            send_budget: 4096,
+            link_timeout: Duration::from_secs(3600),
+            spans_hosts,
+            scheduler: Arc::new(Threads),
+            pool: thresh_pool::Pool::unlimited(),
+            gauges: Arc::default(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_ping_follows_the_last_frame_of_a_step_but_only_between_hosts() {
+        for spans_hosts in [false, true] {
+            let ((near, mut far), mut bytes) = (tokio::io::duplex(1024), Vec::new());
+            let team = Team::new(first_of(2, spans_hosts), vec![near]);
+            team.send_value(1, 1, &[]);
+            timeout(10 * TAIL_PING_DELAY, far.read_to_end(&mut bytes)).await.unwrap_err();
+            let kinds = bytes.chunks(frame::OVERHEAD).map(|it| Frame::parse(&it[frame::PREFIX..]).unwrap().kind);
+            assert_eq!(Vec::from_iter(kinds), [Kind::Value, Kind::Ping][..1 + usize::from(spans_hosts)]);
+        }
+    }
+
     #[test]
     fn one_link_cannot_end_a_step_for_another() {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().unwrap();
@@ -171,18 +208,7 @@ mod tests {
             frame::seal(&mut end, frame::OVERHEAD + size_of::<u64>(), number, 1, Kind::End, Default::default());
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
-        let (grid, link_timeout, scheduler) =
-            (Grid::new(3, Routing::Direct), Duration::from_secs(3600), Arc::new(Threads));
-        let setup = Setup {
-            rank: 0,
-            grid,
-            threads: 1,
-            send_budget: 4096,
-            link_timeout,
-            scheduler,
-            pool: thresh_pool::Pool::unlimited(),
-            gauges: Arc::default(),
-        };
+        let setup = first_of(3, false);
         assert!(matches!(Team::new(setup, near).exchange(|_| Ok(())), Err(Interrupted::Link { peer: 1, .. })));
     }
 }

@@ -20,6 +20,8 @@ pub struct Setup {
     pub send_budget: usize,
     /// How long a link may be silent before it is taken to be broken.
     pub link_timeout: Duration,
+    /// Whether the links cross a network, which may lose packets.
+    pub spans_hosts: bool,
     /// What blocks the program while it waits for other nodes.
     pub scheduler: Arc<dyn Scheduler>,
     /// The memory of the node, in which the program keeps what it receives.
