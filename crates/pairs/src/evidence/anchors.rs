@@ -20,6 +20,8 @@ pub(crate) struct AnchorBucket {
     /// The ends that have got other bases in the latest pass, unless that was the first, each with the path that it had
     /// before. They are in order.
     pub(super) earlier_paths: Vec<(UnitigEnd, Vec<Hit>)>,
+    /// Those ends, and the ones whose extensions have only got another reason to stop. They are in order too.
+    pub changed: Vec<UnitigEnd>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +64,7 @@ impl AnchorBucket {
             let coverage = unitig.corrected(rules);
             Extended { coverage, ends: rules.is_anchor(coverage).then(Box::default) }
         });
-        Self { first_id: ids.start, unitigs: unitigs.collect(), earlier_paths: Vec::new() }
+        Self { first_id: ids.start, unitigs: unitigs.collect(), earlier_paths: Vec::new(), changed: Vec::new() }
     }
 
     /// The ids of all unitigs in the bucket, whether they are anchors or not.
@@ -109,9 +111,9 @@ impl AnchorBucket {
         &self.unitig(end.unitig()).ends.as_ref().expect("the unitig is an anchor")[end.side()]
     }
 
-    /// Whether the latest pass has given an end of this unitig other bases than it had.
-    pub fn has_new_path(&self, id: UnitigId) -> bool {
-        self.earlier_paths.binary_search_by_key(&id, |(end, _)| end.unitig()).is_ok()
+    /// The ends that the latest pass has given other bases than they had, in order.
+    pub fn with_new_paths(&self) -> impl Iterator<Item = UnitigEnd> {
+        self.earlier_paths.iter().map(|&(end, _)| end)
     }
 
     /// The path that an end had before the latest pass.
@@ -136,7 +138,10 @@ impl Spill for AnchorBucket {
         let of_end = |end: &End| size_of::<End>() + end.extension.len() / 4 + end.path.capacity() * size_of::<Hit>();
         let ends = self.unitigs.iter().flat_map(|unitig| unitig.ends.as_deref()).flatten();
         let earlier = self.earlier_paths.iter().map(|it| size_of_val(it) + it.1.capacity() * size_of::<Hit>());
-        size_of_val(&self.unitigs[..]) + earlier.sum::<usize>() + ends.map(of_end).sum::<usize>()
+        size_of_val(&self.unitigs[..])
+            + size_of_val(&self.changed[..])
+            + earlier.sum::<usize>()
+            + ends.map(of_end).sum::<usize>()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {

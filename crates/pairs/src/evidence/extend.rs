@@ -229,7 +229,7 @@ fn adopt(
     pass: usize,
     extensions: impl Iterator<Item = (UnitigEnd, Extension)>,
 ) -> Vec<Word> {
-    let (mut extended, mut earlier_paths) = (Vec::new(), Vec::new());
+    let (mut extended, mut earlier_paths, mut changed) = (Vec::new(), Vec::new(), Vec::new());
     for (end, new) in extensions {
         let End { extension: earlier, path, pass: made_in } = anchors.end_mut(end);
         if !new.stop.replaces(new.len(), earlier.len()) {
@@ -242,7 +242,8 @@ fn adopt(
             continue;
         }
         (*earlier, *made_in) = (new, pass as u8);
+        changed.extend((pass > 0).then_some(end));
     }
-    anchors.earlier_paths = earlier_paths;
+    (anchors.earlier_paths, anchors.changed) = (earlier_paths, changed);
     extended
 }

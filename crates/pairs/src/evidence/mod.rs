@@ -9,6 +9,7 @@ mod anchors;
 mod connections;
 mod consensus;
 mod extend;
+mod lists;
 mod memo;
 mod pileup;
 mod read;
@@ -17,8 +18,9 @@ mod saved;
 mod wanted;
 
 pub(crate) use self::anchors::AnchorBucket;
-pub(crate) use self::connections::{ChangedSource, Connections, Notice, SourceState};
+pub(crate) use self::connections::{ChangedSource, Notice, SourceState};
 pub(crate) use self::extend::{Evidence, Request};
+pub(crate) use self::lists::{Connections, InRound, places_where};
 pub(crate) use self::memo::ExtensionMemo;
 pub(crate) use self::recruit::Recruiter;
 pub use self::saved::{PassStore, SavedPass};

@@ -9,7 +9,7 @@ use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::Role;
 
 use super::history::{History, toggled};
-use crate::evidence::AnchorBucket;
+use crate::evidence::{AnchorBucket, places_where};
 
 /// The unitigs of one bucket, whose ids are consecutive.
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(super) struct LayoutBucket {
     ends: Vec<End>,
     /// The joins that these ends offer, in the order of the ends.
     offers: Vec<(UnitigEnd, Join)>,
+    /// The bytes that the bases of those take.
+    between_bytes: usize,
     /// The offers of other ends that these would accept, in order: the end here, the other, and their overlap.
     offered: Vec<(UnitigEnd, UnitigEnd, usize)>,
     /// The round of threading in which each anchor is set aside.
@@ -61,27 +63,39 @@ impl LayoutBucket {
             2 * anchors.ids().count()
         ];
         let (first_id, history) = (anchors.ids().start, History::new(anchors));
-        Self { first_id, ends, offers: Vec::new(), offered: Vec::new(), history }
+        Self { first_id, ends, offers: Vec::new(), between_bytes: 0, offered: Vec::new(), history }
     }
 
     fn end(&self, end: UnitigEnd) -> End {
         self.ends[(end.number() - 2 * self.first_id) as usize]
     }
 
-    /// Takes the new offers of these ends, in order. Gives those that have come or gone: the end here, the other, and
-    /// their overlap.
-    pub fn offer(&mut self, offers: Vec<(UnitigEnd, Join)>) -> Vec<(UnitigEnd, UnitigEnd, usize)> {
-        let earlier = std::mem::replace(&mut self.offers, offers);
-        let mut offers = (0..).zip(&self.offers).peekable();
-        for (end, laid) in (2 * self.first_id..).map(UnitigEnd::from_number).zip(&mut self.ends) {
-            let (now, before) = (offers.next_if(|(_, it)| it.0 == end), laid.offer.map(|at| &earlier[at as usize]));
+    /// Replaces the offers that some `ends` have made. Both lists are in order. Gives the offers that have come or gone: the end
+    /// here, the other, and their overlap.
+    pub fn offer(&mut self, ends: &[UnitigEnd], new: Vec<(UnitigEnd, Join)>) -> Vec<(UnitigEnd, UnitigEnd, usize)> {
+        self.ends.iter_mut().for_each(|laid| laid.is_changed = false);
+        let all = Vec::with_capacity(self.offers.len() + new.len());
+        let mut earlier = std::mem::replace(&mut self.offers, all).into_iter().peekable();
+        let (mut new, mut changes) = (new.into_iter().peekable(), Vec::new());
+        for &end in ends {
+            self.offers.extend(std::iter::from_fn(|| earlier.next_if(|it| it.0 < end)));
+            let (before, now) = (earlier.next_if(|it| it.0 == end), new.next_if(|it| it.0 == end));
+            let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
             let next = |(_, join): &(_, Join)| (join.neighbour, join.gap);
-            laid.is_changed = laid.is_joined && now.map(|(_, it)| next(it)) != before.map(next);
-            laid.offer = now.map(|(at, _)| at);
+            (laid.is_changed, laid.offer) =
+                (laid.is_joined && now.as_ref().map(next) != before.as_ref().map(next), None);
+            let told = [&before, &now].map(|it| it.as_ref().map(|(_, join)| (end, join.neighbour, join.overlap())));
+            changes.extend(told.into_iter().flatten().filter(|_| told[0] != told[1]));
+            self.offers.extend(now);
         }
-        let told =
-            |offers: &[(_, Join)]| Vec::from_iter(offers.iter().map(|(end, it)| (*end, it.neighbour, it.overlap())));
-        toggled(&told(&earlier), told(&self.offers))
+        self.offers.extend(earlier);
+        self.offers.shrink_to_fit();
+        self.between_bytes = 0;
+        for (at, (end, join)) in (0..).zip(&self.offers) {
+            self.ends[(end.number() - 2 * self.first_id) as usize].offer = Some(at);
+            self.between_bytes += join.gap.max(0) as usize / 4;
+        }
+        changes
     }
 
     /// Takes the acceptable offers of other ends that have come or gone, and joins the ends whose offers are mutual. The
@@ -89,7 +103,8 @@ impl LayoutBucket {
     pub fn settle(&mut self, rounds: usize, acceptable: Vec<(UnitigEnd, UnitigEnd, usize)>) {
         self.offered = toggled(&self.offered, acceptable);
         let mut offered = self.offered.iter().peekable();
-        for (end, laid) in (2 * self.first_id..).map(UnitigEnd::from_number).zip(&mut self.ends) {
+        for end in self.history.anchors().flat_map(UnitigEnd::both) {
+            let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
             let (neighbour, mut is_joined) = (laid.offer.map(|at| self.offers[at as usize].1.neighbour), false);
             while let Some(&(_, from, _)) = offered.next_if(|it| it.0 == end) {
                 is_joined |= neighbour == Some(from);
@@ -102,12 +117,14 @@ impl LayoutBucket {
 
     /// The ids of the anchors that have not been set aside.
     pub fn anchors(&self) -> impl Iterator<Item = UnitigId> {
-        (self.first_id..).zip(self.ends.iter().step_by(2)).filter(|(_, end)| end.role == Role::Anchor).map(|(id, _)| id)
+        let places = places_where(self.ends.as_chunks::<2>().0, |[end, _]| end.role == Role::Anchor);
+        places.map(|place| self.first_id + place as u64)
     }
 
-    /// The ends of those anchors.
-    pub fn ends(&self) -> impl Iterator<Item = UnitigEnd> {
-        self.anchors().flat_map(UnitigEnd::both)
+    /// Their ends that are joined to nothing.
+    pub fn open_ends(&self) -> impl Iterator<Item = UnitigEnd> {
+        let places = places_where(&self.ends, |end| (end.role == Role::Anchor) & !end.is_joined);
+        places.map(|place| UnitigEnd::from_number(2 * self.first_id + place as u64))
     }
 
     pub fn role(&self, id: UnitigId) -> Role {
@@ -143,9 +160,8 @@ impl LayoutBucket {
 
 impl Spill for LayoutBucket {
     fn heap_bytes(&self) -> usize {
-        let between: usize = self.offers.iter().map(|(_, it)| it.gap.max(0) as usize / 4).sum();
         let lists = size_of_val(&self.ends[..]) + size_of_val(&self.offers[..]) + size_of_val(&self.offered[..]);
-        lists + between + self.history.heap_bytes()
+        lists + self.between_bytes + self.history.heap_bytes()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {

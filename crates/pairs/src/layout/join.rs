@@ -8,17 +8,19 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
-use thresh_graph::{Sequence, UnitigEnd, UnitigId};
+use thresh_graph::{Sequence, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::alternates::origins;
 use thresh_rules::pairs::{Connection, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
 use super::bucket::{Join, LayoutBucket};
-use super::history::Finding;
-use crate::evidence::{ChangedSource, Connections, Evidence, Notice};
+use crate::evidence::{AnchorBucket, ChangedSource, Connections, Evidence, InRound, Notice};
 
 /// About the words that the connections of an anchor take when they are sent.
 const WORDS_PER_SOURCE: u64 = 16;
+/// The findings of a round take fewer words than the changes of the connections that lead to them, by about this factor or more.
+/// A guess spares the reduction that would count them, and a wrong one costs only time.
+const CHANGES_PER_FINDING: u64 = 8;
 
 /// The roles and the joins of this node's unitigs.
 pub(crate) struct Layout<'a> {
@@ -26,7 +28,9 @@ pub(crate) struct Layout<'a> {
     pub evidence: Evidence<'a>,
     /// One for each of the graph's buckets on this node.
     pub(super) buckets: Vec<SpillCell<LayoutBucket>>,
-    connections: Connections,
+    connections: Vec<Connections>,
+    /// The number of rounds that the layout has taken, once there is one.
+    rounds: Option<usize>,
 }
 
 /// Tells an end that another offers to be joined to it.
@@ -54,31 +58,37 @@ impl<'a> Layout<'a> {
         let buckets = team.map(evidence.buckets.iter().collect(), |anchors| {
             Ok(SpillCell::new(LayoutBucket::new(&*anchors.read()?), team.pool())?)
         })?;
-        let mut layout = Self { connections: evidence.no_connections(team)?, evidence, buckets };
-        layout.lay_out(team, true, layout.evidence.setting.graph.ids().total())?;
+        let mut layout = Self { connections: evidence.no_connections(team)?, evidence, buckets, rounds: None };
+        layout.lay_out(team, layout.evidence.setting.graph.ids().total())?;
         Ok(layout)
     }
 
     /// Gives the same result as [`Layout::of`] after one further pass of extension, but sends only what that has changed.
     pub fn renew(&mut self, team: &Team) -> Result<()> {
-        self.lay_out(team, false, self.evidence.extended_ends)
+        self.lay_out(team, self.evidence.extended_ends)
     }
 
     /// The paths of at most so many `sources` are new on all nodes together.
-    fn lay_out(&mut self, team: &Team, is_first: bool, sources: u64) -> Result<()> {
-        let tasks = (self.buckets.iter().collect(), WORDS_PER_SOURCE * sources);
-        self.evidence.update_connections(team, &mut self.connections, tasks, |layout, anchors, visit| {
-            let layout = layout.read()?;
-            let is_new = |&id: &UnitigId| if is_first { anchors.is_anchor(id) } else { anchors.has_new_path(id) };
-            anchors.ids().filter(is_new).try_for_each(|id| {
-                let now = layout.history.state(id);
-                visit(ChangedSource { id, before: (!is_first).then_some(now), now, is_extended: !is_first })
-            })
-        })?;
-        let mut rounds = 0;
+    fn lay_out(&mut self, team: &Team, sources: u64) -> Result<()> {
+        let (is_first, tasks) = (self.rounds.is_none(), (self.buckets.iter().collect(), WORDS_PER_SOURCE * sources));
+        let first_words =
+            self.evidence.update_connections(team, &mut self.connections, tasks, |layout, anchors, visit| {
+                let history = &layout.read()?.history;
+                let mut ids = Vec::from_iter(anchors.with_new_paths().map(UnitigEnd::unitig));
+                ids.dedup();
+                let ids = if is_first { history.anchors().collect() } else { ids };
+                ids.into_iter().try_for_each(|id| {
+                    let now = history.state(id);
+                    visit(ChangedSource { id, before: (!is_first).then_some(now), now, is_extended: !is_first })
+                })
+            })?;
+        let (mut rounds, mut latest_words) = (0, first_words);
         while rounds < THREADING_ROUNDS {
-            let alleles = self.judge(team, rounds)?;
-            let is_worthwhile = self.step_over_anchors_set_aside(team, rounds, alleles)?;
+            // A later layout has changed the connections of all rounds at its start.
+            let changed_words = latest_words + if is_first { 0 } else { first_words >> rounds };
+            let alleles = self.judge(team, rounds, changed_words / CHANGES_PER_FINDING)?;
+            let is_worthwhile;
+            (is_worthwhile, latest_words) = self.step_over_anchors_set_aside(team, rounds, alleles)?;
             rounds += 1;
             if !is_worthwhile {
                 break;
@@ -87,37 +97,49 @@ impl<'a> Layout<'a> {
         self.join(team, rounds, sources)
     }
 
-    /// Judges the ends, and gives the findings that set this node's anchors aside as alleles, if any have changed.
+    /// Judges the ends whose connections have changed, and gives the findings that have come or gone about the alleles of this
+    /// node. Those take about so many `words` on all nodes together.
     ///
     /// An end that shows a repeat or an allele loses a connection by that. So one that has lost none shows nothing.
-    fn judge(&mut self, team: &Team, round: usize) -> Result<Option<Inbox>> {
-        let (setting, tasks) = (self.evidence.setting, self.buckets.iter_mut().enumerate().collect());
-        let findings = team.map(tasks, |(bucket, layout)| {
-            let (anchors, mut repeats, mut alleles) = (self.evidence.buckets[bucket].read()?, Vec::new(), Vec::new());
-            let has_changed = |_, has_changed| has_changed;
-            self.connections.for_each_end((bucket, round), has_changed, |end, connections, _| {
-                match setting.rules.judge(anchors.coverage(end.unitig()), connections) {
-                    Verdict::Open | Verdict::Unique(_) => (),
-                    Verdict::Repeat => repeats.push(end.unitig()),
-                    Verdict::Alleles(ids) => alleles.extend(origins(end, connections, &ids)),
+    fn judge(&mut self, team: &Team, round: usize, words: u64) -> Result<Option<Inbox>> {
+        let (setting, evidence) = (self.evidence.setting, &self.evidence.buckets);
+        let tasks = self.buckets.iter_mut().zip(&mut self.connections).zip(evidence).collect();
+        let judge = |((layout, lists), anchors): (
+            (&mut SpillCell<LayoutBucket>, &mut Connections),
+            &SpillCell<AnchorBucket>,
+        )| {
+            let (ends, mut repeats, mut alleles) = (lists.take_stale(round)?, Vec::new(), Vec::new());
+            if ends.is_empty() {
+                return Ok(Vec::new());
+            }
+            let anchors = anchors.read()?;
+            lists.for_each_end(ends.iter().copied(), round, |end, found| {
+                match found.has_changed.then(|| setting.rules.judge(anchors.coverage(end.unitig()), &found.connections))
+                {
+                    Some(Verdict::Repeat) => repeats.push(end),
+                    Some(Verdict::Alleles(ids)) => alleles.extend(origins(end, &found.connections, &ids)),
+                    _ => (),
                 }
             })?;
-            list(team, &layout.update(|it| it.history.judged(round, &repeats, alleles))?)
-        })?;
-        if !setting.rules.collapses {
-            return Ok(None);
-        }
-        let Some(layout) = setting.buckets_for(team, findings.iter().map(RecordList::words).sum())? else {
-            return Ok(None);
+            Ok(layout.update(|it| it.history.judged(round, &ends, &repeats, alleles))?)
         };
-        let (_, inbox) = all_to_all(team, layout, findings, |findings, outbox| {
-            Finding::read_all(&findings.read()?).try_for_each(|it| setting.send(outbox, it.0.unitig(), &it))
+        if !setting.rules.collapses {
+            return team.map(tasks, judge).map(|_| None);
+        }
+        let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, words), tasks, |task, outbox| {
+            judge(task)?.iter().try_for_each(|finding| setting.send(outbox, finding.0.unitig(), finding))
         })?;
         Ok(Some(inbox))
     }
 
-    /// Sets the alleles aside, and tells the sources which anchors to step over. Says whether a further round is worthwhile.
-    fn step_over_anchors_set_aside(&mut self, team: &Team, round: usize, alleles: Option<Inbox>) -> Result<bool> {
+    /// Sets the alleles aside, and tells the sources which anchors to step over. Says whether a further round is worthwhile,
+    /// and how many words the changes of the connections have taken.
+    fn step_over_anchors_set_aside(
+        &mut self,
+        team: &Team,
+        round: usize,
+        alleles: Option<Inbox>,
+    ) -> Result<(bool, u64)> {
         let (setting, total) = (self.evidence.setting, &self.evidence.setting.totals.notices);
         let listed = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
             layout.update(|LayoutBucket { history, .. }| {
@@ -125,9 +147,8 @@ impl<'a> Layout<'a> {
                     history.receive(round, alleles.take(bucket)?.records().collect());
                 }
                 // In the first round, each path has a connection to every anchor on it.
-                let (is_set_aside, mut due) =
-                    (|end: UnitigEnd, _| history.is_set_aside_in(end.unitig(), round), Vec::new());
-                self.connections.for_each_end((bucket, 0), is_set_aside, |end, connections, _| {
+                let (ends, mut due) = (history.set_aside_in(round).flat_map(UnitigEnd::both), Vec::new());
+                self.connections[bucket].for_each_end(ends, 0, |end, InRound { connections, .. }| {
                     let sources = connections.iter().map(|it| it.source.unitig()).filter(|&it| it != end.unitig());
                     due.extend(sources.map(|source| Notice { source, anchor: end.unitig(), round: round as u8 }));
                 })?;
@@ -138,42 +159,52 @@ impl<'a> Layout<'a> {
         })?;
         let add = |a: [u64; 3], b: [u64; 3]| std::array::from_fn(|at| a[at] + b[at]);
         let [all, set_aside, changes] = team.all_reduce(listed.iter().map(|it| it.1).fold([0; 3], add), add)?;
+        let mut words = 0;
         if changes > 0 {
             let (_, inbox) =
                 all_to_all(team, setting.graph.ids().layout(team, 2 * changes), listed, |(notices, _), outbox| {
                     Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source, &it))
                 })?;
             let tasks = (self.buckets.iter_mut().enumerate().collect(), WORDS_PER_SOURCE * changes);
-            self.evidence.update_connections(team, &mut self.connections, tasks, |(bucket, layout), _, visit| {
-                let notices: Vec<Notice> = inbox.take(bucket)?.records().collect();
-                total.came_out(notices.len());
-                layout.update(|layout| layout.history.step_over(notices, visit))?
-            })?;
+            words = self.evidence.update_connections(
+                team,
+                &mut self.connections,
+                tasks,
+                |(bucket, layout), _, visit| {
+                    let notices: Vec<Notice> = inbox.take(bucket)?.records().collect();
+                    total.came_out(notices.len());
+                    layout.update(|layout| layout.history.step_over(notices, visit))?
+                },
+            )?;
         }
-        Ok(is_worth_threading_again(set_aside, all))
+        Ok((is_worth_threading_again(set_aside, all), words))
     }
 
     /// Lets the ends make their offers after so many rounds, and joins those that are mutual.
     fn join(&mut self, team: &Team, rounds: usize, sources: u64) -> Result<()> {
-        let (setting, tasks) = (self.evidence.setting, self.buckets.iter_mut().enumerate().collect());
+        let (setting, are_all_stale) = (self.evidence.setting, self.rounds.replace(rounds) != Some(rounds));
         let layout = setting.graph.ids().layout(team, WORDS_PER_SOURCE * sources);
-        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, layout), outbox| {
+        let tasks = self.buckets.iter_mut().zip(&mut self.connections).enumerate().collect();
+        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, (layout, lists)), outbox| {
             let (unitigs, anchors) = (setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
-            let mut offers = Vec::new();
-            self.connections.for_each_end(
-                (bucket, rounds),
-                |_, _| true,
-                |end, connections, bases| {
-                    let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
-                    if let Verdict::Unique(first) = setting.rules.judge(anchor, connections)
-                        && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
-                    {
-                        let Connection { neighbour, gap, .. } = connections[first];
-                        offers.push((end, Join { neighbour, gap, between: bases.of(first) }));
-                    }
-                },
-            )?;
-            for (from, to, overlap) in layout.update(|layout| layout.offer(offers))? {
+            let (mut ends, mut offers) = (lists.take_stale_for_joining()?, Vec::new());
+            if are_all_stale {
+                ends = layout.read()?.history.anchors().flat_map(UnitigEnd::both).collect();
+            } else {
+                ends.extend(&anchors.changed);
+                ends.sort_unstable();
+                ends.dedup();
+            }
+            lists.for_each_end(ends.iter().copied(), rounds, |end, found @ InRound { connections, .. }| {
+                let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
+                if let Verdict::Unique(first) = setting.rules.judge(anchor, connections)
+                    && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
+                {
+                    let Connection { neighbour, gap, .. } = connections[first];
+                    offers.push((end, Join { neighbour, gap, between: found.bases(first) }));
+                }
+            })?;
+            for (from, to, overlap) in layout.update(|layout| layout.offer(&ends, offers))? {
                 let anchor = unitigs.get(from.unitig()).towards(from);
                 let overlap = anchor.part(anchor.len() - overlap..anchor.len());
                 setting.send(outbox, to.unitig(), &Offer { to, from, overlap: overlap.sequence() })?;

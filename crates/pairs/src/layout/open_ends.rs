@@ -39,10 +39,7 @@ impl Record<'_> for Walk {
 impl Layout<'_> {
     /// The number of ends of anchors, on all nodes, that are joined to nothing.
     pub fn open_ends(&self, team: &Team) -> Result<u64> {
-        let counts = team.map(self.buckets.iter().collect(), |layout| {
-            let layout = layout.read()?;
-            Ok(layout.ends().filter(|&end| layout.join(end).is_none()).count() as u64)
-        })?;
+        let counts = team.map(self.buckets.iter().collect(), |layout| Ok(layout.read()?.open_ends().count() as u64))?;
         team.all_reduce(counts.into_iter().sum(), |a, b| a + b)
     }
 
@@ -55,7 +52,7 @@ impl Layout<'_> {
             all_to_all(team, graph.ids().layout(team, 3 * open_ends), graph.buckets(), |bucket, outbox| {
                 let (anchors, layout) = (self.evidence.buckets[bucket].read()?, self.buckets[bucket].read()?);
                 let mut own = Vec::new();
-                for open in layout.ends().filter(|&end| layout.join(end).is_none()) {
+                for open in layout.open_ends() {
                     let requests = vec![Request { behind: open, open, distance: 0 }];
                     let walk = Walk { requests, is_changed: layout.is_changed(open), is_over: false };
                     self.walk_on(&anchors, &layout, walk, &mut own, outbox)?;
