@@ -45,14 +45,42 @@ pub(crate) fn block_at(bytes: &[u8], bit: usize) -> [u64; BLOCK_WORDS] {
     block
 }
 
+/// Appends the words in which some numbers are packed that all have the same `width`, of at most 64 bits.
+#[inline(always)]
+pub(crate) fn pack_all(numbers: &[u64], width: u32, out: &mut Vec<Word>) {
+    let (first, words) = (out.len(), (numbers.len() * width as usize).div_ceil(64));
+    out.resize(first + words + 1, Word::default());
+    let (room, mut begun, mut len) = (&mut out[first..], 0, 0);
+    for &number in numbers {
+        begun |= number << (len % 64);
+        room[len / 64] = begun.to_le_bytes();
+        let (is_full, rest) = (len % 64 + width as usize >= 64, number >> 1 >> (63 - len % 64));
+        (begun, len) = (std::hint::select_unpredictable(is_full, rest, begun), len + width as usize);
+    }
+    room[len / 64] = begun.to_le_bytes();
+    out.truncate(first + words);
+}
+
+/// Visits the places of the bits that are set in some words, in order.
+#[inline(always)]
+pub(crate) fn for_each_set_bit(words: &[Word], mut visit: impl FnMut(usize)) {
+    for (first, &word) in (0..).step_by(64).zip(words) {
+        let mut left = u64::from_le_bytes(word);
+        while left != 0 {
+            visit(first + left.trailing_zeros() as usize);
+            left &= left - 1;
+        }
+    }
+}
+
 /// Packs numbers one after another, from the lowest bit of the first word on.
 #[derive(Clone, Default)]
 pub(crate) struct BitWriter {
     /// The words that have been begun, and perhaps some more. Bits beyond `len` are arbitrary.
     words: Vec<Word>,
     len: usize,
-    /// The latest number that was [put as a repeating one](Self::put_with_repeating).
-    repeating: u64,
+    /// The latest number that was [put as a difference](Self::put_with_similar).
+    latest: u64,
 }
 
 impl BitWriter {
@@ -66,14 +94,16 @@ impl BitWriter {
         self.len += width as usize;
     }
 
-    /// Appends two numbers, each given with its width. The first has from 0 to 62 bits. The second is often the same as the
-    /// last that was put in this way, and then takes only one bit.
+    /// Appends two numbers. The first has a `first_width` of at most 60 bits. The second is often the same as the last that
+    /// was put in this way, or a little greater. So only its difference is put, in the least of some `widths` that it fits in.
+    /// Those are two or four, and ascend from 0 to that of the second number itself.
     #[inline(always)]
-    pub fn put_with_repeating(&mut self, (first, first_width): (u64, u32), (second, second_width): (u64, u32)) {
-        let is_new = std::mem::replace(&mut self.repeating, second) != second;
-        let second = u128::from(second * u64::from(is_new)) << ((first_width + 1) % 64);
-        let both = second | u128::from(first << 1 | u64::from(is_new));
-        self.put(both, 1 + first_width + second_width * u32::from(is_new));
+    pub fn put_with_similar<const N: usize>(&mut self, first: u64, first_width: u32, second: u64, widths: [u32; N]) {
+        let difference = lowest(second.wrapping_sub(std::mem::replace(&mut self.latest, second)), widths[N - 1]);
+        let choice = widths[..N - 1].iter().map(|&width| usize::from(difference >> width != 0)).sum::<usize>();
+        let first_width = N.ilog2() + first_width;
+        let both = u128::from(difference) << (first_width % 64) | u128::from(first << N.ilog2() | choice as u64);
+        self.put(both, first_width + widths[choice % N]);
     }
 
     /// Appends some bits of a string of bytes. They must not begin in its first byte.
@@ -119,7 +149,7 @@ impl BitWriter {
 
     /// Starts again, and keeps the memory.
     pub fn clear(&mut self) {
-        (self.len, self.repeating) = (0, 0);
+        (self.len, self.latest) = (0, 0);
     }
 }
 
@@ -127,18 +157,18 @@ impl BitWriter {
 pub(crate) struct BitReader<'a> {
     bytes: &'a [u8],
     position: usize,
-    repeating: u64,
+    latest: u64,
 }
 
 impl<'a> BitReader<'a> {
     #[inline]
     pub fn new(words: &'a [Word]) -> Self {
-        Self { bytes: words.as_flattened(), position: 0, repeating: 0 }
+        Self { bytes: words.as_flattened(), position: 0, latest: 0 }
     }
 
     /// At least the next [`WIDEST`] bits, which are not taken yet.
     #[inline(always)]
-    pub fn peek(&self) -> u128 {
+    fn peek(&self) -> u128 {
         u128::from_le_bytes(bytes_at(self.bytes, self.position / 8)) >> (self.position % 8)
     }
 
@@ -150,14 +180,14 @@ impl<'a> BitReader<'a> {
         number
     }
 
-    /// Takes two numbers of which [the second may be a repeat](BitWriter::put_with_repeating).
+    /// Takes two numbers of which the second [is like the one before](BitWriter::put_with_similar).
     #[inline(always)]
-    pub fn take_with_repeating(&mut self, first_width: u32, second_width: u32) -> (u64, u64) {
-        let bits = self.peek();
-        let (is_new, second) = (bits & 1 == 1, lowest((bits >> ((first_width + 1) % 64)) as u64, second_width));
-        self.repeating = std::hint::select_unpredictable(is_new, second, self.repeating);
-        self.position += (1 + first_width + second_width * u32::from(is_new)) as usize;
-        (lowest(bits as u64 >> 1, first_width), self.repeating)
+    pub fn take_with_similar<const N: usize>(&mut self, first_width: u32, widths: [u32; N]) -> (u64, u64) {
+        let (bits, passed) = (self.peek(), N.ilog2() + first_width);
+        let width = widths[bits as usize % N];
+        self.latest = lowest(self.latest + lowest((bits >> (passed % 64)) as u64, width), widths[N - 1]);
+        self.position += (passed + width) as usize;
+        (lowest(bits as u64 >> N.ilog2(), first_width), self.latest)
     }
 
     /// Takes so many bits, or a whole block if that has fewer, and fills the rest of the block with zeros.
@@ -210,14 +240,26 @@ mod tests {
     }
 
     #[test]
-    fn a_number_that_repeats_takes_one_bit_until_the_writer_is_cleared() {
-        let (numbers, mut writer) = ([7, 7, 7, 0, 0, 7], BitWriter::default());
+    fn numbers_of_one_width_are_packed_together_as_they_are_one_by_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (width, count) in (1..=64).flat_map(|width| (0..70).map(move |count| (width, count))) {
+            let (numbers, mut words) = (Vec::from_iter((0..count).map(|_| rng.u64(..) >> (64 - width))), Vec::new());
+            pack_all(&numbers, width, &mut words);
+            assert_eq!(words.len(), (count * width as usize).div_ceil(64));
+            let mut reader = BitReader::new(&words);
+            assert!(numbers.into_iter().all(|number| reader.take(width) == number));
+        }
+    }
+
+    #[test]
+    fn a_number_like_the_one_before_takes_few_bits_until_the_writer_is_cleared() {
+        let (numbers, widths, mut writer) = ([7, 7, 7, 107, 0, 0, 1 << 56], [0, 3, 9, 57], BitWriter::default());
         for _ in 0..2 {
             writer.clear();
-            numbers.into_iter().for_each(|number| writer.put_with_repeating((number << 59, 62), (number << 50, 57)));
-            assert_eq!(writer.len(), 63 * numbers.len() + 3 * 57);
+            numbers.into_iter().for_each(|number| writer.put_with_similar(!number >> 4, 60, number, widths));
+            assert_eq!(writer.len(), 62 * numbers.len() + 3 + 9 + 2 * 57);
             let mut reader = BitReader::new(writer.words());
-            assert_eq!(numbers.map(|_| reader.take_with_repeating(62, 57)), numbers.map(|it| (it << 59, it << 50)));
+            assert_eq!(numbers.map(|_| reader.take_with_similar(60, widths)), numbers.map(|it| (!it >> 4, it)));
         }
     }
 

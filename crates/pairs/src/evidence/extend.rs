@@ -2,21 +2,19 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
-use thresh_graph::{SequenceBuf, UnitigEnd};
+use thresh_graph::{UnitigBucket, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 
 use super::anchors::{AnchorBucket, End, Extension};
 use super::consensus::Extender;
 use super::memo::ExtensionMemo;
+use super::paths::extend_and_find_paths;
 use super::read::Read;
 use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
-use crate::placing::{AnchorIndex, ChosenKmers};
+use crate::placing::AnchorIndex;
 use crate::setting::Setting;
-
-/// About the number of k-mers of an extension that are looked up.
-const PROBES_PER_END: usize = 16;
 
 /// The extensions of this node's anchors, and their paths.
 pub(crate) struct Evidence<'a> {
@@ -86,32 +84,36 @@ impl<'a> Evidence<'a> {
             None => recruiter.recruit_all(team)?,
         };
         on_recruited();
-        let extended = team.map(graph.buckets(), |bucket| {
-            let unitigs = graph.bucket(bucket)?;
-            let mut anchors = AnchorBucket::new(setting, bucket, &unitigs);
-            let (known, mut new) = (recalled.take(bucket)?, Vec::new());
-            let tally = recruits.sort(team, bucket, &anchors, |records| {
-                let (mut all, mut reads) = (Read::read_all(records).peekable(), Vec::new());
-                let mut extender = Extender::new(setting.library);
-                while let Some(place) = all.peek().map(|read| anchors.place_of(read.header)) {
-                    reads.clear();
-                    reads.extend(std::iter::from_fn(|| all.next_if(|read| anchors.place_of(read.header) == place)));
-                    let end = anchors.end_at(place);
-                    if !is_among(&known, end) {
-                        let caller = setting.rules.caller(anchors.coverage(end.unitig()));
-                        new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
+        // About one unitig in three is an anchor, and has two ends.
+        let (buckets, extended_ends) = extend_and_find_paths::<W, _>(
+            team,
+            setting,
+            index,
+            graph.ids().total() / 2,
+            graph.buckets(),
+            |bucket, unitigs| {
+                let mut anchors = AnchorBucket::new(setting, bucket, unitigs);
+                let (known, mut new) = (recalled.take(bucket)?, Vec::new());
+                let tally = recruits.sort(team, bucket, &anchors, |records| {
+                    let (mut all, mut reads) = (Read::read_all(records).peekable(), Vec::new());
+                    let mut extender = Extender::new(setting.library);
+                    while let Some(place) = all.peek().map(|read| anchors.place_of(read.header)) {
+                        reads.clear();
+                        reads.extend(std::iter::from_fn(|| all.next_if(|read| anchors.place_of(read.header) == place)));
+                        let end = anchors.end_at(place);
+                        if !is_among(&known, end) {
+                            let caller = setting.rules.caller(anchors.coverage(end.unitig()));
+                            new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
+                        }
                     }
-                }
-            })?;
-            tally.came_out(setting.totals);
-            memo.remember(team, &new)?;
-            let extended = adopt(&mut anchors, 0, known.into_iter().chain(new));
-            Ok((SpillCell::new(anchors, team.pool())?, RecordList::new(extended, team.pool())?))
-        })?;
-        let (buckets, extended): (_, Vec<_>) = extended.into_iter().unzip();
-        let mut evidence = Self { setting, buckets, pass: 0, open_before: None, extended_ends: 0 };
-        evidence.find_paths::<W>(team, index, &extended)?;
-        Ok(evidence)
+                })?;
+                tally.came_out(setting.totals);
+                memo.remember(team, &new)?;
+                let extended = adopt(&mut anchors, 0, known.into_iter().chain(new));
+                Ok((anchors, extended))
+            },
+        )?;
+        Ok(Self { setting, buckets, pass: 0, open_before: None, extended_ends })
     }
 
     /// Extends some ends once more, with the reads of other ends as well as their own. `requests` has the
@@ -153,8 +155,9 @@ impl<'a> Evidence<'a> {
         })?;
 
         drop(recruits);
-        let extended = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, anchors)| {
-            let (unitigs, bucket) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
+        let buckets = std::mem::take(&mut self.buckets).into_iter().enumerate().collect();
+        let extend = |(bucket, anchors): (usize, SpillCell<AnchorBucket>), unitigs: &UnitigBucket| {
+            let bucket = inbox.take(bucket)?;
             let mut supplied: Vec<Supplied> = bucket.records().collect();
             supplied.sort_unstable_by_key(|supplied| supplied.open);
             let (mut new, mut extender) = (Vec::new(), Extender::new(setting.library));
@@ -166,53 +169,12 @@ impl<'a> Evidence<'a> {
                     new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
                 }
             }
-            Ok(RecordList::new(anchors.update(|anchors| adopt(anchors, pass, new.into_iter()))?, team.pool())?)
-        })?;
-        self.find_paths::<W>(team, index, &extended)
-    }
-
-    /// Looks up the extensions of some ends of each bucket, and notes their paths.
-    fn find_paths<const W: usize>(&mut self, team: &Team, index: &AnchorIndex, ends: &[RecordList]) -> Result<()> {
-        let Setting { graph, rules, .. } = self.setting;
-        let (k, questions) = (rules.k, PROBES_PER_END * ends.iter().map(RecordList::words).sum::<usize>());
-        let (notes, replies) = index.look_up(team, graph.buckets(), questions, |bucket, questions| {
-            let (unitigs, anchors) = (graph.bucket(bucket)?, self.buckets[bucket].read()?);
-            // For each end, the number of its probes and then the probes themselves.
-            let (mut notes, mut kmers, mut whole) = (Vec::<i16>::new(), ChosenKmers::new(k), SequenceBuf::default());
-            for end in UnitigEnd::read_all(&ends[bucket].read()?) {
-                let anchor = unitigs.get(end.unitig()).towards(end);
-                let extension = anchors.end(end).extension.bases.sequence();
-                whole.clear();
-                whole.append(anchor, anchor.len() - (k - 1)..anchor.len());
-                whole.append(extension, 0..extension.len());
-                let count = notes.len();
-                notes.push(0);
-                notes[count] = kmers.add(whole.sequence(), |indexed, starts| {
-                    indexed.for_each_probe(|start| {
-                        starts.push(start);
-                        notes.push(start as i16 + 1 - k as i16);
-                    });
-                }) as i16;
-                if kmers.is_full() {
-                    kmers.take::<W>(questions.list());
-                }
-            }
-            kmers.take::<W>(questions.list());
-            Ok(SpillCell::new(notes, team.pool())?)
-        })?;
-        self.extended_ends = replies.team_questions / PROBES_PER_END as u64;
-        team.map(self.buckets.iter_mut().zip(notes).enumerate().collect(), |(bucket, (anchors, notes))| {
-            let (mut notes, mut answers) = (notes.into_inner()?.into_iter(), replies.take(bucket)?);
-            let (ends, mut probes) = (ends[bucket].read()?, Vec::new());
-            Ok(anchors.update(|anchors| {
-                for end in UnitigEnd::read_all(&ends) {
-                    let count = notes.next().expect("each end has its number of probes") as usize;
-                    probes.clear();
-                    probes.extend(notes.by_ref().take(count).map(|at| (i32::from(at), answers.take())));
-                    anchors.end_mut(end).path = rules.path(&probes);
-                }
-            })?)
-        })?;
+            let mut anchors = anchors.into_inner()?;
+            let extended = adopt(&mut anchors, pass, new.into_iter());
+            Ok((anchors, extended))
+        };
+        (self.buckets, self.extended_ends) =
+            extend_and_find_paths::<W, _>(team, setting, index, open_ends / 4, buckets, extend)?;
         Ok(())
     }
 }
@@ -222,13 +184,13 @@ fn is_among(extensions: &[(UnitigEnd, Extension)], end: UnitigEnd) -> bool {
     extensions.binary_search_by_key(&end, |&(end, _)| end).is_ok()
 }
 
-/// Gives each end its new extension, unless the one that it has is better. Returns the records of the ends
+/// Gives each end its new extension, unless the one that it has is better. Returns the ends
 /// whose bases have changed, and whose paths must therefore be found again.
 fn adopt(
     anchors: &mut AnchorBucket,
     pass: usize,
     extensions: impl Iterator<Item = (UnitigEnd, Extension)>,
-) -> Vec<Word> {
+) -> Vec<UnitigEnd> {
     let (mut extended, mut earlier_paths, mut changed) = (Vec::new(), Vec::new(), Vec::new());
     for (end, new) in extensions {
         let End { extension: earlier, path, pass: made_in } = anchors.end_mut(end);
@@ -236,7 +198,7 @@ fn adopt(
             continue;
         }
         if new.len() != earlier.len() || new.bases.sequence().mismatches(earlier.bases.sequence()) > 0 {
-            end.write(&mut extended);
+            extended.push(end);
             earlier_paths.extend((pass > 0).then(|| (end, std::mem::take(path))));
         } else if (new.uncontested, new.stop) == (earlier.uncontested, earlier.stop) {
             continue;

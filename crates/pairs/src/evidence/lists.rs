@@ -81,6 +81,11 @@ impl<'a> Sent<'a> {
         (self.high, self.low >> 24)
     }
 
+    #[inline]
+    pub fn is_new(&self) -> bool {
+        self.low & Self::IS_NEW != 0
+    }
+
     /// The words of its record.
     #[inline]
     fn words(&self) -> usize {
@@ -106,7 +111,7 @@ impl<'a> Record<'a> for Sent<'a> {
     fn take(words: &mut &'a [Word]) -> Self {
         let [first, second, low] = Record::take(words);
         let (mut sent, rest) = (Self { high: u128::from(first) << 64 | u128::from(second), low, between: &[] }, *words);
-        if low & Self::IS_NEW != 0 && sent.gap() > 0 {
+        if sent.is_new() && sent.gap() > 0 {
             Sequence::take(words);
             sent.between = &rest[..rest.len() - words.len()];
         }
@@ -269,7 +274,7 @@ fn merge(records: &[Word], changes: &[Sent], merged: &mut Vec<Word>) -> Rounds {
         while let Some(earlier) = records.next_if(|it| it.key() < change.key()) {
             earlier.write(merged);
         }
-        if change.low & Sent::IS_NEW != 0 {
+        if change.is_new() {
             change.write(merged);
             changed |= change.low;
             continue;

@@ -11,6 +11,7 @@ mod consensus;
 mod extend;
 mod lists;
 mod memo;
+mod paths;
 mod pileup;
 mod read;
 mod recruit;

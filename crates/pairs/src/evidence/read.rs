@@ -67,7 +67,7 @@ impl Header {
         };
         assert!(distance >> START_BITS == 0, "an insert is too long");
         bits.put(first | 1, first_bits);
-        bits.put_with_repeating((distance, START_BITS), (len, LEN_BITS));
+        bits.put_with_similar(distance, START_BITS, len, [0, LEN_BITS]);
     }
 
     /// Reads it back on that node, together with its end. Reads of one kind come in runs.
@@ -79,7 +79,7 @@ impl Header {
         if first & 1 == 0 {
             return (end, Self::new(end, signature, None, bits.take(LEN_BITS) as usize));
         }
-        let (distance, len) = bits.take_with_repeating(START_BITS, LEN_BITS);
+        let (distance, len) = bits.take_with_similar(START_BITS, [0, LEN_BITS]);
         (end, Self::new(end, signature, Some(-(distance as i32)), len as usize))
     }
 }

@@ -17,13 +17,13 @@ const DISTANCE_BITS: u32 = Position::FAR.ilog2() + 1;
 const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
 
 /// An entry is sent without the high bits of its key, which its owner can tell. What it says of the anchor as a whole is
-/// often the same as in the entry before.
+/// often the same as in the entry before. Otherwise the id is seldom much greater, since a task sends its anchors in order.
 #[derive(Clone, Copy)]
 pub(super) struct EntryFormat {
     /// The keys of any one node differ in so many low bits, not counting the spare ones.
     key_bits: u32,
-    /// The bits of the id, the depth and the length of an anchor.
-    anchor_bits: u32,
+    /// The bits that may be taken by the difference in the id, the depth and the length of the anchor.
+    anchor_bits: [u32; 4],
     /// The least key of this node, without its spare bits.
     least_key: u64,
 }
@@ -41,7 +41,11 @@ impl EntryFormat {
         };
         let starts = Vec::from_iter((0..=team.size()).map(keys_before));
         let key_bits = starts.windows(2).map(|keys| width_of(keys[1] - keys[0] - 1)).max().expect("a team has a node");
-        Self { key_bits, anchor_bits: width_of(ids) + u8::BITS + DISTANCE_BITS + 1, least_key: starts[team.rank()] }
+        // An id has some 20 entries, so one node is sent an entry of about every so many ids.
+        let usual_step = width_of(team.size() as u64 / 20);
+        let [near, far, any] =
+            [usual_step + 1, usual_step + 4, u64::BITS].map(|it| it.min(width_of(ids)) + u8::BITS + DISTANCE_BITS + 1);
+        Self { key_bits, anchor_bits: [0, near, far, any], least_key: starts[team.rank()] }
     }
 
     /// Packs an entry, given its position on the anchor's own strand.
@@ -52,13 +56,13 @@ impl EntryFormat {
             | u64::from(before + after);
         let key = lowest(question.key() >> SPARE_BITS, self.key_bits);
         let kmer = (key << DISTANCE_BITS | u64::from(before)) << 1 | u64::from(question.is_lesser());
-        bits.put_with_repeating((kmer, self.key_bits + DISTANCE_BITS + 1), (anchor, self.anchor_bits));
+        bits.put_with_similar(kmer, self.key_bits + DISTANCE_BITS + 1, anchor, self.anchor_bits);
     }
 
     /// Reads an entry that was sent to this node.
     #[inline(always)]
     pub fn unpack(self, bits: &mut BitReader) -> Entry {
-        let (kmer, anchor) = bits.take_with_repeating(self.key_bits + DISTANCE_BITS + 1, self.anchor_bits);
+        let (kmer, anchor) = bits.take_with_similar(self.key_bits + DISTANCE_BITS + 1, self.anchor_bits);
         let (both_distances, anchor) = (lowest(anchor, DISTANCE_BITS + 1), anchor >> (DISTANCE_BITS + 1));
         let (before, [_, end]) = (lowest(kmer >> 1, DISTANCE_BITS), UnitigEnd::both(anchor >> u8::BITS));
         let position = Position::of_parts(end, [before as u16, (both_distances - before) as u16], anchor as u8);

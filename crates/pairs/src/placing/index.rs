@@ -20,15 +20,13 @@ use thresh_rules::pairs::{PairRules, Position};
 
 use super::entries::{Entries, EntryFormat};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
-use super::table::{Bin, Bins, Candidates, Table};
-use crate::bits::{BitReader, BitWriter};
+use super::table::{Bins, Table, look_up_all};
+use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
 /// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
 const LEAST_PASS_BYTES: u64 = 16 << 10;
-/// The number of questions whose entries are fetched from memory together.
-const QUESTIONS_AT_ONCE: usize = 32;
 
 /// One node's part of the index.
 pub(crate) struct AnchorIndex {
@@ -37,6 +35,23 @@ pub(crate) struct AnchorIndex {
     tables: Vec<SpillCell<Table>>,
     /// The number of passes in which questions are answered. It is the same on all nodes.
     passes: usize,
+}
+
+/// How much the whole team asks of the index at one time. All nodes must have the same.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// The most tasks that any node has.
+    pub most_tasks: usize,
+    /// About the number of questions of all nodes together. A wrong one costs only time.
+    pub questions: u64,
+}
+
+impl Demand {
+    /// Adds up those of all nodes, which takes one reduction.
+    pub fn of_team(team: &Team, tasks: usize, questions: usize) -> Result<Self> {
+        let (most_tasks, questions) = team.all_reduce((tasks, questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
+        Ok(Self { most_tasks, questions })
+    }
 }
 
 impl AnchorIndex {
@@ -131,16 +146,15 @@ impl AnchorIndex {
     }
 
     /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
-    /// replies. `questions` is about the number that this node asks in all.
+    /// replies.
     pub fn look_up<I: Send, N: Send>(
         &self,
         team: &Team,
         items: Vec<I>,
-        questions: usize,
+        Demand { most_tasks, questions: words }: Demand,
         ask: impl Fn(I, &mut Questions) -> Result<N> + Sync,
     ) -> Result<(Vec<N>, Replies)> {
         // A question or an answer takes about a word.
-        let (most_tasks, words) = team.all_reduce((items.len(), questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
         let buckets_per_pass = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(self.passes);
         let owners = BucketLayout::with_buckets(team, buckets_per_pass * self.passes).with_volume(team, words);
@@ -173,7 +187,10 @@ impl AnchorIndex {
             })?;
             inboxes.push(replies);
         }
-        Ok((notes, Replies { team_questions: words, position_bits: self.position_bits, asked, inboxes }))
+        Ok((
+            notes,
+            Replies { team_questions: 2 * inbox.team_words(), position_bits: self.position_bits, asked, inboxes },
+        ))
     }
 
     /// The pass that answers about a key, if those of all nodes are numbered in the order of their ranks.
@@ -188,33 +205,23 @@ impl AnchorIndex {
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
     fn answer(&self, runs: &[Word], tables: &[Bins], outbox: &mut Outbox) -> Result<()> {
-        let (mut reply, mut bins, mut lookups) = (BitWriter::default(), Vec::new(), Vec::new());
-        for run in QuestionRun::read_all(runs) {
-            Instructions::best().run(
-                #[inline(always)]
-                || {
-                    let bin = |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize].bin(key);
-                    let mut keys = run.keys();
-                    // Two groups of questions are under way, one a step ahead of the other.
-                    while keys.len() + bins.len() + lookups.len() > 0 {
-                        for lookup in &lookups {
-                            ReplyRun::put(&mut reply, Candidates::position(*lookup), self.position_bits);
-                        }
-                        lookups.clear();
-                        for &bin in &bins {
-                            lookups.push(Bin::candidates(bin));
-                        }
-                        bins.clear();
-                        for key in keys.by_ref().take(QUESTIONS_AT_ONCE) {
-                            bins.push(bin(key));
-                        }
-                    }
-                },
-            );
-            outbox.send(run.reply_to, &run.reply(reply.words()))?;
-            reply.clear();
-        }
-        Ok(())
+        let (mut reply, mut words) = (Vec::new(), Vec::new());
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for run in QuestionRun::read_all(runs) {
+                    run.unpack(&mut words);
+                }
+                look_up_all(&mut words, |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize]);
+                let mut positions = &mut words[..];
+                for run in QuestionRun::read_all(runs) {
+                    let own = positions.split_off_mut(..run.keys as usize).expect("each key has its answer");
+                    ReplyRun::pack(own, self.position_bits, &mut reply);
+                    outbox.send(run.reply_to, &run.reply(&reply))?;
+                }
+                Ok(())
+            },
+        )
     }
 }
 

@@ -33,9 +33,9 @@ impl ChosenKmers {
         Self { k, ..Self::default() }
     }
 
-    /// Adds the k-mers of a sequence whose starts `choose` appends to a list. Gives their number.
+    /// Adds the k-mers of a sequence whose starts `choose` appends to a list.
     #[inline]
-    pub fn add(&mut self, sequence: Sequence, choose: impl FnOnce(Indexed, &mut Vec<u32>)) -> usize {
+    pub fn add(&mut self, sequence: Sequence, choose: impl FnOnce(Indexed, &mut Vec<u32>)) {
         let Self { k, bases, starts, groups, marks } = self;
         let (first_word, first) = (bases.len(), starts.len());
         bases.extend_from_slice(sequence.packed().as_chunks().0);
@@ -54,7 +54,6 @@ impl ChosenKmers {
         let kmers = (sequence.len() + 1).saturating_sub(*k);
         choose(Indexed { marks, middle: middle_start(*k), kmers }, starts);
         starts[first..].iter_mut().for_each(|start| *start += 32 * first_word as u32);
-        starts.len() - first
     }
 
     /// Whether it is time to [take](Self::take) them.

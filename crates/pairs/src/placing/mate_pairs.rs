@@ -11,7 +11,7 @@ use thresh_graph::{Contigs, UnitigEnd};
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::{Depth, PairRules};
 
-use super::index::AnchorIndex;
+use super::index::{AnchorIndex, Demand};
 use super::reads::Batches;
 use super::usable::{NO_START, UsableReads};
 use crate::totals::Totals;
@@ -66,7 +66,8 @@ impl ContigIndex {
         take: impl Fn(usize, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let Self { index, seeds } = self;
-        let (_, replies) = index.look_up(team, numbers.to_vec(), 2 * reads, |number, questions| {
+        let demand = Demand::of_team(team, numbers.len(), 2 * reads)?;
+        let (_, replies) = index.look_up(team, numbers.to_vec(), demand, |number, questions| {
             let batch = (batches.get)(number)?;
             let reads = UsableReads::of(&batch);
             let starts = reads.outermost_indexed(seeds.len).into_iter();

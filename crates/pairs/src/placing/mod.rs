@@ -15,10 +15,11 @@ mod syncmers;
 mod table;
 mod usable;
 
-pub(crate) use self::index::AnchorIndex;
+pub(crate) use self::index::{AnchorIndex, Demand};
 pub(crate) use self::kmers::ChosenKmers;
 pub use self::mate_pairs::MateLibraries;
 pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
+pub(crate) use self::questions::{Answers, Questions};
 pub use self::reads::Batches;
 pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads, PlacementMemo};
 pub(crate) use self::usable::{Strands, UsableReads};

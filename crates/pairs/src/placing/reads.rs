@@ -19,7 +19,7 @@ use thresh_rules::pairs::{
 };
 
 use super::fingerprints::Question;
-use super::index::AnchorIndex;
+use super::index::{AnchorIndex, Demand};
 use super::questions::{Answers, Positions, Questions};
 use super::table::ABSENT;
 use super::usable::{NO_START, UsableReads};
@@ -214,13 +214,15 @@ impl PlacedReads {
         let (reads, wanted) = (2 * batches.pairs_in(new.len()), QUESTIONS_PER_RUN * team.size());
         let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
 
-        let (tasks, replies) =
-            index.look_up(team, new.chunks(per_task.max(1)).collect(), reads, |numbers, questions| {
-                let ask = |&number| ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions);
-                numbers.iter().map(ask).collect::<Result<Vec<_>>>()
-            })?;
-        let tasks = tasks.into_iter().enumerate().collect();
-        let (tasks, replies) = index.look_up(team, tasks, reads / 2, |(task, pending), questions| {
+        let tasks = Vec::from_iter(new.chunks(per_task.max(1)));
+        let demand = Demand::of_team(team, tasks.len(), reads)?;
+        let (tasks, replies) = index.look_up(team, tasks, demand, |numbers, questions| {
+            let ask = |&number| ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions);
+            numbers.iter().map(ask).collect::<Result<Vec<_>>>()
+        })?;
+        let (tasks, demand) =
+            (tasks.into_iter().enumerate().collect(), Demand { questions: demand.questions / 2, ..demand });
+        let (tasks, replies) = index.look_up(team, tasks, demand, |(task, pending), questions| {
             let mut answers = replies.take(task)?;
             pending.into_iter().map(|batch| ask_last(team, batch, &mut answers, questions)).collect::<Result<Vec<_>>>()
         })?;

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::hint::select_unpredictable;
 use std::io;
 
-use thresh_dna::prefetch;
+use thresh_dna::prefetch_far;
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::{Pages, Spill};
@@ -15,6 +15,8 @@ use thresh_rules::pairs::FINGERPRINT_BITS;
 
 /// The number of entries that every lookup compares. One bin in fifty has more.
 const COMPARED: usize = 4;
+/// The number of other lookups that take a step between two steps of one, while its memory is fetched.
+const KEYS_AHEAD: usize = 16;
 /// Stands for no position. It is greater than the word of any.
 pub(super) const ABSENT: u64 = u64::MAX;
 
@@ -109,18 +111,34 @@ impl<'a> Bins<'a> {
     pub const EMPTY: Self = Self { entries: &[Entry { key: 0, position: ABSENT }; COMPARED], starts: &[0, 0] };
 
     /// Finds the bin of a key, and prefetches its place in the directory.
-    #[inline]
-    pub fn bin(self, key: u64) -> Bin<'a> {
+    #[inline(always)]
+    fn bin(self, key: u64) -> Bin<'a> {
         let range = self.starts[bin_of(key, self.starts.len() - 1)..].first_chunk().expect("each bin has an end");
-        prefetch(range);
+        prefetch_far(range);
         Bin { key, range, entries: self.entries }
     }
 }
 
-/// The bin of one key. Each step of a lookup prefetches the memory that the next needs, so each should be taken for
-/// many keys in a row.
+/// Replaces each key with the least word of a position that it has in its table, or with [`ABSENT`].
+#[inline(always)]
+pub(super) fn look_up_all<'a>(keys: &mut [u64], table_of: impl Fn(u64) -> Bins<'a>) {
+    let idle = Bins::EMPTY.bin(0);
+    let (mut bins, mut lookups) = ([idle; KEYS_AHEAD], [idle.candidates(); KEYS_AHEAD]);
+    for at in 0..keys.len() + 2 * KEYS_AHEAD {
+        let (bin, lookup) = (&mut bins[at % KEYS_AHEAD], &mut lookups[at % KEYS_AHEAD]);
+        if let Some(done) = keys.get_mut(at.wrapping_sub(2 * KEYS_AHEAD)) {
+            *done = lookup.position();
+        }
+        *lookup = bin.candidates();
+        if let Some(&key) = keys.get(at) {
+            *bin = table_of(key).bin(key);
+        }
+    }
+}
+
+/// The bin of one key. Each step of a lookup prefetches the memory that the next needs.
 #[derive(Clone, Copy)]
-pub(super) struct Bin<'a> {
+struct Bin<'a> {
     key: u64,
     range: &'a [u32; 2],
     entries: &'a [Entry],
@@ -128,27 +146,27 @@ pub(super) struct Bin<'a> {
 
 impl<'a> Bin<'a> {
     /// The entries among which the key must be, if it is in the table.
-    #[inline]
-    pub fn candidates(self) -> Candidates<'a> {
+    #[inline(always)]
+    fn candidates(self) -> Candidates<'a> {
         let (start, end) = (self.range[0] as usize, self.range[1] as usize);
         let entries = &self.entries[start..end.max(start + COMPARED)];
-        prefetch(&entries[0]);
-        prefetch(&entries[COMPARED - 1].position);
+        prefetch_far(&entries[0]);
+        prefetch_far(&entries[COMPARED - 1].position);
         Candidates { key: self.key, entries }
     }
 }
 
 /// The entries that one lookup compares.
 #[derive(Clone, Copy)]
-pub(super) struct Candidates<'a> {
+struct Candidates<'a> {
     key: u64,
     entries: &'a [Entry],
 }
 
 impl Candidates<'_> {
     /// The least word of a position that the key has, or [`ABSENT`].
-    #[inline]
-    pub fn position(self) -> u64 {
+    #[inline(always)]
+    fn position(self) -> u64 {
         let least = |found: u64, it: &Entry| found.min(select_unpredictable(it.key == self.key, it.position, ABSENT));
         let (first, rest) = self.entries.split_first_chunk::<COMPARED>().expect("there are always so many");
         rest.iter().fold(first.iter().fold(ABSENT, least), least)
@@ -214,9 +232,10 @@ mod tests {
             }
             bucket.append(0, &records).unwrap();
             let table = Table::from_bytes(&Table::of(&bucket, 0).unwrap().to_bytes());
-            for key in (0..count + 10).map(key) {
-                assert_eq!(table.bins().bin(key).candidates().position(), map.get(&key).copied().unwrap_or(ABSENT));
-            }
+            let keys = (0..count + 10).map(key);
+            let mut found = Vec::from_iter(keys.clone());
+            look_up_all(&mut found, |_| table.bins());
+            assert!(keys.map(|key| map.get(&key).copied().unwrap_or(ABSENT)).eq(found));
         }
     }
 }
