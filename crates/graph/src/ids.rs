@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Team;
 pub use thresh_rules::{UnitigEnd, UnitigId};
 
 use crate::shuffle::{BucketId, BucketLayout, Record, Word};
@@ -88,15 +88,15 @@ impl Ranges {
 }
 
 impl IdRanges {
-    /// Numbers the items of all buckets in order, given how many there are in each of this node's buckets.
-    pub(crate) fn new(team: &Team, layout: BucketLayout, counts: Vec<u64>) -> Result<Self> {
-        assert_eq!(counts.len(), layout.buckets_per_node);
+    /// Numbers the items of all buckets of the team in order, given how many there are in each.
+    pub(crate) fn new(team: &Team, layout: BucketLayout, counts: impl IntoIterator<Item = u64>) -> Self {
         let mut starts = vec![0];
-        for count in team.all_gather(counts)?.into_iter().flatten() {
+        for count in counts {
             starts.push(starts[starts.len() - 1] + count);
         }
+        assert_eq!(starts.len() - 1, team.size() * layout.buckets_per_node);
         let nodes = Ranges::new(starts.iter().copied().step_by(layout.buckets_per_node).collect());
-        Ok(Self { layout, rank: team.rank(), buckets: Ranges::new(starts), nodes })
+        Self { layout, rank: team.rank(), buckets: Ranges::new(starts), nodes }
     }
 
     /// The number of ids on all nodes together.

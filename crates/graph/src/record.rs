@@ -111,7 +111,7 @@ impl<'a> Record<'a> for &'a [Word] {
 }
 
 /// A value that is mostly small numbers. Each is written with as few bytes as it needs.
-pub(crate) struct Compact<T>(pub T);
+pub struct Compact<T>(pub T);
 
 impl<T: Serialize> Compact<T> {
     /// Like [`Record::write`], for a value that may be borrowed.

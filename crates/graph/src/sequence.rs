@@ -22,6 +22,18 @@ impl<'a> Sequence<'a> {
         Self { words, len, reversed: false }
     }
 
+    /// Reads the [packed form](Self::words) of so many bases at the start of `words`, and advances `words` past it.
+    #[inline]
+    pub fn take_bases(words: &mut &'a [Word], len: usize) -> Self {
+        Self::new(take_words(words, len.div_ceil(32)), len)
+    }
+
+    /// Appends that packed form, without the length.
+    #[inline]
+    pub fn write_bases(self, out: &mut Vec<Word>) {
+        out.extend(self.words().map(u64::to_le_bytes));
+    }
+
     /// The number of bases.
     #[inline]
     pub fn len(self) -> usize {
@@ -142,13 +154,13 @@ impl<'a> Record<'a> for Sequence<'a> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
         (self.len as u64).write(out);
-        out.extend(self.words().map(u64::to_le_bytes));
+        self.write_bases(out);
     }
 
     #[inline]
     fn take(words: &mut &'a [Word]) -> Self {
         let len = u64::take(words) as usize;
-        Self::new(take_words(words, len.div_ceil(32)), len)
+        Self::take_bases(words, len)
     }
 }
 

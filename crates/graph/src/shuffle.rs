@@ -35,7 +35,7 @@ use thresh_exchange::{Post, Result, Shares, Sink, Team};
 
 use crate::outbox::Sender;
 pub use crate::outbox::{BucketId, Outbox, counts_to_starts};
-pub use crate::record::{Record, Word};
+pub use crate::record::{Compact, Record, Word};
 pub use crate::staging::{Stage, Staging};
 use crate::storage::Source;
 pub use crate::storage::{Bucket, RecordBuckets, RecordList};

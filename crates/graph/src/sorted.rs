@@ -57,7 +57,8 @@ impl SortedSequences {
 
     /// Numbers sequences that are already in order.
     pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<StoredChunk>) -> Result<Self> {
-        let ids = IdRanges::new(team, layout, chunks.iter().map(|chunk| chunk.count as u64).collect())?;
+        let counts = team.all_gather(Vec::from_iter(chunks.iter().map(|chunk| chunk.count as u64)))?;
+        let ids = IdRanges::new(team, layout, counts.into_iter().flatten());
         Ok(Self { k, ids, chunks })
     }
 }

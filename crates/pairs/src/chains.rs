@@ -6,7 +6,7 @@
 //! a round that changes no label is the last. That takes a logarithmic number of rounds, for circles as for chains.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, total};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
 
 /// An anchor that is joined to another.
@@ -63,14 +63,10 @@ pub(crate) fn label(
     ids: &IdRanges,
     joined: impl Fn(usize) -> Result<Vec<(UnitigId, [Option<UnitigEnd>; 2])>> + Sync,
 ) -> Result<Vec<RecordList>> {
-    let started = team.map((0..ids.local_buckets()).collect(), |bucket| {
-        store(
-            team,
-            &Vec::from_iter(joined(bucket)?.into_iter().map(|(id, pointers)| Labelled { id, label: id, pointers })),
-        )
+    let mut buckets = team.map((0..ids.local_buckets()).collect(), |bucket| {
+        store(team, joined(bucket)?.into_iter().map(|(id, pointers)| Labelled { id, label: id, pointers }))
     })?;
-    let (mut buckets, pointers): (Vec<_>, Vec<_>) = started.into_iter().unzip();
-    let (mut words, mut words_before) = (JUMP_WORDS * total(team, pointers.iter().sum())?, u64::MAX);
+    let (mut words, mut words_before) = (2 * JUMP_WORDS * ids.total(), u64::MAX);
 
     while words > 0 {
         let layout = ids.layout(team, words);
@@ -82,32 +78,35 @@ pub(crate) fn label(
             }
             Ok(())
         })?;
-        let outcomes = team.map(buckets.iter_mut().enumerate().collect(), |(bucket, stored)| {
+        let tasks = buckets.iter_mut().enumerate().filter(|&(bucket, _)| inbox.buckets().words_in(bucket) > 0);
+        let changes = team.map(tasks.collect(), |(bucket, stored)| {
             let (mut anchors, mut has_changed) = (Vec::from_iter(Labelled::read_all(&stored.read()?)), false);
+            let own_ids = ids.of_local_bucket(bucket);
+            let mut places = vec![u32::MAX; own_ids.clone().count()];
+            anchors.iter().zip(0..).for_each(|(anchor, place)| places[(anchor.id - own_ids.start) as usize] = place);
             for Jump { to, beyond, label } in inbox.take(bucket)?.records() {
-                let index = anchors.binary_search_by_key(&to.unitig(), |it| it.id).expect("joins are mutual");
-                let anchor = &mut anchors[index];
+                let anchor =
+                    anchors.get_mut(places[(to.unitig() - own_ids.start) as usize] as usize).expect("joins are mutual");
                 has_changed |= label < anchor.label;
                 (anchor.label, anchor.pointers[to.side()]) = (anchor.label.min(label), beyond);
             }
-            let pointers;
-            (*stored, pointers) = store(team, &anchors)?;
-            Ok((has_changed, pointers))
+            *stored = store(team, anchors.into_iter())?;
+            Ok(has_changed)
         })?;
-        // While chains come to their ends, each round moves less than the one before, and there is nothing to decide.
+        // While chains come to their ends, each round moves less than the one before. Only circles need a reduction.
         words = inbox.team_words();
-        if words >= std::mem::replace(&mut words_before, words) || team.is_light(words * size_of::<Word>() as u64 / 2) {
-            let merge = |a: (bool, usize), b: (bool, usize)| (a.0 || b.0, a.1 + b.1);
-            let (has_changed, left) = team.all_reduce(outcomes.into_iter().fold((false, 0), merge), merge)?;
-            words = if has_changed { JUMP_WORDS * left as u64 } else { 0 };
+        if words >= std::mem::replace(&mut words_before, words)
+            && !team.all_reduce(changes.contains(&true), |a, b| a || b)?
+        {
+            break;
         }
     }
     Ok(buckets)
 }
 
-/// Puts the anchors of one bucket into the pool, and counts their pointers.
-fn store(team: &Team, anchors: &[Labelled]) -> Result<(RecordList, usize)> {
+/// Puts the anchors of one bucket into the pool.
+fn store(team: &Team, anchors: impl ExactSizeIterator<Item = Labelled>) -> Result<RecordList> {
     let mut records = Vec::with_capacity(4 * anchors.len());
-    anchors.iter().for_each(|anchor| anchor.write(&mut records));
-    Ok((RecordList::new(records, team.pool())?, anchors.iter().flat_map(|anchor| anchor.pointers).flatten().count()))
+    anchors.for_each(|anchor| anchor.write(&mut records));
+    Ok(RecordList::new(records, team.pool())?)
 }

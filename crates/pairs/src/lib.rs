@@ -171,15 +171,8 @@ fn join<const W: usize>(
     let (contigs, figures) = layout.spell(team)?;
     let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
     let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
-    Ok(Ok(Joined {
-        sequences,
-        figures,
-        totals: totals.of_team(team)?,
-        library,
-        mate_libraries,
-        mate_pair_percent: None,
-        lanes_of_mate_pairs,
-    }))
+    let (totals, figures) = totals.of_team(team, figures)?;
+    Ok(Ok(Joined { sequences, figures, totals, library, mate_libraries, mate_pair_percent: None, lanes_of_mate_pairs }))
 }
 
 /// Adds scaffolds to contigs that were made without pairs. Also gives what must have been conserved.
@@ -190,5 +183,5 @@ pub fn scaffold_by_mate_pairs(
     sequences: &mut Sequences,
 ) -> Result<(MateLibraries, Vec<Total>)> {
     let totals = Totals::default();
-    Ok((scaffolds::add(team, rules, None, batches, sequences, &totals)?, totals.of_team(team)?))
+    Ok((scaffolds::add(team, rules, None, batches, sequences, &totals)?, totals.of_team(team, 0)?.0))
 }

@@ -1,7 +1,9 @@
 //! The counts by which each stage shows that what went in has come out.
 
+use std::ops::Add;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use serde::{Serialize, de::DeserializeOwned};
 use thresh_exchange::{Result, Team};
 
 /// One quantity, as it went into a step and as it came out. Over all nodes, the two must be equal.
@@ -68,8 +70,12 @@ pub struct Total {
 }
 
 impl Totals {
-    /// Adds up the counts of all nodes.
-    pub fn of_team(&self, team: &Team) -> Result<Vec<Total>> {
+    /// Adds up the counts of all nodes, and in the same step any `others`.
+    pub fn of_team<T: Add<Output = T> + Serialize + DeserializeOwned>(
+        &self,
+        team: &Team,
+        others: T,
+    ) -> Result<(Vec<Total>, T)> {
         let named = [
             ("the k-mers in the index of the anchors", &self.indexed_kmers),
             ("the pairs that were placed", &self.pairs),
@@ -85,8 +91,11 @@ impl Totals {
             ("the contigs in the scaffolds", &self.scaffolded_contigs),
         ];
         let own: Vec<u64> = named.iter().flat_map(|(_, counts)| counts.both()).collect();
-        let sums = team.all_reduce(own, |one, other| one.iter().zip(other).map(|(a, b)| a + b).collect())?;
+        let add = |one: (Vec<u64>, T), other: (Vec<u64>, T)| {
+            (one.0.iter().zip(other.0).map(|(a, b)| a + b).collect(), one.1 + other.1)
+        };
+        let (sums, others) = team.all_reduce((own, others), add)?;
         let totals = named.iter().zip(sums.as_chunks().0);
-        Ok(totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect())
+        Ok((totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect(), others))
     }
 }

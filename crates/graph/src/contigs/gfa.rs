@@ -12,7 +12,7 @@ use super::sorted::Contigs;
 use super::text::Text;
 use crate::UnitigEnd;
 use crate::graph::UnitigGraph;
-use crate::shuffle::{Record, RecordList, all_to_all, total};
+use crate::shuffle::{Record, RecordList, all_to_all};
 
 impl<'a> Text<'a> {
     /// The text of `graph.gfa`. Unless the contigs are plain unitigs, each of them is written as a path.
@@ -54,7 +54,7 @@ impl<'a> Text<'a> {
 
 /// Gives a list for each of the graph's buckets on this node, whose records are a name and a [`Contig`].
 fn deliver_paths(team: &Team, graph: &UnitigGraph, contigs: &Contigs) -> Result<Vec<RecordList>> {
-    let layout = graph.ids().layout(team, total(team, contigs.words())?);
+    let layout = graph.ids().layout(team, contigs.team_words());
     let (_, inbox) = all_to_all(team, layout, (0..contigs.chunks()).collect(), |chunk, outbox| {
         contigs.try_for_each(chunk, |name, it| outbox.send(graph.ids().bucket_of(last_unitig(&it)), &(name, it)))
     })?;

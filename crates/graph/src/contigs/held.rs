@@ -192,22 +192,40 @@ fn most_central(contig: &Contig, seeds: &[usize], k: usize) -> usize {
 /// strands have the same.
 fn seeds_of(sequence: Sequence, k: usize, window: usize) -> Vec<usize> {
     let (ranks, width) = (ranks_of(sequence, k), window + 1 - k);
+    Instructions::best().run(
+        #[inline(always)]
+        || least_of_windows(&ranks, width),
+    )
+}
+
+#[inline(always)]
+fn least_of_windows(ranks: &[u32], width: usize) -> Vec<usize> {
     let (mut seeds, mut start) = (Vec::new(), 0);
     while let Some(first_window) = ranks.get(start..start + width) {
-        let mut least = *first_window.iter().min().expect("a window has a k-mer");
-        seeds.extend((start..start + width).filter(|&at| ranks[at] == least));
+        let mut least = first_window.iter().fold(u32::MAX, |least, &rank| least.min(rank));
         // Slide on for as long as the window has the latest seed.
-        let (mut latest, mut at) = (seeds[seeds.len() - 1], start + width);
-        while at < ranks.len().min(latest + width) {
-            if ranks[at] <= least {
-                (least, latest) = (ranks[at], at);
-                seeds.push(at);
-            }
-            at += 1;
+        let (mut latest, mut at, mut end) = (start, start, start + width);
+        while let Some(found) = first_at_most(&ranks[at..end], least) {
+            (least, latest) = (ranks[at + found], at + found);
+            seeds.push(latest);
+            (at, end) = (latest + 1, ranks.len().min(latest + width));
         }
         start = latest + 1;
     }
     seeds
+}
+
+/// The position of the first rank that is at most `limit`. Sixteen are compared at a time.
+#[inline(always)]
+fn first_at_most(ranks: &[u32], limit: u32) -> Option<usize> {
+    let (blocks, rest) = ranks.as_chunks::<16>();
+    for (number, block) in blocks.iter().enumerate() {
+        let found = (0..16).fold(0_u16, |found, at| found | u16::from(block[at] <= limit) << at);
+        if found != 0 {
+            return Some(16 * number + found.trailing_zeros() as usize);
+        }
+    }
+    rest.iter().position(|&rank| rank <= limit).map(|at| 16 * blocks.len() + at)
 }
 
 fn ranks_of(sequence: Sequence, k: usize) -> Vec<u32> {

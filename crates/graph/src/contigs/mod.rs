@@ -72,31 +72,23 @@ impl Sequences {
 
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
-        let (k, listed) = (self.contigs.k, lists.iter().map(|list| list.checksum).fold(0, u64::wrapping_add));
-        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
-        let sorted = with_width!(k, W => order::sort::<W>(team, k, lists))?;
-        let add = |a: [u64; 2], b: [u64; 2]| [0, 1].map(|at| a[at].wrapping_add(b[at]));
-        let checksums = team.all_reduce([listed, sorted.checksum], add)?;
-        [self.listed, self.accounted_for] = add([self.listed, self.accounted_for], checksums);
-        self.scaffolds = Some(sorted.named(k));
+        let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());
+        let [sorted] = with_width!(k, W => order::sort::<W, 1>(team, k, [lists]))?;
+        self.listed = self.listed.wrapping_add(sorted.listed);
+        self.accounted_for = self.accounted_for.wrapping_add(sorted.accounted_for);
+        self.scaffolds = Some(sorted.contigs);
         Ok(())
     }
 
-    fn sort(team: &Team, k: usize, lists: [Vec<(StoredContigs, Vec<usize>)>; 2]) -> Result<Self> {
-        let listed = lists.iter().flatten().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
-        let [contigs, alternates] = lists;
-        let sort = |lists| with_width!(k, W => order::sort::<W>(team, k, lists));
-        let (contigs, alternates) = (sort(contigs)?, sort(alternates)?);
-        let own = [alternates.bases, listed, contigs.checksum.wrapping_add(alternates.checksum)];
-        let [alternate_bases, listed, accounted_for] =
-            team.all_reduce(own, |a, b| [0, 1, 2].map(|at| a[at].wrapping_add(b[at])))?;
+    fn sort(team: &Team, k: usize, lists: [order::Lists; 2]) -> Result<Self> {
+        let [contigs, alternates] = with_width!(k, W => order::sort::<W, 2>(team, k, lists))?;
         Ok(Self {
-            contigs: contigs.named(k),
-            alternates: Some(alternates.named(k)),
+            contigs: contigs.contigs,
+            alternates: Some(alternates.contigs),
             scaffolds: None,
-            alternate_bases,
-            listed,
-            accounted_for,
+            alternate_bases: alternates.bases,
+            listed: contigs.listed.wrapping_add(alternates.listed),
+            accounted_for: contigs.accounted_for.wrapping_add(alternates.accounted_for),
         })
     }
 }

@@ -5,9 +5,9 @@
 //! order. So every bucket gets about the same number of bases, even if millions of contigs are equally long.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
@@ -22,74 +22,125 @@ const EXACT_LENGTHS: usize = 2048;
 /// Greater lengths are in one class if they have so many leading bits in common.
 const CLASS_BITS: u32 = 7;
 
-/// How the words of a team's records are spread over the classes of length.
-struct Histogram {
-    /// For the least length of each class, the words that come before the class and with it.
-    classes: BTreeMap<usize, Range<u64>>,
-    words: u64,
+/// Enough classes for any length below 4 Gb.
+const CLASSES: usize = EXACT_LENGTHS + ((u32::BITS - EXACT_LENGTHS.ilog2()) << (CLASS_BITS - 1)) as usize;
+
+/// The number of the class of a length, and the lengths that are in it.
+fn class_of(len: usize) -> (usize, Range<usize>) {
+    if len < EXACT_LENGTHS {
+        return (len, len..len + 1);
+    }
+    let (shift, doublings) = (len.ilog2() + 1 - CLASS_BITS, (len / EXACT_LENGTHS).ilog2() as usize);
+    let (leading, per_doubling) = (len >> shift, 1 << (CLASS_BITS - 1));
+    (EXACT_LENGTHS + doublings * per_doubling + leading % per_doubling, leading << shift..(leading + 1) << shift)
 }
 
+/// The lists of one kind of sequence. Each comes with the ascending positions of those that are left out.
+pub(super) type Lists = Vec<(StoredContigs, Vec<usize>)>;
+
+/// How the words of a team's records are spread over the classes of length. For each class, it has the words of that
+/// class and of all longer ones.
+struct Histogram(Vec<u64>);
+
 impl Histogram {
-    fn class_of(len: usize) -> Range<usize> {
-        let width = if len < EXACT_LENGTHS { 1 } else { 1 << (len.ilog2() + 1 - CLASS_BITS) };
-        len / width * width..(len / width + 1) * width
+    /// Adds up the words that all nodes have in each class, for each kind of sequence.
+    fn of_team(team: &Team, kinds: &[Lists]) -> Result<Vec<Self>> {
+        let lists =
+            Vec::from_iter(kinds.iter().enumerate().flat_map(|(kind, lists)| lists.iter().map(move |it| (kind, it))));
+        let empty = || vec![0; kinds.len() * CLASSES];
+        let parts = team.for_each(lists.len(), empty, |words, task| {
+            let (kind, (list, held)) = lists[task];
+            let records = list.records.read()?;
+            let mut rest = &records[..];
+            for index in 0.. {
+                let before = rest.len();
+                let Some(contig) = (before > 0).then(|| Contig::take(&mut rest)) else { break };
+                if held.binary_search(&index).is_err() {
+                    words[kind * CLASSES + class_of(contig.sequence.len()).0] += (before - rest.len()) as u64;
+                }
+            }
+            Ok(())
+        })?;
+        let add = |one: Vec<u64>, other: Vec<u64>| one.iter().zip(other).map(|(a, b)| a + b).collect();
+        let all = team.all_reduce(parts.into_iter().fold(empty(), add), add)?;
+        let cumulative = |words: &[u64]| {
+            let mut from_here = [words, &[0]].concat();
+            (0..CLASSES).rev().for_each(|class| from_here[class] += from_here[class + 1]);
+            Self(from_here)
+        };
+        Ok(all.chunks(CLASSES).map(cumulative).collect())
     }
 
-    /// Adds up the words that each task of each node has in each class.
-    fn of_team(team: &Team, parts: Vec<BTreeMap<usize, u64>>) -> Result<Self> {
-        let merge = |mut all: BTreeMap<usize, u64>, more: BTreeMap<usize, u64>| {
-            more.into_iter().for_each(|(class, words)| *all.entry(class).or_default() += words);
-            all
-        };
-        let (mut classes, mut words) = (BTreeMap::new(), 0);
-        for (class, own) in team.all_reduce(parts.into_iter().fold(BTreeMap::new(), merge), merge)?.into_iter().rev() {
-            classes.insert(class, words..words + own);
-            words += own;
-        }
-        Ok(Self { classes, words })
+    fn words(&self) -> u64 {
+        self.0[0]
     }
 
     /// About what share of all words comes before a sequence, as a fraction of 2^64. This keeps the order.
     fn share_before(&self, len: usize, hash: u64) -> u64 {
-        let class = Self::class_of(len);
-        let within = (((class.end - 1 - len) as u128) << 64 | u128::from(hash)) / class.len() as u128;
-        let Range { start, end } = self.classes[&class.start];
-        (((u128::from(start) << 64) + within * u128::from(end - start)) / u128::from(self.words)) as u64
+        let (class, lengths) = class_of(len);
+        let within = (((lengths.end - 1 - len) as u128) << 64 | u128::from(hash)) / lengths.len() as u128;
+        let (start, end) = (self.0[class + 1], self.0[class]);
+        (((u128::from(start) << 64) + within * u128::from(end - start)) / u128::from(self.words())) as u64
     }
 }
 
-/// One node's range of the sorted contigs.
+/// One node's range of the sorted sequences of one kind, with figures of all nodes together.
 pub(super) struct Sorted {
-    pub names: IdRanges,
-    /// The records of each bucket.
-    pub chunks: Vec<RecordList>,
+    pub contigs: Contigs,
     pub bases: u64,
-    /// The sum of the checksums of these contigs, and of those that this node has left out.
-    pub checksum: u64,
+    /// The sum of the checksums of the sequences as they were listed.
+    pub listed: u64,
+    /// That of the sorted ones, and of those that were left out.
+    pub accounted_for: u64,
 }
 
-impl Sorted {
-    pub fn named(self, k: usize) -> Contigs {
-        Contigs { k, names: self.names, chunks: Chunks::Listed(self.chunks) }
+/// What a node tells the others of its range.
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    /// The number of sequences in each bucket.
+    counts: Vec<u64>,
+    bases: u64,
+    listed: u64,
+    accounted_for: u64,
+}
+
+/// Sorts the sequences of all nodes, each kind by itself. The kinds share the reductions before and after.
+pub(super) fn sort<const W: usize, const KINDS: usize>(
+    team: &Team,
+    k: usize,
+    kinds: [Lists; KINDS],
+) -> Result<[Sorted; KINDS]> {
+    let (mut ranges, mut summaries) = (Vec::new(), Vec::new());
+    for (histogram, lists) in Histogram::of_team(team, &kinds)?.into_iter().zip(kinds) {
+        let layout = BucketLayout::for_words(team, histogram.words());
+        let (chunks, summary) = sort_kind::<W>(team, k, lists, &histogram, layout)?;
+        ranges.push((layout, Chunks::Listed(chunks, histogram.words())));
+        summaries.push(summary);
     }
+    let (summaries, mut ranges) = (team.all_gather(summaries)?, ranges.into_iter());
+    Ok(std::array::from_fn(|kind| {
+        let ((layout, chunks), all) =
+            (ranges.next().expect("each kind was sorted"), summaries.iter().map(|it| &it[kind]));
+        let names = IdRanges::new(team, layout, all.clone().flat_map(|it| it.counts.iter().copied()));
+        let sum = |field: fn(&Summary) -> u64| all.clone().map(field).fold(0, u64::wrapping_add);
+        Sorted {
+            contigs: Contigs { k, names, chunks },
+            bases: sum(|it| it.bases),
+            listed: sum(|it| it.listed),
+            accounted_for: sum(|it| it.accounted_for),
+        }
+    }))
 }
 
-/// Sorts the contigs of all nodes. Each list comes with the ascending positions of those that are left out.
-pub(super) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<(StoredContigs, Vec<usize>)>) -> Result<Sorted> {
-    let parts = team.map(lists.iter().collect(), |(list, held)| {
-        let (records, mut classes) = (list.records.read()?, BTreeMap::new());
-        let mut rest = &records[..];
-        for index in 0.. {
-            let before = rest.len();
-            let Some(contig) = (before > 0).then(|| Contig::take(&mut rest)) else { break };
-            let words = if held.binary_search(&index).is_ok() { 0 } else { before - rest.len() };
-            *classes.entry(Histogram::class_of(contig.sequence.len()).start).or_default() += words as u64;
-        }
-        Ok(classes)
-    })?;
-    let histogram = Histogram::of_team(team, parts)?;
-
-    let layout = BucketLayout::for_words(team, histogram.words);
+/// Gives the records of each of this node's buckets.
+fn sort_kind<const W: usize>(
+    team: &Team,
+    k: usize,
+    lists: Lists,
+    histogram: &Histogram,
+    layout: BucketLayout,
+) -> Result<(Vec<RecordList>, Summary)> {
+    let listed = lists.iter().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
     let (left_out, inbox) = all_to_all(team, layout, lists, |(list, held), outbox| {
         let mut left_out = 0_u64;
         for (index, contig) in Contig::read_all(&list.records.read()?).enumerate() {
@@ -116,16 +167,34 @@ pub(super) fn sort<const W: usize>(team: &Team, k: usize, lists: Vec<(StoredCont
         checksum = Contig::read_all(&records).fold(checksum, |sum, kept| sum.wrapping_add(kept.checksum()));
         Ok((RecordList::new(records, team.pool())?, count, bases, checksum))
     })?;
-    Ok(Sorted {
-        names: IdRanges::new(team, layout, buckets.iter().map(|bucket| bucket.1).collect())?,
+    let summary = Summary {
+        counts: buckets.iter().map(|bucket| bucket.1).collect(),
         bases: buckets.iter().map(|bucket| bucket.2).sum(),
-        checksum: buckets.iter().map(|bucket| bucket.3).chain(left_out).fold(0, u64::wrapping_add),
-        chunks: buckets.into_iter().map(|bucket| bucket.0).collect(),
-    })
+        listed,
+        accounted_for: buckets.iter().map(|bucket| bucket.3).chain(left_out).fold(0, u64::wrapping_add),
+    };
+    Ok((buckets.into_iter().map(|bucket| bucket.0).collect(), summary))
 }
 
 /// Orders contigs of one length that begin with the same k-mer. Of those that are equal, the one that is kept is first.
 fn break_tie(one: &Contig, other: &Contig) -> Ordering {
     let rest = |it: &Contig| (Reverse(it.total_count), Vec::from_iter(it.visits()), it.is_circular, it.origins);
     one.sequence.bases().cmp(other.sequence.bases()).then_with(|| rest(one).cmp(&rest(other)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_classes_follow_one_another_and_cover_all_lengths() {
+        let mut len = 0;
+        for class in 0..CLASSES {
+            let (number, lengths) = class_of(len);
+            assert_eq!((number, lengths.start), (class, len));
+            assert_eq!(class_of(lengths.end - 1).0, class);
+            len = lengths.end;
+        }
+        assert_eq!(len, 1 << 32);
+    }
 }

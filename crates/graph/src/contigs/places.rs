@@ -11,7 +11,7 @@ use thresh_rules::alternates::{Location, Origin};
 use thresh_rules::format::Place;
 
 use super::sorted::Contigs;
-use crate::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all, total};
+use crate::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all};
 
 enum Note {
     Visited(Location),
@@ -62,7 +62,7 @@ impl Places {
             return Ok(Self(Vec::new()));
         }
         // A visit is a small part of its contig's record, but it takes twice as many words here.
-        let layout = BucketLayout::for_words(team, total(team, contigs.words() / 2)? + 8 * count);
+        let layout = BucketLayout::for_words(team, contigs.team_words() / 2 + 8 * count);
         let tasks = [contigs, alternates].into_iter().flat_map(|all| (0..all.chunks()).map(move |chunk| (all, chunk)));
         let (_, notes) = all_to_all(team, layout, tasks.collect(), |(all, chunk), outbox| {
             all.try_for_each(chunk, |name, contig| {

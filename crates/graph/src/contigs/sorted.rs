@@ -20,8 +20,8 @@ pub struct Contigs {
 pub(super) enum Chunks {
     /// The unitigs of a graph, in its order.
     Unitigs(Arc<SortedSequences>),
-    /// Records of [`Contig`]s.
-    Listed(Vec<RecordList>),
+    /// Records of [`Contig`]s, and the words that those of all nodes take at most.
+    Listed(Vec<RecordList>, u64),
 }
 
 impl Contigs {
@@ -56,13 +56,15 @@ impl Contigs {
             Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?
                 .iter()
                 .try_for_each(|unitig| visit(unitig.id, Contig::bare(unitig.sequence, unitig.total_count))),
-            Chunks::Listed(lists) => (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?)))
-                .try_for_each(|(name, contig)| visit(name, contig)),
+            Chunks::Listed(lists, _) => {
+                (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?)))
+                    .try_for_each(|(name, contig)| visit(name, contig))
+            }
         }
     }
 
-    /// The words in this node's records of contigs. Plain unitigs have none.
-    pub fn words(&self) -> usize {
-        if let Chunks::Listed(lists) = &self.chunks { lists.iter().map(RecordList::words).sum() } else { 0 }
+    /// At least the words in all nodes' records of contigs. Plain unitigs have none.
+    pub fn team_words(&self) -> u64 {
+        if let Chunks::Listed(_, words) = self.chunks { words } else { 0 }
     }
 }

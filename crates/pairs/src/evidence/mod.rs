@@ -23,5 +23,6 @@ pub(crate) use self::connections::{ChangedSource, Notice, SourceState};
 pub(crate) use self::extend::{Evidence, Request};
 pub(crate) use self::lists::{Connections, InRound, places_where};
 pub(crate) use self::memo::ExtensionMemo;
+pub(crate) use self::pileup::begins_with_tandem_repeat;
 pub(crate) use self::recruit::Recruiter;
 pub use self::saved::{PassStore, SavedPass};

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use thresh_graph::SequenceBuf;
+use thresh_graph::{Sequence, SequenceBuf};
 use thresh_rules::pairs::LONGEST_READ;
 use thresh_rules::pairs::consensus::{Consensus, TANDEM_WORD};
 
@@ -156,6 +156,14 @@ impl PackedConsensus {
         }
         *repeated
     }
+}
+
+/// Whether the first `len` bases of a sequence have a tandem repeat, or all of it if it is shorter.
+pub(crate) fn begins_with_tandem_repeat(sequence: Sequence, len: usize) -> bool {
+    let (mut packed, len) = (PackedConsensus::default(), len.min(sequence.len()));
+    packed.clear(len);
+    (0..len).step_by(32).for_each(|at| packed.append(sequence.window(at as isize), (len - at).min(32)));
+    packed.has_tandem_repeat()
 }
 
 impl Consensus for PackedConsensus {

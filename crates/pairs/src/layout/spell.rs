@@ -9,7 +9,7 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all, total};
+use thresh_graph::shuffle::{Compact, Record, RecordList, Word, all_to_all};
 use thresh_graph::{ContigList, Sequence, SequenceBuf, StoredContigs, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::Coverage;
 use thresh_rules::format::Visit;
@@ -18,7 +18,7 @@ use thresh_rules::pairs::{PairRules, Role};
 use super::bucket::{Join, LayoutBucket};
 use super::join::Layout;
 use crate::chains::{self, Labelled};
-use crate::evidence::AnchorBucket;
+use crate::evidence::{AnchorBucket, begins_with_tandem_repeat};
 use crate::setting::Setting;
 
 /// What became of the unitigs.
@@ -73,18 +73,17 @@ struct Side<'a> {
 
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.label, self.unitig.id, self.unitig.total_count, self.unitig.sequence).write(out);
-        for side in self.sides {
-            (side.neighbour, side.overlap as u64, side.bases).write(out);
-        }
+        let Self { label, unitig: Unitig { id, sequence, total_count, .. }, sides } = *self;
+        Compact((label, id, total_count, sequence.len(), sides.map(|it| (it.neighbour, it.overlap, it.bases.len()))))
+            .write(out);
+        [sequence, sides[0].bases, sides[1].bases].iter().for_each(|bases| bases.write_bases(out));
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let (label, id, total_count, sequence) = Record::take(words);
-        let sides = [(); 2].map(|()| {
-            let (neighbour, overlap, bases): (_, u64, _) = Record::take(words);
-            Side { neighbour, overlap: overlap as usize, bases }
-        });
+        let Compact((label, id, total_count, len, sides)): Compact<(_, _, _, _, [_; 2])> = Record::take(words);
+        let sequence = Sequence::take_bases(words, len);
+        let sides =
+            sides.map(|(neighbour, overlap, len)| Side { neighbour, overlap, bases: Sequence::take_bases(words, len) });
         Self { label, unitig: Unitig { id, sequence, total_count, has_alleles: false }, sides }
     }
 }
@@ -112,18 +111,17 @@ impl Layout<'_> {
         })
     }
 
-    /// Closes the loops, and spells the chains and the unitigs that are written alone. Also gives the figures of all nodes together.
+    /// Closes the loops, and spells the chains and the unitigs that are written alone. Also gives this node's figures.
     pub fn spell(mut self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
         let labels = self.label_chains(team)?;
-        let (merged, evidence) = (self.close_loops(team, &labels)?, &self.evidence);
-        let Setting { graph, rules, totals, .. } = evidence.setting;
-        let layout =
-            BucketLayout::for_words(team, total(team, 6 * labels.iter().map(RecordList::words).sum::<usize>())?);
-        let tasks = self.buckets.into_iter().zip(labels).enumerate().collect();
+        let merged = self.close_loops(team, &labels)?;
+        let Setting { graph, rules, totals, .. } = self.evidence.setting;
+        // Each task frees its own buckets, which hold many small allocations.
+        let tasks = self.evidence.buckets.into_iter().zip(self.buckets).zip(labels).enumerate().collect();
         let (sent, inbox) =
-            all_to_all(team, layout.with_volume(team, 16 * graph.ids().total()), tasks, |task, outbox| {
-                let (bucket, (laid, labels)) = task;
-                let (anchors, laid, labels) = (evidence.buckets[bucket].read()?, laid.into_inner()?, labels.read()?);
+            all_to_all(team, graph.ids().layout(team, 16 * graph.ids().total()), tasks, |task, outbox| {
+                let (bucket, ((anchors, laid), labels)) = task;
+                let (anchors, laid, labels) = (anchors.into_inner()?, laid.into_inner()?, labels.read()?);
                 let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
                 for unitig in graph.bucket(bucket)?.iter() {
                     let (ends, role, is_joined) =
@@ -164,9 +162,7 @@ impl Layout<'_> {
             Ok((contigs.store(team)?, Figures { accounted_for, ..Figures::default() }))
         })?;
         let (lists, read_back): (Vec<_>, Vec<_>) = spelt.into_iter().unzip();
-        let figures =
-            team.all_reduce(sent.into_iter().chain(read_back).fold(Figures::default(), Add::add), Add::add)?;
-        Ok((lists, figures))
+        Ok((lists, sent.into_iter().chain(read_back).fold(Figures::default(), Add::add)))
     }
 }
 
@@ -234,7 +230,9 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
     }
 
     let contig = contig.sequence();
-    let [first, last] = [0, 1].map(|end| rules.doubtful_bases(flanks[end], contig.reversed_if(end == 1).bases()));
+    let [first, last] = [0, 1].map(|end| {
+        rules.doubtful_bases(flanks[end], |len| begins_with_tandem_repeat(contig.reversed_if(end == 1), len))
+    });
     let written = contig.part(first..contig.len() - last);
     let written = written.sequence();
     if written.len() >= rules.min_contig_len {

@@ -3,7 +3,7 @@
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all, total};
+use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
 use thresh_graph::{ContigList, Contigs, Sequence, SequenceBuf, StoredContigs, UnitigEnd};
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::scaffolds::{Gap, ScaffoldRules};
@@ -68,8 +68,7 @@ pub(super) fn scaffolds(
         Ok(gaps.of_bucket(bucket)?.into_iter().map(neighbours).collect())
     })?;
     let k = contigs.k();
-    let (layout, tasks) =
-        (BucketLayout::for_words(team, total(team, contigs.words())?), labels.into_iter().enumerate());
+    let (layout, tasks) = (BucketLayout::for_words(team, contigs.team_words()), labels.into_iter().enumerate());
     let (mut lists, inbox) = all_to_all(team, layout, tasks.collect(), |(bucket, labels), outbox| {
         let (joined, labels, mut alone) = (gaps.of_bucket(bucket)?, labels.read()?, ContigList::new(k));
         let (mut labels, mut visits) = (Labelled::read_all(&labels), Vec::new());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use thresh_rules::UnitigEnd;
 use thresh_rules::alternates::{self, Origin};
 use thresh_rules::format::Visit;
+use thresh_rules::pairs::consensus::Consensus;
 use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
 use super::{Anchors, Extended, reverse_complement};
@@ -143,8 +144,10 @@ impl Layout {
             if role == Role::Anchor && !is_circular {
                 let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
                 bases = [&reverse_complement(before), &bases, after].concat();
-                let first = rules.doubtful_bases(before.len(), bases.iter().copied());
-                bases.truncate(bases.len() - rules.doubtful_bases(after.len(), bases.iter().rev().copied()));
+                let first = rules.doubtful_bases(before.len(), |len| bases[..len.min(bases.len())].has_tandem_repeat());
+                let last = rules
+                    .doubtful_bases(after.len(), |len| bases[bases.len().saturating_sub(len)..].has_tandem_repeat());
+                bases.truncate(bases.len() - last);
                 bases.drain(..first);
                 visits.iter_mut().for_each(|visit| visit.start += before.len() - first);
             }

@@ -1,7 +1,6 @@
 //! Which sequences are written, once the anchors have been joined.
 
 use super::connections::LONGEST_REPEAT_KMERS;
-use super::consensus::Consensus;
 use super::{Depth, PairRules, Role};
 use crate::Coverage;
 
@@ -41,14 +40,14 @@ impl PairRules {
     }
 
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
-    /// `inwards` gives the bases of the contig from that end on, on either strand, before any are cut.
+    /// `has_tandem_repeat` must [search](super::consensus::Consensus::has_tandem_repeat) up to so many bases from that end on, before any are cut.
     ///
     /// In a tandem repeat whose unit is shorter than the range of the inserts, the mates of a neighbouring unit can
     /// be placed on this one, and may all agree on a variant that it does not have. So there the flank is kept only as
     /// far as the reads reach that have a k-mer in the anchor, because their places are exact.
-    pub fn doubtful_bases(&self, flank: usize, inwards: impl Iterator<Item = u8>) -> usize {
+    pub fn doubtful_bases(&self, flank: usize, has_tandem_repeat: impl FnOnce(usize) -> bool) -> usize {
         let from_mates = flank.saturating_sub(self.kmers_per_read as usize - 1);
-        let is_doubtful = from_mates > 0 && Vec::from_iter(inwards.take(SEARCHED_BASES)).has_tandem_repeat();
+        let is_doubtful = from_mates > 0 && has_tandem_repeat(SEARCHED_BASES);
         if is_doubtful { from_mates } else { 0 }
     }
 

@@ -107,7 +107,9 @@ impl<'a> DiskCheckpoints<'a> {
         if any_to_copy {
             let writer = self.create(key, version, &description)?;
             team.exchange_into(writer, |post| {
-                team.map(to_copy, |part| self.send_copy(post, part, &own.parts[&part].read()?))
+                team.map(to_copy.into_iter().enumerate().collect(), |(turn, part)| {
+                    self.send_copy(post, turn, part, &own.parts[&part].read()?)
+                })
             })?;
         }
         Ok(Some(checkpoint(version, description, share, own.parts)))
@@ -124,9 +126,10 @@ impl<'a> DiskCheckpoints<'a> {
         hash_of(&(self.context.config().incarnation, self.context.view.epoch))
     }
 
-    fn send_copy(&self, post: &Post, part: usize, body: &[u8]) -> Result<()> {
+    /// Every node deals its parts to its partners in the same `turn`s, so each is sent as many as the others.
+    fn send_copy(&self, post: &Post, turn: usize, part: usize, body: &[u8]) -> Result<()> {
         let partners = &self.context.replicator.partners;
-        if partners.is_empty() { Ok(()) } else { post.send(partners[part % partners.len()], part as u64, body) }
+        if partners.is_empty() { Ok(()) } else { post.send(partners[turn % partners.len()], part as u64, body) }
     }
 
     /// Deletes this node's files of the other versions of a checkpoint, and of all others that have one of some roles
@@ -186,7 +189,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let records = team.exchange_into(writer.clone(), |post| {
             team.map(share.clone(), |number| {
                 let body = part(number - first)?;
-                self.send_copy(post, number, &body)?;
+                self.send_copy(post, number - first, number, &body)?;
                 Ok((number, writer.append(number as u64, &body)?))
             })
         })?;

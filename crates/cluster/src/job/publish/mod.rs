@@ -37,9 +37,10 @@ pub(super) fn publish(
 ) -> Result<()> {
     context.enter(finished.graph.k(), Phase::PUBLISH);
     let drafts = folder::drafts(context);
-    let manifest = writing::write(context, &drafts, &texts(&context.team, &context.config().spec.options, finished)?)?;
+    let texts = texts(&context.team, &context.config().spec.options, finished)?;
+    let (manifest, measured) = writing::write(context, &drafts, &texts, || record::measure(&context.team, finished))?;
     context.team.wait_for_self(context.node.store.sync())??;
-    let (run, measurements) = record::describe(context, reads, trimming, finished, manifest[CONTIGS].crc32)?;
+    let (run, measurements) = record::describe(context, reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
     if run.contigs == 0 {
         return Err(fail_without_contigs(context, &run));
     }

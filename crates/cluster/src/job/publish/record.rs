@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use thresh_assembly::{Finished, Lengths, mebibytes};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_report::{Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
@@ -14,6 +14,20 @@ use crate::job::context::{EpochContext, resources_used};
 use crate::job::ingest::Reads;
 use crate::rpc::VERSION;
 
+/// What the sequences of all members are like.
+pub(super) struct Measured {
+    lengths: Lengths,
+    scaffolds: Option<Lengths>,
+    measurements: Measurements,
+}
+
+/// The whole team must call this.
+pub(super) fn measure(team: &Team, Finished { sequences, statistics, .. }: &Finished) -> Result<Measured> {
+    let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
+    let scaffolds = sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
+    Ok(Measured { lengths, scaffolds, measurements })
+}
+
 /// Describes the finished run. The whole team must call this, but only rank 0 has the figures for each node, the
 /// estimates and the warnings that follow from them.
 pub(super) fn describe(
@@ -21,16 +35,15 @@ pub(super) fn describe(
     reads: &Reads,
     trimming: Option<Trimming>,
     Finished { sequences, statistics, .. }: &Finished,
+    Measured { lengths, scaffolds, measurements }: Measured,
     contigs_crc32: u32,
 ) -> Result<(Run, Measurements)> {
     let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
-    let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
     let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
-    let scaffolds = sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
     let before_barrier = Instant::now();
     context.barrier()?;
     let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
-    let loads = team.exchange_listed(vec![(0, own)])?;
+    let (loads, _) = team.exchange_light(vec![(0, own)])?;
     let mut per_node: Vec<NodeLoad> =
         loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
     per_node.sort_by_key(|load| load.node);

@@ -99,8 +99,14 @@ struct Written {
     first_block: Option<(Range<u64>, u32)>,
 }
 
-/// Writes, syncs and verifies the drafts of all results. The whole team must call this.
-pub(super) fn write(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Manifest> {
+/// Writes, syncs and verifies the drafts of all results. The whole team must call this. It calls `meanwhile` while the
+/// disks are busy.
+pub(super) fn write<T>(
+    context: &EpochContext,
+    drafts: &Drafts,
+    texts: &[(&'static str, Text)],
+    meanwhile: impl FnOnce() -> Result<T>,
+) -> Result<(Manifest, T)> {
     let route = if context.config().spec.parts { routes::to_parts } else { routes::to_whole };
     let routes = route(context, drafts, texts)?;
     let checksums = deliver(context, texts, &routes)?;
@@ -110,7 +116,7 @@ pub(super) fn write(context: &EpochContext, drafts: &Drafts, texts: &[(&'static 
     let mut to_sync: Vec<_> = routes.iter().flat_map(|route| route.made.values().cloned()).collect();
     to_sync.dedup_by(|a, b| Arc::ptr_eq(a, b));
     to_sync.extend(routes.iter().filter(|_| is_remote).filter_map(|route| Some(route.direct.as_ref()?.0.clone())));
-    sync(context, to_sync)?;
+    let done_meanwhile = sync(context, to_sync, meanwhile)?;
 
     let describe = |(route, checksums): (&Route, &Checksums)| {
         let first_block = route.direct.as_ref().filter(|_| is_remote).map(|(draft, direct)| {
@@ -132,7 +138,7 @@ pub(super) fn write(context: &EpochContext, drafts: &Drafts, texts: &[(&'static 
         manifest
             .insert(name, Document { bytes: ranges.iter().map(|it| it.bytes).sum(), crc32, parts: parts.collect() });
     }
-    Ok(manifest)
+    Ok((manifest, done_meanwhile))
 }
 
 /// Checks the drafts of one result, as far as this member has made them or has written into them by itself.
@@ -176,13 +182,14 @@ fn blame_out(context: &EpochContext, cause: Interrupted) -> Interrupted {
 
 /// Syncs drafts, with a time-out that grows with their size. One host may have to sync what the whole team has written,
 /// so the leader must not take it for a slow node meanwhile.
-fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
+fn sync<T>(context: &EpochContext, files: Vec<Arc<File>>, meanwhile: impl FnOnce() -> Result<T>) -> Result<T> {
     let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
     let limit = 2 * context.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
-    let _writing = context.node.store.begin_writing();
     // Files that are synced together can share the commits of the filesystem's journal.
     let syncs: Vec<_> =
         files.into_iter().map(|file| context.node.scheduler.offload(move || file.sync_data())).collect();
+    let done_meanwhile = meanwhile()?;
+    let _writing = context.node.store.begin_writing();
     let syncing = async {
         for sync in syncs {
             sync.await?;
@@ -194,7 +201,8 @@ fn sync(context: &EpochContext, files: Vec<Arc<File>>) -> Result<()> {
         .team
         .wait(async { timeout(limit, syncing).await })?
         .map_err(hung)?
-        .map_err(|error| cannot_write(context, error))
+        .map_err(|error| cannot_write(context, error))?;
+    Ok(done_meanwhile)
 }
 
 /// The checksums of one member's range of one result.
