@@ -69,13 +69,15 @@ impl Submission<'_> {
             // To send the batch again would only crowd a slow link further, so a primary that is still there gets longer.
             let limit = retries.limit(SAVING_LIMIT);
             let is_lost = async {
-                loop {
+                let mut latest = job_update.clone();
+                while latest.view.epoch == job_update.view.epoch {
                     tokio::time::sleep(limit / 2).await;
-                    let answer = client.routes.call_by_known_route(limit / 2, node, &Request::JobUpdate).await;
-                    if !matches!(answer, Ok(Response::JobUpdate(it)) if it.view.epoch == job_update.view.epoch) {
-                        return Ok(Response::Later(format!("node {node} has not saved a batch in time")));
-                    }
+                    let Ok(_) = client.routes.call_by_known_route(limit / 2, node, &Request::Ping).await else { break };
+                    // On a crowded link the primary's own news may be late, so any node may tell.
+                    let Ok(news) = client.job_update(Some(&latest)).await else { break };
+                    latest = news;
                 }
+                Ok(Response::Later(format!("node {node} has not saved a batch in time")))
             };
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {

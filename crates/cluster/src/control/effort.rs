@@ -29,6 +29,8 @@ pub(super) struct Reading {
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Those among the bytes received that were batches.
+    pub bytes_of_batches: u64,
     /// By node. Calls to that node are counted with its frames.
     pub links: BTreeMap<usize, Inflow>,
 }
@@ -91,12 +93,13 @@ impl EffortMeter {
     /// The busiest link to another host, and the sum over the rest. The nodes of a host share its network, so of the
     /// links to one host only the busiest counts.
     fn links(&self, first: &Reading, now: &Reading, seconds: f32) -> (Option<(usize, LinkUse)>, LinkUse) {
+        let is_active = now.is_at_work || now.bytes_of_batches > first.bytes_of_batches;
         let mut by_host = BTreeMap::<_, (usize, LinkUse)>::new();
         for (&node, after) in &now.links {
             let before = first.links.get(&node).copied().unwrap_or_default();
             let (_, link) = by_host.entry(self.hosts[node]).or_insert((node, LinkUse::default()));
             // Nobody waits for a ping. But pings on the links that a step leaves idle show which end of a slow one is sick.
-            let busy = |it: &Inflow| it.busy + it.pinging * u32::from(now.is_at_work);
+            let busy = |it: &Inflow| it.busy + it.pinging * u32::from(is_active);
             link.busy = link.busy.max(busy(after).saturating_sub(busy(&before)).as_secs_f32() / seconds);
             link.speed += after.bytes.saturating_sub(before.bytes) as f32 / seconds;
         }

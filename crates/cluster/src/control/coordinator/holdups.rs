@@ -68,7 +68,7 @@ impl Holdups {
         for (node, blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
-            let doubted = blame.excused_links * (account.debt / cost).min(1.0).powi(2);
+            let doubted = blame.excused_links * (2.0 * account.debt / cost).min(1.0).powi(2);
             let lost = doubted + blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
                 if parts_of_team.len() < 2 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };

@@ -158,12 +158,14 @@ impl Roster {
 
     /// Whether other members do not hear this one either. It is `None` if they cannot tell, since it has no links to them.
     ///
-    /// A node has links to at least about the square root of the team, and one witness is not enough.
+    /// A node has links to at least about the square root of the team, and one witness is not enough. But once one of
+    /// its links has been given up, there will be a new epoch anyway.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
-        let accuses = |member| self.complaint_of(member).is_some_and(|(accused, _)| accused.contains(&node));
-        let witnesses = self.reports().filter(|&(member, report)| report.unheard.contains(&node) || accuses(member));
+        let is_party =
+            |&member: &usize| self.complaint_of(member).is_some_and(|it| member == node || it.0.contains(&node));
+        let witnesses = self.reports().filter(|(_, report)| report.unheard.contains(&node)).count();
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
-        self.stays(node).then(|| witnesses.count() >= others.isqrt().max(2))
+        self.stays(node).then_some(self.members.iter().any(is_party) || witnesses >= others.isqrt().max(2))
     }
 
     /// Whether this process has introduced itself, and has not been given up since.
