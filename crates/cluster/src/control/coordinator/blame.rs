@@ -36,16 +36,6 @@ pub(super) struct Blame {
     pub lost: Vec<(Cause, f32)>,
 }
 
-/// The nodes of a host share its disk and its network, so these are their means.
-struct Host {
-    cores: f32,
-    writing: f32,
-    speed: f32,
-    best_speed: f32,
-    /// Those of the node that gets the most.
-    frames: f32,
-}
-
 /// A disk that seems idle may have written between two looks at it, for about this part of the time.
 const UNSEEN_WRITING: f32 = 0.06;
 
@@ -58,20 +48,13 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         efforts.entry(host).or_default().push(report.effort);
     }
     let networks = slow_links.networks(&efforts, &host_of, passed / roster.manifest().view.link_timeout.as_secs_f32());
+    // The nodes of a host share its disk and its network, so these are their means. The frames are of the node that gets the most.
     let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
         let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;
+        let (cores, writing, best_speed) = (mean(|it| it.cores), mean(|it| it.writing), mean(|it| it.best_speed));
         let frames = efforts.iter().map(|it| it.frames).fold(0.0, f32::max);
         let speed = mean(|it| it.speed).max(networks[&host].delivered / efforts.len() as f32);
-        (
-            host,
-            Host {
-                cores: mean(|it| it.cores),
-                writing: mean(|it| it.writing),
-                speed,
-                best_speed: mean(|it| it.best_speed),
-                frames,
-            },
-        )
+        (host, Effort { cores, writing, speed, best_speed, frames, ..Effort::default() })
     }));
 
     let usual = |figure: fn(&Effort) -> f32| median(efforts.values().flatten().map(figure));

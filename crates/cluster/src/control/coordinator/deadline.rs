@@ -1,42 +1,89 @@
-//! Gives each step a deadline, for the hangs that [`holdups`](super::holdups) blames on no single node: those of a
-//! reader, of the publisher, or of many nodes.
+//! Limits the time that the job may go without progress, and says when it ends.
 //!
-//! The time runs while no member makes progress or computes. When it is up, a new epoch starts. The members that were
-//! awaited are left out of it, if they are at most half of the team. The step may be slow wherever it is done, so the
-//! deadline doubles with each retry, until the job gets further than it has been.
+//! **A team that stands still.** This is for the hangs that [`holdups`](super::holdups) blames on no single node: those of a
+//! reader, of the publisher, or of many nodes. The time runs while no member makes progress or computes. When it is up, a new
+//! epoch starts. The members that were awaited are left out of it, if they are at most half of the team. The step may be slow
+//! wherever it is done, so the deadline doubles with each retry, until the job gets further than it has been. If nobody can be
+//! left out, the same team tries again. That seldom helps, and a long step on all nodes looks the same, so the first deadline is
+//! longer. The job fails if the retry stands still for the whole pause limit.
 //!
-//! If nobody can be left out, the same team tries again. That seldom helps, and a long step on all nodes looks the
-//! same, so the first deadline is longer. The job fails if the retry stands still for the whole pause limit.
+//! **A team that only computes.** One task, such as a shard with a giant partition, may take any time, and would take as long
+//! elsewhere. It cannot be told from an endless loop, so the user is told again and again whom the job is waiting for.
+//!
+//! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
+//! further than before or running calmly for a good while.
 
 use std::time::Duration;
 
-use super::events::Order;
+use thresh_report::Fault;
+
+use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
+use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{Report, State};
+use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
 const FIRST_DEADLINE: Duration = Duration::from_secs(10);
+/// A broken team is repaired within this many link time-outs, so it gets them however short the pause limit is.
+const TIMEOUTS_TO_SETTLE: u32 = 4;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Deadline {
-    /// For how long no member has made progress.
+    /// For how long no member has made progress or computed.
     stillness: Duration,
+    /// For how long none has made progress, whether or not some have computed.
+    fruitless: Duration,
+    /// How often the team has changed since the job last got further than `furthest`.
     retries: u32,
+    /// The furthest position that a whole team has reached.
+    furthest: u32,
+    pause: Option<String>,
+    /// Since when the job has been in trouble.
+    troubled_since: Option<Duration>,
+    client_seen: Duration,
+    /// Why the job is to fail at once.
+    failure: Option<Outcome>,
 }
 
 impl Deadline {
-    pub fn begin_epoch(&mut self) {
-        self.stillness = Duration::ZERO;
+    pub fn new(now: Duration) -> Self {
+        Self { client_seen: now, ..Self::default() }
     }
 
-    /// The job has got further than it has ever been.
-    pub fn note_job_has_advanced(&mut self) {
-        self.retries = 0;
+    pub fn begin_epoch(&mut self) {
+        (self.stillness, self.fruitless) = Default::default();
+    }
+
+    pub fn stop(&mut self) {
+        self.failure = Some(Outcome::Refused("stopped by a client".to_owned()));
+    }
+
+    pub fn note_client(&mut self, now: Duration) {
+        self.client_seen = now;
     }
 
     pub fn note_retry(&mut self) {
         self.retries += 1;
+    }
+
+    pub fn note_progress(&mut self, before: &Report, latest: &Report) {
+        let place = |it: &Report| (it.epoch, it.position, it.done, it.total, it.waiting, it.activity);
+        if place(before) != place(latest) {
+            (self.stillness, self.fruitless) = Default::default();
+        } else if latest.state == State::Working && !latest.waiting && latest.effort.computing() == 1.0 {
+            self.stillness = Duration::ZERO;
+        }
+    }
+
+    /// Notes what keeps the job from going on, if anything does. It gives a warning if that is a new pause.
+    pub fn note_trouble(&mut self, roster: &Roster, pause: Option<String>, faults: &[Fault]) -> Option<String> {
+        if pause.is_some() || !faults.is_empty() {
+            self.troubled_since.get_or_insert(roster.now);
+        }
+        let is_new = std::mem::replace(&mut self.pause, pause) != self.pause;
+        self.pause(roster).filter(|_| is_new).map(|it| format!("paused for up to {} s: {}", it.seconds_left, it.reason))
     }
 
     /// Doubles a limit for each time that the team has changed in vain.
@@ -44,56 +91,95 @@ impl Deadline {
         limit.saturating_mul(2u32.saturating_pow(self.retries))
     }
 
-    pub fn note_progress(&mut self, before: &Report, latest: &Report) {
-        let place = |it: &Report| (it.epoch, it.position, it.done, it.total, it.waiting, it.activity);
-        // One task, such as a shard with a giant partition, may take any time.
-        let is_computing = latest.state == State::Working && !latest.waiting && latest.effort.computing() == 1.0;
-        if is_computing || place(before) != place(latest) {
-            self.stillness = Duration::ZERO;
-        }
-    }
-
     pub fn stillness(&self) -> Duration {
         self.stillness
     }
 
-    pub fn stands_still(&self) -> bool {
-        self.stillness > FIRST_DEADLINE
+    pub fn pause(&self, roster: &Roster) -> Option<Pause> {
+        let left = (self.troubled_since.unwrap_or(roster.now) + roster.config.pause_limit).saturating_sub(roster.now);
+        Some(Pause { reason: self.pause.clone()?, seconds_left: left.as_secs() })
+    }
+
+    /// Ends the job's trouble if its team, which has no known fault, has got further than any before it or has lasted.
+    pub fn watch_sound_team(&mut self, roster: &Roster) {
+        let position = roster.members.iter().map(|&node| roster.report_of(node).map_or(0, |it| it.position)).min();
+        let has_lasted = roster.now - roster.epoch_began > time_to_settle(roster) && self.stillness <= FIRST_DEADLINE;
+        if let Some(position) = position.filter(|&it| self.pause.is_none() && it > self.furthest) {
+            (self.furthest, self.retries, self.troubled_since) = (position, 0, None);
+        }
+        self.troubled_since.take_if(|_| self.pause.is_none() && has_lasted);
     }
 
     pub fn watch(&mut self, roster: &Roster, quarantine: &Quarantine, passed: Duration) -> Vec<Order> {
         let is_at_work = roster.lost.is_empty() && roster.reports().any(|(_, report)| report.state == State::Working);
         let busy = roster.reports().filter(|(_, report)| report.state == State::Working && !report.waiting);
         let (busy, members): (Vec<usize>, _) = (busy.map(|(node, _)| node).collect(), roster.members.len());
-        let can_spare =
-            is_at_work && members > 2 && roster.reports().count() == members && (1..=members / 2).contains(&busy.len());
-        self.stillness = if is_at_work { self.stillness + passed } else { Duration::ZERO };
-
-        let (Deadline { stillness, retries }, limit) = (*self, self.stretch(FIRST_DEADLINE));
-        let long_limit = |part: u32| (roster.config.pause_limit / part).max(2 * FIRST_DEADLINE);
+        let can_spare = members > 2 && roster.reports().count() == members && (1..=members / 2).contains(&busy.len());
         let has_new_suspect = can_spare && busy.iter().any(|&node| quarantine.times(node) == 0);
-        let complaint = || {
-            let awaited = match &busy[..] {
-                [] => "all nodes wait for each other, or for a disk".to_owned(),
-                busy => format!(
-                    "waiting for nodes {}, which may hang on a file",
-                    list_numbers(busy.iter().map(|&it| it as u64))
+        let long_limit = |part: u32| (roster.config.pause_limit / part).max(2 * FIRST_DEADLINE);
+        let reminders = |time: Duration| time.as_secs() / long_limit(2).as_secs();
+        let is_reminder_due = reminders(self.fruitless + passed) > reminders(self.fruitless);
+        [self.stillness, self.fruitless] = [self.stillness, self.fruitless].map(|it| (it + passed) * is_at_work.into());
+
+        let complaint = |doing| {
+            let (seconds, nodes) = (self.fruitless.as_secs(), list_numbers(busy.iter().map(|&it| it as u64)));
+            match busy.first().map(|&node| roster.host_of(node)) {
+                None => format!("no progress for {seconds} s: all nodes wait for each other, or for a disk"),
+                Some(host) => format!(
+                    "no progress for {seconds} s: waiting for nodes {nodes} (the first on {host}), which {doing}"
                 ),
-            };
-            format!("no progress for {} s: {awaited}", stillness.as_secs())
+            }
         };
-        if retries > 0 && !has_new_suspect && stillness > long_limit(1) {
+        if self.retries > 0 && !has_new_suspect && self.stillness > long_limit(1) {
             let remedy = "repair or stop those nodes, or raise --pause-limit if the step is only slow, and run the same command again";
-            vec![Order::Fail(format!("no progress in a new epoch either; {}; {remedy}", complaint()))]
-        } else if can_spare && stillness > limit {
+            let reason = format!("no progress in a new epoch either; {}; {remedy}", complaint("may hang on a file"));
+            self.failure = Some(Outcome::Failed(reason));
+        } else if can_spare && self.stillness > self.stretch(FIRST_DEADLINE) {
             self.retries += 1;
+            // Finding a hung node for the first time is progress, so it does not count against the pause limit.
+            self.troubled_since.take_if(|_| has_new_suspect);
             let why = |host| format!("it held up all the others, and may hang on a file or on the disk of {host}");
-            busy.iter().map(|&node| Order::Evict(node, why(roster.host_of(node)), None)).collect()
-        } else if retries == 0 && stillness > long_limit(2) {
+            return busy.iter().map(|&node| Order::Evict(node, why(roster.host_of(node)), None)).collect();
+        } else if self.retries == 0 && self.stillness > long_limit(2) {
             self.retries += 1;
-            vec![Order::Rebuild(complaint())]
-        } else {
-            Vec::new()
+            return vec![Order::Rebuild(complaint("may hang on a file"))];
+        } else if is_reminder_due && is_at_work && self.stillness < FIRST_DEADLINE {
+            return vec![Order::Do(Effect::Warn(complaint(
+                "compute without finishing a task; that has no time limit",
+            )))];
         }
+        Vec::new()
     }
+
+    /// How the job ends, if it is to end now. `latest_fault` is that of a view change that is about to be proposed.
+    pub fn outcome(&self, roster: &Roster, latest_fault: Option<&Fault>) -> Option<Outcome> {
+        if let Some((node, _)) = roster.followers.iter().find(|(_, it)| it.report.is_superseded) {
+            let remedy = "start afresh with --force on every host";
+            return Some(Outcome::Refused(format!("a new command names other reads for node {node}; {remedy}")));
+        }
+        let reached = roster.reports().find_map(|(_, report)| match &report.state {
+            State::Reached(outcome) => Some(outcome.clone()),
+            _ => None,
+        });
+        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(Outcome::Failed))
+    }
+
+    /// Says what the job has waited for, if it has waited for as long as it may.
+    fn exhaustion(&self, roster: &Roster, latest_fault: Option<&Fault>) -> Option<String> {
+        let (limit, seconds) = (roster.config.pause_limit, roster.config.pause_limit.as_secs());
+        if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
+            let limit = if self.pause.is_some() { limit } else { limit.max(time_to_settle(roster)) };
+            return (roster.now >= self.troubled_since? + limit)
+                .then(|| format!("no progress for {seconds} s: {reason}"));
+        }
+        let open = roster.open_streams();
+        let is_awaiting = !open.is_empty() && roster.reports().any(|(_, it)| it.state == State::AwaitingStreams);
+        (is_awaiting && roster.now > self.client_seen + limit).then(|| {
+            format!("no client for {seconds} s: streams {open:?} are still open; submit the rest of their reads and close them")
+        })
+    }
+}
+
+fn time_to_settle(roster: &Roster) -> Duration {
+    TIMEOUTS_TO_SETTLE * roster.manifest().view.link_timeout
 }

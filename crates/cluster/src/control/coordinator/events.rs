@@ -57,6 +57,5 @@ pub(super) enum Order {
     Evict(usize, String, Option<Duration>),
     /// Start a new epoch, even if no member is lost.
     Rebuild(String),
-    Fail(String),
     Do(Effect),
 }

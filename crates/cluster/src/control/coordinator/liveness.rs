@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::view::least_link_timeout;
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -20,7 +19,6 @@ const TIMEOUTS_IN_DOUBT: u32 = 4;
 
 pub(super) struct Liveness {
     heard: BTreeMap<usize, Duration>,
-    heartbeat_interval: Duration,
     least_timeout: Duration,
     worst_gap: Duration,
     ticked: Duration,
@@ -30,13 +28,7 @@ impl Liveness {
     pub fn new(now: Duration, nodes: usize) -> Self {
         // The more nodes there are, the longer is the longest pause that some sound one makes.
         let least_timeout = LEAST_TIMEOUT.max(least_link_timeout(nodes) / 2);
-        Self {
-            heard: BTreeMap::new(),
-            heartbeat_interval: heartbeat_interval(nodes),
-            least_timeout,
-            worst_gap: Duration::ZERO,
-            ticked: now,
-        }
+        Self { heard: BTreeMap::new(), least_timeout, worst_gap: Duration::ZERO, ticked: now }
     }
 
     pub fn timeout(&self) -> Duration {
@@ -99,8 +91,7 @@ impl Liveness {
         if !self.silent_together(now).is_empty() {
             // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
             let is_any_due = silences().any(|(_, silence)| silence > longest);
-            let slack = (2 * self.heartbeat_interval).min(timeout / 2);
-            return silences().filter(|&(_, silence)| is_any_due && silence + slack > longest).collect();
+            return silences().filter(|&(_, silence)| is_any_due && silence + timeout / 2 > longest).collect();
         }
         let limit = |node| match is_missed(node) {
             None => timeout,

@@ -9,18 +9,16 @@
 //! | `holdups` | That a host keeps the others waiting for longer than a new epoch would take |
 //! | `slow_links` | Which end of a slow link is at fault |
 //! | `links` | Whom to leave out when live members cannot reach each other |
-//! | `deadline` | What to do when the whole team stands still |
+//! | `deadline` | What to do when the job makes no progress, and when it ends |
 //! | `quarantine` | When a node that was left out alive may come back |
-//! | `ending` | When the job pauses, and when it ends |
 //!
 //! The other modules only read: `admission` says which processes belong to the job, `blame` what time the team loses to whom,
-//! `view_change` who is in the next team, and `status` what nodes, clients and Raft are told.
+//! `view_change` who is in the next team or why the job pauses, and `status` what nodes, clients and Raft are told.
 
 mod admission;
 mod adoption;
 mod blame;
 mod deadline;
-mod ending;
 mod events;
 mod holdups;
 mod links;
@@ -38,7 +36,6 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::deadline::Deadline;
-use self::ending::Ending;
 use self::events::Order;
 pub(crate) use self::events::{Effect, Event, Rejection};
 use self::holdups::Holdups;
@@ -47,7 +44,7 @@ use self::liveness::Liveness;
 use self::quarantine::Quarantine;
 use self::roster::Roster;
 use crate::config::Config;
-use crate::protocol::job_state::{Command, JobState, Outcome};
+use crate::protocol::job_state::{Command, JobState};
 use crate::protocol::messages::Heartbeat;
 
 pub(crate) struct Coordinator {
@@ -58,7 +55,6 @@ pub(crate) struct Coordinator {
     links: Links,
     deadline: Deadline,
     quarantine: Quarantine,
-    ending: Ending,
     is_proposing: bool,
     /// What the user is told once the view change that has been proposed is committed.
     unannounced: Vec<String>,
@@ -82,9 +78,8 @@ impl Coordinator {
             liveness: Liveness::new(now, config.spec.peers.len()),
             holdups: Holdups::resume(debtor),
             links: Links::new(state.broken_links.clone()),
-            deadline: Deadline::default(),
+            deadline: Deadline::new(now),
             quarantine: Quarantine::resume(now, &state.quarantine),
-            ending: Ending::new(now),
             roster: Roster::new(now, config),
             is_proposing: false,
             unannounced: Vec::new(),
@@ -106,8 +101,8 @@ impl Coordinator {
             Event::LinksChecked { ordered, working, broken } => self.links.take_checks(now, ordered, &working, broken),
             Event::Committed(state) => self.take_state(state),
             Event::Answered => self.is_proposing = false,
-            Event::ClientSeen => self.ending.note_client(now),
-            Event::Stop => self.ending.fail(Outcome::Refused("stopped by a client".to_owned())),
+            Event::ClientSeen => self.deadline.note_client(now),
+            Event::Stop => self.deadline.stop(),
         }
         self.decide();
         std::mem::take(&mut self.effects)
@@ -159,15 +154,9 @@ impl Coordinator {
         let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine);
         self.carry_out(orders);
         let orders = self.deadline.watch(&self.roster, &self.quarantine, passed);
-        // Finding a hung node for the first time is progress, so it does not count against the pause limit.
-        if orders.iter().any(|order| matches!(order, &Order::Evict(node, ..) if self.quarantine.times(node) == 0)) {
-            self.ending.note_progress();
-        }
         self.carry_out(orders);
         if self.roster.is_whole() && !self.links.has_complaints() {
-            if self.ending.watch(&self.roster, self.deadline.stands_still()) {
-                self.deadline.note_job_has_advanced();
-            }
+            self.deadline.watch_sound_team(&self.roster);
             self.holdups.tick(&self.roster, &self.deadline, passed);
             self.effects.extend(self.holdups.mention(&self.roster));
             // A node beyond a partition goes with the rest of its side, in one epoch.
@@ -189,7 +178,6 @@ impl Coordinator {
                     self.quarantine.begin(self.roster.now, node, why, cost);
                 }
                 Order::Rebuild(why) => self.roster.break_down(why),
-                Order::Fail(why) => self.ending.fail(Outcome::Failed(why)),
                 Order::Do(effect) => self.effects.push(effect),
             }
         }
@@ -245,19 +233,17 @@ impl Coordinator {
             return;
         }
         let has_job = roster.manifest().job != 0;
-        let (change, pause) = match adoption.forgotten_command(roster) {
-            Some(command) => (Some(command), None),
-            None if (!has_job || roster.is_cold_start()) && adoption.is_gathering(roster) => (None, None),
-            None if has_job => match self.view_change() {
-                Some(change) => (Some(Command::ChangeView(Box::new(change))), None),
-                None => (None, ending::reason_to_pause(roster)),
-            },
-            None => adoption.command(roster).map_or_else(|why| (None, Some(why)), |command| (Some(command), None)),
+        let next = match adoption.forgotten_command(roster) {
+            Some(command) => Ok(command),
+            None if (!has_job || roster.is_cold_start()) && adoption.is_gathering(roster) => Err(None),
+            None if has_job => self.view_change().map(Box::new).map(Command::ChangeView),
+            None => adoption.command(roster).map_err(Some),
         };
+        let (change, pause) = next.map_or_else(|pause| (None, pause), |command| (Some(command), None));
         let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };
-        self.effects.extend(self.ending.note_trouble(roster, pause, faults).map(Effect::Warn));
+        self.effects.extend(self.deadline.note_trouble(roster, pause, faults).map(Effect::Warn));
         self.unannounced = faults.iter().map(|fault| format!("{}; carrying on", fault.what)).collect();
-        if let Some(command) = self.ending.outcome(roster, faults.last()).map(Command::End).or(change) {
+        if let Some(command) = self.deadline.outcome(roster, faults.last()).map(Command::End).or(change) {
             self.is_proposing = true;
             self.effects.push(Effect::Propose(command));
         }

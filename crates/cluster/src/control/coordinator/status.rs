@@ -35,7 +35,7 @@ impl Coordinator {
     /// Whether the contigs are in place, and whether a client may end the job without them. A job that serves lookups
     /// must be waiting for something.
     pub fn may_stop(&self) -> (bool, bool) {
-        let is_waiting = self.ending.is_paused() || !self.roster.open_streams().is_empty();
+        let is_waiting = self.deadline.pause(&self.roster).is_some() || !self.roster.open_streams().is_empty();
         (self.roster.is_published(), !self.roster.config.spec.serve || is_waiting)
     }
 
@@ -162,7 +162,7 @@ impl Coordinator {
             published: roster.is_published(),
             open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),
-            pause: self.ending.pause(roster),
+            pause: self.deadline.pause(roster),
             outcome: roster.state.outcome.clone(),
             nodes: (0..roster.nodes()).map(node_status).collect(),
             faults: manifest.faults.clone(),

@@ -5,7 +5,7 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::{JobSpec, Location};
-use crate::protocol::job_state::{JobManifest, Link};
+use crate::protocol::job_state::{JobManifest, Link, Outcome};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 
@@ -346,6 +346,18 @@ fn a_giant_shard_costs_no_host_though_it_finishes_no_task() {
     assert_eq!(team_at(1.0), [0, 1, 2, 3]);
     assert_eq!(team_at(0.2), [0, 1, 2, 3]);
     assert_eq!(team_at(0.01), [0, 2, 3]);
+}
+
+#[test]
+fn a_member_that_computes_for_ever_is_named_again_and_again() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(2 * PAUSE_LIMIT.as_secs() + 1, |_, node| {
+        let effort =
+            if node == 1 { Effort { running: 1.0, cores: 1.0, ..Effort::default() } } else { Effort::default() };
+        Report { waiting: node != 1, effort, phase: Phase::COUNT, ..Report::default() }
+    });
+    assert_eq!((leader.team(), leader.failure(), leader.warnings.len()), ((1, vec![0, 1, 2, 3]), "", 4));
+    assert!(leader.warnings[3].contains("200 s: waiting for nodes 1 (the first on host1)"), "{:?}", leader.warnings);
 }
 
 #[test]

@@ -20,38 +20,28 @@ use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
 use crate::protocol::view::{View, next_epoch};
-use crate::source::hash_of;
+use crate::source::{hash_of, list_numbers};
 
 impl Coordinator {
-    /// Whether a node on standby may join a team that has these members so far.
-    fn may_join(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
-        let is_paused = self.ending.is_paused();
-        refusal(&self.roster, &self.adoption, node).is_none()
-            && doubt_under_force(&self.roster, node).is_none()
-            && !self.quarantine.holds(self.roster.now, node, is_paused)
-            && (is_paused || self.is_fit(node, team))
-    }
-
     fn is_fit(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
         let is_stuck = self.roster.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
         !is_stuck && self.links.cut_off_from(node).all(|other| !team.contains_key(&other))
     }
 
-    /// The next view, if it is time for one.
-    pub(super) fn view_change(&self) -> Option<ViewChange> {
+    /// The next view, if it is time for one. The error says why the job cannot go on, if it cannot.
+    pub(super) fn view_change(&self) -> Result<ViewChange, Option<String>> {
         let (roster, now) = (&self.roster, self.roster.now);
         // A member that has not found this leader yet stays until its time is up.
         let incarnation = |node| {
             roster.followers.get(&node).map(|it| it.incarnation).or(roster.state.incarnations.get(&node).copied())
         };
-        let mut team: BTreeMap<usize, u64> = roster
-            .members
-            .difference(&roster.lost)
-            .map(|&node| Some((node, incarnation(node)?)))
-            .collect::<Option<_>>()?;
-        let kept = team.len();
-        for (&node, follower) in &roster.followers {
-            if !team.contains_key(&node) && self.may_join(node, &team) {
+        let kept = roster.members.difference(&roster.lost).map(|&node| Some((node, incarnation(node)?)));
+        let mut team: BTreeMap<usize, u64> = kept.collect::<Option<_>>().ok_or_else(|| self.want_of_batches())?;
+        let (kept, is_paused) = (team.len(), self.deadline.pause(roster).is_some());
+        for (&node, follower) in roster.followers.iter().filter(|(node, _)| !roster.stays(**node)) {
+            let is_welcome =
+                refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none();
+            if is_welcome && !self.quarantine.holds(now, node, is_paused) && (is_paused || self.is_fit(node, &team)) {
                 team.insert(node, follower.incarnation);
             }
         }
@@ -68,12 +58,21 @@ impl Coordinator {
         let is_worth_admitting = newcomers > 0 && is_idle || untried.count() > kept / 3;
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
-        let is_due = !roster.is_whole() || is_worth_admitting || latest > old.epoch;
-        if !is_due || team.len() < roster.config.spec.copies() || roster.may_have_rival(|it| team.contains_key(&it)) {
-            return None;
+        if team.len() < roster.config.spec.copies() {
+            return Err(Some(format!(
+                "too few nodes are left to keep two copies: {}; start them again",
+                self.missing()
+            )));
+        } else if roster.is_whole() && !is_worth_admitting && latest == old.epoch && kept > 0 {
+            return Err(self.want_of_batches());
+        } else if roster.may_have_rival(|it| team.contains_key(&it)) {
+            return Err(Some(format!(
+                "most of the team may be going on elsewhere: {}; start or reconnect them",
+                self.missing()
+            )));
         }
 
-        let is_suspect = |node| self.ending.is_paused() && self.quarantine.times(node) > 0;
+        let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
             (!roster.stays(node) || old.suppliers.contains(&node))
                 && (!self.is_fit(node, &team) || is_suspect(node) || self.quarantine.holds(now, node, false))
@@ -101,7 +100,26 @@ impl Coordinator {
         let hosts = team.keys().filter_map(host_of).collect();
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
         let quarantine = self.quarantine.stays(now);
-        Some(ViewChange { view, incarnations: team, outs, hosts, broken_links, quarantine, faults })
+        Ok(ViewChange { view, incarnations: team, outs, hosts, broken_links, quarantine, faults })
+    }
+
+    fn want_of_batches(&self) -> Option<String> {
+        self.roster.reports().find_map(|(_, report)| match &report.state {
+            State::Paused(what) if self.roster.members.len() < self.roster.nodes() => {
+                Some(format!("{what}; {}", self.missing()))
+            }
+            State::Paused(what) => Some(what.clone()),
+            _ => None,
+        })
+    }
+
+    fn missing(&self) -> String {
+        let roster = &self.roster;
+        let missing = Vec::from_iter((0..roster.nodes()).filter(|&node| !roster.stays(node)));
+        let known = missing.iter().find_map(|node| Some(format!(" (node {node}: {})", roster.departures.get(node)?)));
+        let doubt = missing.iter().find_map(|&node| Some(format!(", and {}", doubt_under_force(roster, node)?)));
+        let details = String::from_iter(known.into_iter().chain(doubt));
+        format!("nodes {} are missing{details}", list_numbers(missing.iter().map(|&it| it as u64)))
     }
 
     /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
@@ -133,11 +151,8 @@ impl Coordinator {
         } else if is_restarted {
             vec![fault(None, "every node was restarted".to_owned())]
         } else {
-            roster
-                .lost
-                .iter()
-                .map(|&node| fault(Some(node), format!("lost node {node}: {}", roster.departures[&node])))
-                .collect()
+            let loss = |&node| fault(Some(node), format!("lost node {node}: {}", roster.departures[&node]));
+            roster.lost.iter().map(loss).collect()
         }
     }
 }
