@@ -42,6 +42,8 @@ pub struct Network {
     pub troubles: BTreeMap<usize, Trouble>,
     /// When each thin port will have sent, or received, all that is queued for it.
     queues: BTreeMap<(Port, bool), Duration>,
+    /// The bytes that each congestible port has sent, or received.
+    carried: BTreeMap<(Port, bool), usize>,
     pub unpowered: BTreeSet<Port>,
     /// Of every frame that has arrived, and when.
     pub digest: u64,
@@ -187,11 +189,22 @@ impl Network {
         }
     }
 
+    /// The least time in which the congestible ports could have carried what they have.
+    pub fn least_time(&self) -> Duration {
+        let Some(Trouble::Congestible(rates)) = self.troubles.values().next() else { return Duration::ZERO };
+        let times =
+            self.carried.iter().filter_map(|(&(port, _), &bytes)| Some(bytes as f64 / *rates.get(port)? as f64));
+        Duration::from_secs_f64(times.fold(0.0, f64::max))
+    }
+
     fn launch(&mut self, index: usize, frame: Vec<u8>) {
         if let Some(Trouble::Congestible(rates)) = self.troubles.values().next() {
             // A large frame trickles in, as it would over TCP.
             let (due, pipe) = (self.now + self.queueing(index, rates), &mut self.pipes[index]);
             pipe.bytes += frame.len();
+            for end in [(pipe.from, true), (pipe.to, false)].into_iter().filter(|_| pipe.from != pipe.to) {
+                *self.carried.entry(end).or_default() += frame.len();
+            }
             pipe.flying.extend(frame.chunks(PACKET_BYTES / 6).map(|packet| (due, Packet::Frame(packet.to_vec()))));
             self.busy.insert(index);
             return;

@@ -301,7 +301,8 @@ impl Script {
         self.leaders.len()
     }
 
-    /// Closes the stream, and gives the status with which the job ends and the time that it took from now.
+    /// Closes the stream, and gives the status with which the job ends and the time that it took from now. Where links
+    /// can congest, it also gets a quarter more than the time that the fullest of them needs for its bytes.
     pub fn assemble(&mut self) -> (Status, Duration) {
         let began = self.judge().now();
         if !self.is_closed {
@@ -309,7 +310,8 @@ impl Script {
             self.close();
         }
         while !self.cluster.status().is_some_and(|status| status.published || status.outcome.is_some()) {
-            assert!(self.judge().now() < began + 10 * PATIENCE, "it does not end: {:?}", self.cluster.status());
+            let limit = PATIENCE + self.network().least_time() * 5 / 4;
+            assert!(self.judge().now() < began + limit, "it does not end: {:?}", self.cluster.status());
             self.turn();
         }
         (self.status(), self.judge().now() - began)

@@ -36,8 +36,10 @@ pub struct World {
     forsaken: BTreeSet<Port>,
     /// The hosts that a fault has struck. No other host's nodes may be left out.
     struck: BTreeSet<usize>,
-    /// Processes that have exited with an error. Whether they may is judged then, and no team can keep them.
+    /// Processes that have exited with an error, and have not been in a team since. Whether they may exit is judged then.
     exited: BTreeSet<Port>,
+    /// The faults that leaders have recorded, by their time and their text.
+    recorded: BTreeSet<(u64, String)>,
     /// Clients that have closed their streams.
     done: BTreeSet<Port>,
     /// Processes that have given up, or been lost, for good.
@@ -64,6 +66,7 @@ impl World {
             forsaken: BTreeSet::new(),
             struck: BTreeSet::new(),
             exited: BTreeSet::new(),
+            recorded: BTreeSet::new(),
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
             voters: BTreeSet::new(),
@@ -219,12 +222,17 @@ impl World {
             self.epoch = (epoch, now);
         }
         if let Some(status) = self.cluster.status() {
-            for fault in &status.faults {
+            for fault in
+                status.faults.iter().filter(|it| self.recorded.insert((it.at_seconds.to_bits(), it.what.clone())))
+            {
                 let is_sound = fault.node.is_some_and(|node| {
                     !self.struck.contains(&self.judge.workload.hosts[node]) && !self.exited.contains(&node)
                 });
                 assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
             }
+            let is_at_work =
+                |node| self.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
+            self.exited.retain(|&node| !is_at_work(node));
             self.voters.insert(status.voters);
         }
         if self.cluster.is_busy() && now >= self.next_backup {
