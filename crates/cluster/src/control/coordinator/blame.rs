@@ -69,7 +69,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
 
-    let mut blames = BTreeMap::new();
+    let (mut blames, mut most_excused) = (BTreeMap::new(), 0f32);
     for (node, report) in roster.reports() {
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
         let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
@@ -101,8 +101,14 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             blame.lost.extend((lost > 0.0).then_some((cause, lost)));
         }
         blame.excused_links = (beyond(busy, usual_links) * others_waiting - (others_waiting - left)).max(0.0);
+        most_excused = most_excused.max(blame.waited.min(others_waiting) - (others_waiting - left));
         blames.insert(node, blame);
     }
+    // While the team waits longer for a member that is excused, it would gain nothing without this one.
+    blames
+        .values_mut()
+        .filter(|it| it.waited < most_excused)
+        .for_each(|it| (it.lost, it.excused_links) = Default::default());
     blames
 }
 
