@@ -21,6 +21,8 @@ use crate::workload::LONG_PAUSE_LIMIT;
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 /// Stale nodes get this long to spoil a finished output.
 const AFTERMATH: Duration = Duration::from_secs(3);
+/// A node that was out of touch cannot tell voters that stay down for this long from the end of its job, after which it must exit.
+const LONG_OUTAGE: Duration = Duration::from_secs(12);
 const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -46,6 +48,10 @@ pub struct World {
     gone: BTreeSet<Port>,
     /// Each set of voters that a leader has had, and that some node may therefore take for the latest.
     voters: BTreeSet<Vec<Port>>,
+    /// When each node was last running.
+    last_up: BTreeMap<Port, Duration>,
+    /// When most voters were last down, one of them for a [`LONG_OUTAGE`].
+    last_outage: Option<Duration>,
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
@@ -70,6 +76,8 @@ impl World {
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
             voters: BTreeSet::new(),
+            last_up: BTreeMap::new(),
+            last_outage: None,
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: Duration::ZERO,
@@ -235,6 +243,12 @@ impl World {
             self.exited.retain(|&node| !is_at_work(node));
             self.voters.insert(status.voters);
         }
+        self.last_up.extend(self.nodes().filter(|&node| self.cluster.is_running(node)).map(|node| (node, now)));
+        let is_out = |voters: &Vec<Port>| {
+            let down = Vec::from_iter(voters.iter().filter_map(|it| self.last_up.get(it)).filter(|&&up| up < now));
+            2 * down.len() > voters.len() && down.iter().any(|&&up| now >= up + LONG_OUTAGE)
+        };
+        self.last_outage = self.voters.iter().any(is_out).then_some(now).or(self.last_outage);
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);
@@ -265,8 +279,14 @@ impl World {
         } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {
-            let may_give_up =
-                !is_node || self.forsaken.contains(&port) || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
+            // It asks the voters in turn, so its news of them may be a few seconds old.
+            let seems_to_have_missed_the_end = reason.contains("exited while it was out of touch")
+                && self.last_outage.is_some_and(|last| self.judge.now() < last + Duration::from_secs(3))
+                && self.struck.contains(&self.judge.workload.hosts[port]);
+            let may_give_up = !is_node
+                || seems_to_have_missed_the_end
+                || self.forsaken.contains(&port)
+                || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
             assert!(may_give_up, "promise 5: node {port} fails though nothing is lost: {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
         }
