@@ -117,7 +117,10 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
         (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900][..]),
         (Run::Paired, &[200_015, 200_529, 301_380, 311_518, 351_093, 351_929, 350_496, 352_077]),
         (Run::MatePairs, &[743]),
-        (Run::AimedAtPairs, &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077]),
+        (
+            Run::AimedAtPairs,
+            &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298],
+        ),
         (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
         (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1003, 1054, 1111]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087]),

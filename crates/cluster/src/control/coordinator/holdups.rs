@@ -65,11 +65,12 @@ impl Holdups {
         }
         let cost = cost(roster, deadline).as_secs_f32();
         self.accounts.retain(|node, _| roster.members.contains(node));
-        for (node, blame) in blame(roster, &mut self.slow_links, passed) {
+        for (node, mut blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
             let doubted = blame.excused_links * (2.0 * account.debt / cost).min(1.0).powi(2);
-            let lost = doubted + blame.lost.iter().map(|it| it.1).sum::<f32>();
+            blame.lost.push((Cause::Network(None), doubted));
+            let lost = blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
                 if parts_of_team.len() < 2 { 0.5 } else { TOLERATED.max(parts_of_team[roster.host_of(node)]) };
             let before = account.debt;
@@ -121,7 +122,7 @@ impl Holdups {
                 return Vec::new();
             };
             if self.reconnected.insert(link(worst, partner)) {
-                self.accounts.clear();
+                self.accounts.values_mut().for_each(|account| account.debt /= 2.0);
                 let [one, other] = [worst, partner].map(|node| roster.host_of(node));
                 return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];
             }

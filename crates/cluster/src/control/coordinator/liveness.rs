@@ -1,8 +1,7 @@
 //! Decides when a node whose heartbeats have stopped is given up for dead.
 //!
 //! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be
-//! alive, so it stretches on an overloaded machine. Time for which the leader itself did not run is not held against
-//! anyone. And when many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get
+//! alive, so it stretches on an overloaded machine. When many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get
 //! longer. So does a member that the others still hear over their links. One that they miss too is given up sooner.
 
 use std::collections::BTreeMap;
@@ -12,8 +11,6 @@ use crate::protocol::view::least_link_timeout;
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
 const MOST_TIMEOUT: Duration = Duration::from_secs(60);
-/// A pause between ticks that is longer than this means that the leader itself did not run.
-const OWN_STALL: Duration = Duration::from_millis(500);
 /// Nodes that fall silent together, or that nobody misses, get this many time-outs.
 const TIMEOUTS_IN_DOUBT: u32 = 4;
 
@@ -63,17 +60,17 @@ impl Liveness {
         self.heard.get(&node).is_some_and(|&heard| heard > since)
     }
 
-    /// Gives the time that has passed while the leader was running.
+    /// A leader that has not run for so long shows that others may not either.
+    pub fn note_stall(&mut self, stall: Duration) {
+        self.worst_gap = self.worst_gap.max(stall.min(self.timeout()));
+    }
+
+    /// Gives the time that has passed since the last tick.
     pub fn tick(&mut self, now: Duration) -> Duration {
         let passed = now - std::mem::replace(&mut self.ticked, now);
         // The memory of a long gap fades over about a minute.
         self.worst_gap = self.worst_gap.mul_f64(1.0 - passed.div_duration_f64(MOST_TIMEOUT).min(1.0));
-        if passed <= OWN_STALL {
-            return passed;
-        }
-        self.worst_gap = self.worst_gap.max(passed.min(self.timeout()));
-        self.heard.values_mut().for_each(|heard| *heard = now.min(*heard + passed));
-        Duration::ZERO
+        passed
     }
 
     /// The nodes that have fallen silent, if they are many.
@@ -110,9 +107,9 @@ mod tests {
     const HEARTBEAT: Duration = Duration::from_millis(250);
 
     /// The first time that any of eight nodes is given up, in heartbeats, when node n heartbeats at time t if `heartbeats(n, t)`.
-    fn first_eviction(leader_runs: impl Fn(u32) -> bool, heartbeats: impl Fn(usize, u32) -> bool) -> Option<u32> {
+    fn first_eviction(heartbeats: impl Fn(usize, u32) -> bool) -> Option<u32> {
         let mut liveness = Liveness::new(Duration::ZERO, 8);
-        (0..400).filter(|&time| leader_runs(time)).find(|&time| {
+        (0..400).find(|&time| {
             liveness.tick(time * HEARTBEAT);
             let evicts = !liveness.silent(time * HEARTBEAT, |_| None).is_empty();
             (0..8).filter(|&node| heartbeats(node, time)).for_each(|node| liveness.hear(node, time * HEARTBEAT));
@@ -122,18 +119,13 @@ mod tests {
 
     #[test]
     fn one_silent_node_is_given_up_soon_and_many_only_later() {
-        assert_eq!(first_eviction(|_| true, |node, time| node > 0 || time == 0), Some(11));
-        assert_eq!(first_eviction(|_| true, |node, time| node > 3 || time == 0), Some(41));
+        assert_eq!(first_eviction(|node, time| node > 0 || time == 0), Some(11));
+        assert_eq!(first_eviction(|node, time| node > 3 || time == 0), Some(41));
     }
 
     #[test]
     fn the_time_out_follows_a_network_that_grows_slower() {
         let ever_rarer = |node, time: u32| node > 0 || time.isqrt().pow(2) == time;
-        assert_eq!(first_eviction(|_| true, ever_rarer), None);
-    }
-
-    #[test]
-    fn a_leader_that_was_stopped_blames_nobody() {
-        assert_eq!(first_eviction(|time| !(10..200).contains(&time), |_, _| true), None);
+        assert_eq!(first_eviction(ever_rarer), None);
     }
 }

@@ -94,7 +94,7 @@ impl Coordinator {
     }
 
     pub fn on(&mut self, now: Duration, event: Event) -> Vec<Effect> {
-        self.roster.now = now;
+        let now = self.advance(now);
         match event {
             Event::Tick => self.tick(now),
             Event::Gone(node) => self.lose(node, "its process is gone"),
@@ -109,7 +109,7 @@ impl Coordinator {
     }
 
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
-        self.roster.now = now;
+        let now = self.advance(now);
         let (node, is_new) = (heartbeat.node, !self.roster.knows(heartbeat.node, heartbeat.incarnation));
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
@@ -141,6 +141,11 @@ impl Coordinator {
             }
         }
         Ok(std::mem::take(&mut self.effects))
+    }
+
+    fn advance(&mut self, now: Duration) -> Duration {
+        self.liveness.note_stall(self.roster.advance(now));
+        self.roster.now
     }
 
     fn tick(&mut self, now: Duration) {
@@ -193,8 +198,7 @@ impl Coordinator {
         if !roster.members.contains(&node) || roster.is_admitted(node) {
             return;
         }
-        // A new Raft group does not know the members' processes. One that has been in an earlier team is not a new one.
-        if roster.followers[&node].report.epoch > 0 && !roster.state.incarnations.contains_key(&node) {
+        if roster.has_missed_the_start(node) {
             roster.break_down(format!("node {node} has missed the start of the epoch"));
         } else {
             roster.leave_out(node, "it was restarted");

@@ -11,6 +11,9 @@ use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
 use crate::protocol::view::all_but;
 use crate::source::{Declared, SourceKind, list_numbers};
 
+/// A longer gap between events means that the leader itself did not run. That time is held against nobody.
+const OWN_STALL: Duration = Duration::from_millis(500);
+
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
     pub incarnation: u64,
@@ -36,8 +39,9 @@ impl Follower {
 
 pub(super) struct Roster {
     pub config: Arc<Config>,
-    /// The time of the event that is being handled.
+    /// The time of the event that is being handled, without the time for which the leader was `stalled`.
     pub now: Duration,
+    pub stalled: Duration,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
     /// The node numbers of the present team.
@@ -55,8 +59,15 @@ pub(super) struct Roster {
 
 impl Roster {
     pub fn new(now: Duration, config: Arc<Config>) -> Self {
-        let (state, followers, members, lost, departures, breakdown, reached) = Default::default();
-        Self { config, now, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
+        let (stalled, state, followers, members, lost, departures, breakdown, reached) = Default::default();
+        Self { config, now, stalled, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
+    }
+
+    /// Moves on to the time of an event, and gives for how long the leader has not run before it.
+    pub fn advance(&mut self, now: Duration) -> Duration {
+        let stall = Some(now - self.stalled - self.now).filter(|&gap| gap > OWN_STALL).unwrap_or_default();
+        (self.now, self.stalled) = (now - self.stalled - stall, self.stalled + stall);
+        stall
     }
 
     /// Takes the job state that Raft has committed, and gives the one before it.
@@ -185,6 +196,13 @@ impl Roster {
     pub fn is_cold_start(&self) -> bool {
         self.followers.values().all(|follower| follower.report.epoch == 0)
             && self.state.incarnations.keys().all(|node| self.is_accounted_for(node))
+    }
+
+    /// Whether a member that has not begun the epoch need not be a new process, which a new Raft group cannot know. It need
+    /// not if it has been in an earlier team, or if the others are still waiting to begin their first.
+    pub fn has_missed_the_start(&self, node: usize) -> bool {
+        let is_forming = !self.is_cold_start() && self.followers.values().all(|it| it.report.job.is_none());
+        !self.state.incarnations.contains_key(&node) && (self.followers[&node].report.epoch > 0 || is_forming)
     }
 
     /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this

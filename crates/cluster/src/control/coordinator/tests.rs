@@ -191,6 +191,16 @@ fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_
 }
 
 #[test]
+fn a_leader_that_was_stopped_blames_nobody() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(2, |_, _| Report::default());
+    leader.now += Duration::from_secs(50);
+    leader.on(Event::Tick);
+    leader.run(2, |_, _| Report::default());
+    assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]));
+}
+
+#[test]
 fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     let mut leader = Leader::in_first_epoch();
     leader.coordinator.carry_out(vec![Order::Evict(3, "its disk hangs".to_owned(), None)]);

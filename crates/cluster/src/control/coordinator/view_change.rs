@@ -137,8 +137,8 @@ impl Coordinator {
 
     fn faults(&self, is_restarted: bool) -> Vec<Fault> {
         let roster = &self.roster;
-        let phase = roster.reached.1.to_string();
-        let fault = |node, what| Fault { at_seconds: roster.now.as_secs_f64(), phase: phase.clone(), node, what };
+        let (at_seconds, phase) = ((roster.now + roster.stalled).as_secs_f64(), roster.reached.1.to_string());
+        let fault = |node, what| Fault { at_seconds, phase: phase.clone(), node, what };
         let is_resumed = is_restarted && self.adoption.has_manifest_of(roster.manifest().job);
         if let Some(unheard) = roster.unheard_commands().filter(|_| is_resumed) {
             let what = format!(
