@@ -10,6 +10,7 @@ On every host, each with its own RANK (the variable THRESH names the executable)
 
 Afterwards:
   truth RUN.json TRUTH.json [COUNTS]  compare with `simulate --sum-truth`, and with `query` of the probes
+  covered JSON...                     join what `simulate --cover-genome` has found in the parts of each host
   keep RUN.json NAME SECONDS COMMIT   file a run under bench/results/, with the figures of its nodes summarised
   table                               print the filed runs
   plot                                draw docs/scaling.svg from the runs named weak-* and slow-host-*
@@ -89,6 +90,12 @@ def truth(run, truth, counts=None):
         print(f"right: {len(truth['probes'])} counts, up to {max(probe['count'] for probe in truth['probes'])}")
 
 
+def covered(*paths):
+    results = [load(path) for path in paths]
+    found = set().union(*(result["found"] for result in results))
+    print(f"{len(found)} of {results[0]['sampled']} places of the genome are in the contigs")
+
+
 def parts(out, host):
     listed = [part for document in load(f"{out}/manifest.json").values() for part in document["parts"]]
     held = [(copy["file"], part) for part in listed for copy in part["copies"] if copy["host"] == host]
@@ -145,5 +152,5 @@ def plot():
 
 
 def main(name=None, *arguments):
-    commands = {command.__name__: command for command in (make, run, parts, truth, keep, table, plot)}
+    commands = {command.__name__: command for command in (make, run, parts, truth, covered, keep, table, plot)}
     commands[name](*arguments) if name in commands else sys.exit(__doc__)

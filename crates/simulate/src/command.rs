@@ -11,7 +11,7 @@ use thresh_files::SimulatedFiles;
 
 use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_reads};
 use crate::truth::TruthCounter;
-use crate::{PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
+use crate::{PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
 
 const PROBES: &str = "probes.fa";
 
@@ -24,7 +24,7 @@ same reads on any machine.";
 #[command(after_help = DETAILS)]
 pub struct Args {
     /// The folder to write into
-    #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "sum_truth"])]
+    #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "cover_genome", "sum_truth"])]
     out: Option<PathBuf>,
     /// The kind of genome and reads. The options under "Genome" and "Reads" override it
     #[arg(long, value_enum, default_value = "wheat")]
@@ -170,18 +170,20 @@ struct Checks {
     /// Make no reads: add up the truth files of all shards, and print the sum
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs"])]
     sum_truth: Vec<PathBuf>,
-    /// Make no reads: look for a sample of these contigs in the genome, and print how many were found. With --shard,
-    /// search only that part of the genome
+    /// Make no reads: compare a sample of these contigs with the genome, and print their errors
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "out")]
     verify_contigs: Vec<PathBuf>,
-    /// Contigs to look for
+    /// Make no reads: look for a sample of the genome in these contigs, and print the share that was found
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs", "sum_truth"])]
+    cover_genome: Vec<PathBuf>,
+    /// The contigs, or the places of the genome, to look for
     #[arg(long, value_name = "N", default_value_t = 2000)]
     sample: usize,
     /// Pass over shorter contigs, which are often made of recurring miscalls
     #[arg(long, value_name = "BASES", default_value_t = 150)]
     min_len: usize,
-    /// Fail if a smaller share of the sample is found. Ignored with --shard
-    #[arg(long, value_name = "SHARE", default_value_t = 0.99)]
+    /// Fail if a smaller share of the sampled contigs is free of errors
+    #[arg(long, value_name = "SHARE", default_value_t = 0.9)]
     min_found: f64,
 }
 
@@ -197,6 +199,11 @@ pub fn run(args: Args) -> Result<()> {
     let threads = args.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match &args.out {
         Some(dir) => write(&simulation, &args, dir, threads),
+        None if !args.checks.cover_genome.is_empty() => {
+            let coverage = cover_genome(simulation.genome(), &args.checks.cover_genome, args.checks.sample)?;
+            println!("{}", serde_json::to_string(&coverage)?);
+            Ok(())
+        }
         None => verify(&simulation, &args, threads),
     }
 }
@@ -235,13 +242,12 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
 
 fn verify(simulation: &Simulation, args: &Args, threads: usize) -> Result<()> {
     let Checks { verify_contigs: ref files, sample, min_len, min_found, .. } = args.checks;
-    let shard = args.shard.unwrap_or(Shard::WHOLE);
-    let verification = verify_contigs(simulation.genome(), files, sample, min_len, shard, threads)?;
+    let verification = verify_contigs(simulation.genome(), files, sample, min_len, threads)?;
     println!("{}", serde_json::to_string_pretty(&verification)?);
     let (found, sampled) = (verification.found, verification.sampled);
     ensure!(sampled > 0, "no contig has {min_len} bases or more: lower --min-len");
     ensure!(
-        shard != Shard::WHOLE || found as f64 >= min_found * sampled as f64,
+        found as f64 >= min_found * sampled as f64,
         "only {found} of {sampled} contigs are in the genome: the assembly is wrong, or the reads had other options"
     );
     Ok(())

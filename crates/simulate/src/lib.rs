@@ -5,7 +5,7 @@
 //! as cheaply as those of a small one, and no result depends on threads or on how the work is divided.
 //!
 //! There are two checks of contigs. [`Score`] measures a whole assembly against any genome that fits in memory.
-//! [`verify_contigs`] looks for a sample of the contigs in a simulated genome of any size.
+//! [`verify_contigs`] and [`cover_genome`] use samples, and so suit a simulated genome of any size.
 //!
 //! ```
 //! use thresh_simulate::{Profile, Recipe, Simulation};
@@ -47,4 +47,4 @@ pub use score::{Score, ScoreArgs, run_score};
 pub use sequencer::Simulation;
 pub use shard::Shard;
 pub use truth::Truth;
-pub use verify::{Verification, verify_contigs};
+pub use verify::{Coverage, Verification, cover_genome, verify_contigs};

@@ -26,7 +26,7 @@ const MIN_LEN_BEFORE_INDEL: usize = 8;
 /// Shorter contigs are ignored.
 const MIN_CONTIG_LEN: usize = 200;
 /// Shorter pieces cover nothing, since they may well match the wrong copy of a repeat.
-const MIN_PIECE_LEN: usize = 100;
+pub(crate) const MIN_PIECE_LEN: usize = 100;
 
 /// The letters that can match. Each is followed by its complement, and by the bases that it stands for.
 const IUPAC: [&[u8]; 10] = [b"ATA", b"CGC", b"GCG", b"TAT", b"KMGT", b"MKAC", b"RYAG", b"SSCG", b"WWAT", b"YRCT"];
@@ -41,7 +41,7 @@ Each contig of 200 bases or more is cut into the longest pieces that occur exact
   cuts_per_mb      the cuts in each megabase of contigs; wrong bases, misjoins and Ns cause them
   duplication      the bases in contigs for each base that is covered
 It needs about 26 bytes of memory for each base of the genome. For a larger simulated genome, use
-`thresh simulate --verify-contigs`.";
+`thresh simulate --verify-contigs` and `--cover-genome`, which work on samples.";
 
 /// The options of `thresh score`.
 #[derive(Clone, Debug, clap::Args)]
@@ -156,7 +156,7 @@ struct Match {
 }
 
 /// A suffix array of both strands of a genome.
-struct GenomeIndex {
+pub(crate) struct GenomeIndex {
     /// The chromosomes with separators between them, another separator, and the reverse complement of the first half.
     text: Vec<u8>,
     suffixes: Vec<i64>,
@@ -165,7 +165,7 @@ struct GenomeIndex {
 }
 
 impl GenomeIndex {
-    fn new(chromosomes: &[Vec<u8>]) -> Result<Self> {
+    pub fn new(chromosomes: &[Vec<u8>]) -> Result<Self> {
         let entry = |letter: u8| IUPAC.into_iter().find(|entry| entry[0] == letter);
         let mut complements: [u8; 256] = std::array::from_fn(|it| entry(it as u8).map_or(it as u8, |entry| entry[1]));
         b"acgt".iter().zip(b"tgca").for_each(|(&letter, &other)| complements[letter as usize] = other);
@@ -180,6 +180,11 @@ impl GenomeIndex {
         let sorted = SuffixArrayConstruction::for_text(&text).in_owned_buffer64().single_threaded().run();
         let suffixes = sorted.map_err(|error| anyhow!("cannot index the genome: {error:?}"))?.into_vec();
         Ok(Self { text, suffixes, matching_letters })
+    }
+
+    /// The number of places at which a contig, which must not be empty, has to be cut.
+    pub fn cuts(&self, contig: &[u8]) -> usize {
+        self.split(contig).count() - 1
     }
 
     /// Cuts a contig into its longest exact pieces. A letter that matches nothing is a piece of length 0.

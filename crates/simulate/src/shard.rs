@@ -1,4 +1,4 @@
-//! Divides the reads or the genome into equal parts, so that each host of a cluster can handle its own.
+//! Divides the reads into equal parts, so that each host of a cluster can handle its own.
 
 use std::ops::Range;
 use std::str::FromStr;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Parser;
 use tempfile::TempDir;
-use thresh_simulate::{Args, ProbeKind, Profile, Recipe, Shard, Simulation, Truth, verify_contigs};
+use thresh_simulate::{Args, ProbeKind, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
 use xxhash_rust::xxh3::xxh3_64;
 
 mod plant;
@@ -209,7 +209,7 @@ fn verification_finds_true_contigs_and_only_those() {
     let genome = chromosomes(&simulation);
     let changed = format!("{}{}", &genome[1][..499], other_strand(&genome[1][499..500]));
     let contigs = [
-        ("across_shards", &genome[0][9_000..21_000]),
+        ("across_windows", &genome[0][9_000..21_000]),
         ("reversed_end", &other_strand(&genome[2][29_800..])),
         ("too_short", "ACGTACGTTTGACCA"),
         ("wrong_base", &changed),
@@ -218,15 +218,12 @@ fn verification_finds_true_contigs_and_only_those() {
     let dir = TempDir::new().unwrap();
     let path = [dir.path().join("contigs.fa")];
     fs::write(&path[0], contigs.map(|(name, letters)| format!(">{name}\n{letters}\n")).concat()).unwrap();
-    let verify = |sample, shard| verify_contigs(simulation.genome(), &path, sample, 100, shard, 2).unwrap();
+    let verify = |sample| verify_contigs(simulation.genome(), &path, sample, 100, 2).unwrap();
 
-    let mut whole = verify(10, Shard::WHOLE);
-    whole.missing.sort();
-    assert_eq!((whole.sampled, whole.missing), (4, vec!["wrong_base".to_string(), "wrong_join".to_string()]));
-    let misses = |index, name: &str| verify(10, Shard { index, count: 3 }).missing.contains(&name.to_string());
-    assert!(!misses(0, "across_shards") && misses(0, "reversed_end"));
-    assert!(misses(2, "across_shards") && !misses(2, "reversed_end"));
-    assert_eq!(verify(3, Shard::WHOLE).sampled, 3);
+    let whole = verify(10);
+    assert_eq!((whole.sampled, whole.cuts), (4, 2));
+    assert_eq!(Vec::from_iter(whole.missing.keys()), ["wrong_base", "wrong_join"]);
+    assert_eq!(verify(3).sampled, 3);
     let options = format!("--genome-size 90k --verify-contigs {}", path[0].display());
     assert!(run(&options).unwrap_err().to_string().contains("only 2 of 4"));
     run(&format!("{options} --min-found 0.5")).unwrap();

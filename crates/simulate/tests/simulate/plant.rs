@@ -161,3 +161,20 @@ fn errors_are_as_frequent_as_their_quality_scores_say() {
 fn other_profiles_refuse_its_options() {
     assert!(run("--duplicates 0.1 --verify-contigs none.fa").unwrap_err().to_string().contains("--profile plant"));
 }
+
+#[test]
+fn the_sampled_checks_accept_mixed_alleles_and_notice_what_is_missing() {
+    let simulation = simulation(PlantRecipe { heterozygosity: 0.005, ..PLAIN }, 600_000, 1.0);
+    let genome = simulation.genome();
+    let mixed = |chromosome| {
+        let piece = |at: u64| genome.alleles(chromosome, at * 2000..(at + 1) * 2000, Alleles::Haplotype(at % 2));
+        String::from_utf8((0..100).flat_map(piece).collect()).unwrap()
+    };
+    let dir = TempDir::new().unwrap();
+    let path = [dir.path().join("contigs.fa")];
+    fs::write(&path[0], format!(">one\n{}\n>two\n{}\n", mixed(0), mixed(1))).unwrap();
+    assert_eq!(verify_contigs(genome, &path, 10, 100, 2).unwrap().cuts, 0);
+    // Two of three chromosomes are there, and they share some places with the third.
+    let share = cover_genome(genome, &path, 2000).unwrap().share;
+    assert!((0.63..0.8).contains(&share), "{share}");
+}
