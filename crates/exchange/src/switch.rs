@@ -255,6 +255,19 @@ impl Switch {
         }
     }
 
+    /// Queues every staged frame, however little it holds.
+    pub fn flush(&self) {
+        for port in &self.ports {
+            let mut staged = port.staged.lock();
+            staged.take().into_iter().for_each(|frame| port.send(frame));
+        }
+    }
+
+    /// Whether no message of the present exchange is relayed.
+    pub fn is_direct(&self) -> bool {
+        !self.paths().grid.is_relayed()
+    }
+
     pub fn advance(&self, step: u32, event: Event) {
         // The lock is held while the effects are carried out. Otherwise a step could finish before another thread had
         // queued its end marks.

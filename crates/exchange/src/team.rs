@@ -74,6 +74,13 @@ impl Post<'_> {
             .poll_or_wait(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }))?
     }
 
+    /// Sends off the small messages that are waiting to fill a frame. Returns whether that makes sure that they arrive
+    /// before the step ends, which is the same on every node. It does not if a relay may keep them waiting in turn.
+    pub fn flush(&self) -> bool {
+        self.team.switch.flush();
+        self.team.switch.is_direct()
+    }
+
     /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
     /// that calls this can go on with other work, and holds up nobody.
     pub fn end(&self) {

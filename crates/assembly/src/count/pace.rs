@@ -21,7 +21,7 @@ use crate::context::Context;
 /// The trial cuts one batch in this many, which is about a hundredth of the round's work.
 const TRIAL_ONE_IN: usize = 8;
 /// So many batches take about a tenth of a second, which is enough to show a shared processor.
-const TRIAL_BATCHES_PER_THREAD_MAX: usize = 18;
+const TRIAL_BATCHES_PER_THREAD_MAX: usize = 9;
 /// The trial is run in this many parts, of which only the fastest is used. Otherwise a moment's delay would make a host
 /// look slow.
 const TRIAL_PARTS: usize = 3;

@@ -165,7 +165,8 @@ pub(super) fn scatter<const W: usize>(
     let is_needed = |number| !deliveries.destinations_for(number).ends.is_empty();
     let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), LaterMessages::default());
     input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
-        let held = in_waves.then(|| Held::new(input.context, plan));
+        let own = deliveries.to_all.ends.iter().filter(|&&(owner, _)| owner == input.context.team.rank());
+        let held = in_waves.then(|| Held::new(input.context, plan, own.map(|&(_, at)| inboxes[at].clone()).collect()));
         input.scan(is_needed, tools, |(cutter, counter, spans, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
             cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {

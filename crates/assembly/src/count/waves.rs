@@ -5,22 +5,28 @@
 //! batch only once. It sends the messages of the first wave at once, and holds the others until it has cut all of its
 //! batches. Some of its threads then send those, wave by wave, while the rest count the inboxes that are complete.
 //!
-//! No barrier lies between the waves, since an inbox knows when it is complete. What a sender holds is no more than
-//! it has yet to receive, so the waves need no more memory than the table does. A fault drops all that is held, and the next
+//! No barrier lies between the waves, since an inbox knows when it is complete. But no node runs more than one wave ahead
+//! of the slowest: it begins a wave only when its own inbox of the wave before the last is complete. Otherwise the fast
+//! hosts would flood a slow one, whose own messages would then be so late that nobody could count until nearly the end. The
+//! node that is furthest behind never waits, so all get on.
+//!
+//! What a sender holds is no more than it has yet to receive, so the waves need no more memory than the table does. A fault drops all that is held, and the next
 //! scatter cuts it again for the inboxes that lack it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use thresh_exchange::{Interrupted, Post, Result};
 use thresh_pool::Buckets;
 use thresh_table::Plan;
 
+use super::scatter::Inbox;
 use crate::context::Context;
 
-pub(super) const WAVES: usize = 4;
+pub(super) const WAVES: usize = 6;
 /// An owner's new shards are dealt to the waves in this order, over and over. The first wave is large enough to keep the
 /// network busy while the batches are cut. The last is small, because nothing is sent while it is counted.
-pub(super) const WAVE_OF_SHARD: [usize; 9] = [0, 1, 2, 0, 1, 3, 0, 1, 2];
+pub(super) const WAVE_OF_SHARD: [usize; 12] = [0, 1, 2, 0, 3, 4, 0, 1, 2, 0, 3, 5];
 /// One thread in this many sends. The connections' own threads and the kernel need cores too.
 const THREADS_PER_SENDER: usize = 4;
 
@@ -46,16 +52,18 @@ impl LaterMessages {
 /// waves that have yet to arrive.
 pub(super) struct Held {
     waves: Buckets,
+    /// This node's own inbox for each wave, as far as it has any.
+    inboxes: Vec<Arc<Inbox>>,
     /// The units of progress that sending it all is worth.
     units: usize,
 }
 
 impl Held {
-    pub fn new(context: &Context, plan: &Plan) -> Self {
+    pub fn new(context: &Context, plan: &Plan, inboxes: Vec<Arc<Inbox>>) -> Self {
         // Cutting a batch is one unit, and sends a third of its messages.
         let units = 2 * context.reads.share.len();
         context.progress.expect(units);
-        Self { waves: Buckets::for_bulk(WAVES - 1, plan.shard_bytes(), 0, context.team.pool()), units }
+        Self { waves: Buckets::for_bulk(WAVES - 1, plan.shard_bytes(), 0, context.team.pool()), inboxes, units }
     }
 
     /// Takes the messages of one batch out of a thread's buffers.
@@ -82,8 +90,14 @@ impl Held {
         let bytes: usize = (0..WAVES - 1).map(|bucket| self.waves.bytes(bucket)).sum();
         let (sent, units_of) = (AtomicUsize::new(0), |sent: usize| sent * self.units / bytes);
         let send = || {
-            for bucket in 0..WAVES - 1 {
-                self.waves.drain(bucket, |messages| {
+            for wave in 1..WAVES {
+                // Others may wait for what this thread has sent so far, so none of it may stay behind in a frame.
+                if post.flush()
+                    && let Some(inbox) = wave.checked_sub(2).and_then(|earlier| self.inboxes.get(earlier))
+                {
+                    context.team.wait(inbox.filled.wait())?;
+                }
+                self.waves.drain(wave - 1, |messages| {
                     send_messages(post, messages)?;
                     let before = sent.fetch_add(messages.len(), SeqCst);
                     (units_of(before)..units_of(before + messages.len())).for_each(|_| context.progress.advance());
