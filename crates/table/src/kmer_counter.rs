@@ -199,13 +199,7 @@ impl<const W: usize> KmerCounter<W> {
         // Later records bring fewer new k-mers, so this is seldom too little.
         let likely = self.runs.len * records.len() / offset.max(1);
         let capacity = self.admitted(likely.clamp(2 * self.runs.capacity, GROWTH_MAX * self.runs.capacity), pool);
-        if capacity >= needed {
-            self.instructions.run(
-                #[inline(always)]
-                || self.runs.grow(records, capacity),
-            );
-        }
-        capacity >= needed
+        (capacity >= needed).then(|| self.runs.grow(records, capacity)).is_some()
     }
 
     /// Does the work of [`KmerCounter::count`] for a partition of about so many distinct k-mers that does not fit.

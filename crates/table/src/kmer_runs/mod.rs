@@ -15,7 +15,7 @@ mod bases;
 mod bucket;
 mod sift;
 
-use thresh_dna::prefetch;
+use thresh_dna::{Instructions, prefetch};
 use thresh_pool::Pages;
 
 use self::bases::{LANES, hash, hashes, shared_kmers};
@@ -30,6 +30,11 @@ const GROUP: usize = 64;
 const RUN_KMERS: usize = 32;
 /// With no more k-mers than this, the 32 bits of a slot can name any run and a position in it.
 const KMERS_MAX: usize = 1 << 25;
+/// The most k-mers in a group of records, each of which could begin a run.
+const GROUP_KMERS_MAX: usize = GROUP * 63;
+/// Slots have bits for one run to every so many k-mers of the capacity, until more are needed. The fewer bits that takes,
+/// the longer are the tags, which matters with millions of k-mers.
+const KMERS_PER_RUN: usize = 8;
 /// More buckets than this are unlikely to be in the cache.
 const CACHED_BUCKETS: usize = 1 << 14;
 /// There is one bucket for every so many k-mers of the capacity.
@@ -129,7 +134,8 @@ impl<const W: usize> KmerRuns<W> {
     /// Makes room for so many k-mers. All slots must be empty.
     pub fn expect(&mut self, kmers: usize) {
         self.capacity = kmers.max(STAGE);
-        self.tag_bits = u32::MAX.unbounded_shl((self.capacity * RUN_KMERS).ilog2() + 1);
+        let runs = (self.capacity / KMERS_PER_RUN).max(2 * (self.runs.len() + GROUP_KMERS_MAX));
+        self.tag_bits = u32::MAX.unbounded_shl((runs * RUN_KMERS).ilog2() + 1);
         if self.buckets.len() < self.capacity / KMERS_PER_BUCKET {
             self.buckets = Pages::touched(self.capacity / KMERS_PER_BUCKET);
         }
@@ -146,6 +152,9 @@ impl<const W: usize> KmerRuns<W> {
     /// if all were new. Returns the offset of the next record, and the number of those k-mers.
     #[inline(always)]
     pub fn add(&mut self, records: RecordSlice, mut offset: usize) -> (usize, usize) {
+        if (self.runs.len() + GROUP_KMERS_MAX) * RUN_KMERS > !self.tag_bits as usize {
+            self.grow(records, self.capacity);
+        }
         let (room, mut kmers) = (self.capacity - self.len, 0);
         let Self { tag_bits, ref mut runs, ref mut rises, ref mut len, .. } = *self;
         let buckets = &mut self.buckets[..self.capacity / KMERS_PER_BUCKET];
@@ -209,11 +218,19 @@ impl<const W: usize> KmerRuns<W> {
         (offset, kmers)
     }
 
-    /// Raises the capacity, which takes hashing every k-mer again.
-    #[inline(always)]
+    /// Makes room for so many k-mers and for more runs, which takes hashing every k-mer again.
+    #[cold]
     pub fn grow(&mut self, records: RecordSlice, capacity: usize) {
         self.clear_buckets();
         self.expect(capacity);
+        Instructions::best().run(
+            #[inline(always)]
+            || self.enter_runs(records),
+        );
+    }
+
+    #[inline(always)]
+    fn enter_runs(&mut self, records: RecordSlice) {
         let (tag_bits, buckets) = (self.tag_bits, &mut self.buckets[..self.capacity / KMERS_PER_BUCKET]);
         for (number, run) in self.runs.iter().enumerate() {
             for first in (0..usize::from(run.kmers)).step_by(LANES) {
@@ -343,4 +360,33 @@ fn address(hash: u64, buckets: &[Bucket], tag_bits: u32) -> (usize, u32) {
 #[inline(always)]
 fn bucket_after(at: usize, buckets: &[Bucket]) -> usize {
     if at + 1 == buckets.len() { 0 } else { at + 1 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Header, Record, SLACK};
+    use crate::tally::Tallier;
+
+    /// Each k-mer is a run of its own, so there are more runs than the slots first have bits for.
+    #[test]
+    fn k_mers_are_found_again_after_the_tags_have_been_shortened() {
+        const KMERS: usize = 60_000;
+        let (mut rng, k, mut bytes) = (fastrand::Rng::with_seed(1), 83, Vec::new());
+        for _ in 0..KMERS {
+            let record = Record::<3>::load(&[0; SLACK].map(|_| rng.u8(..)));
+            record.with_header(Header::new(1, [false; 2], 0)).encode(1, k, &mut bytes);
+        }
+        let padded = [&bytes[..], &bytes, &[0; SLACK]].concat();
+        let (records, mut runs, mut offset) = (RecordSlice { padded: &padded, k }, KmerRuns::<3>::default(), 0);
+        runs.expect(KMERS + 1);
+        let first_tag_bits = runs.tag_bits;
+        while offset < records.len() {
+            offset = runs.add(records, offset).0;
+        }
+        assert_ne!(runs.tag_bits, first_tag_bits);
+        let mut tallier = Tallier::new();
+        runs.sift(records, 3, &mut tallier, &mut Vec::new(), None);
+        assert_eq!(Vec::from_iter(tallier.finish(k).spectrum.rows()), [(2, KMERS as u64)]);
+    }
 }
