@@ -65,6 +65,9 @@ const BULKY_SHARE: f64 = 0.01;
 /// only one of the two or three cores of each record.
 const CORE_SHARE_MAX: f64 = 0.25;
 
+/// Long pieces are combined if a record shares its core with so many others in its batch, on average.
+const RECURRENCES_MIN: f64 = 4.0;
+
 /// The run with which a slot is split if its cores are light. A core must stay long enough for the copies of a repeat to
 /// differ in it, so there is no long run for a small k.
 fn long_run(k: usize) -> Option<u8> {
@@ -237,7 +240,9 @@ impl Sample {
                 let long_run = long_run(layout.k).filter(|_| self.are_cores_light(&self.slots[slot], total));
                 let short_run = || self.slots[slot].short_run(usual_lone_share, total, is_mostly_spared);
                 let run = long_run.unwrap_or_else(|| short_run().max(least_run(layout.k, self.nodes)));
-                heat[slot] = Heat::Split { run, combine: long_run.is_none() || heat[slot] == Heat::Combined };
+                let has_repeats =
+                    heat[slot] == Heat::Combined || remedies.combine && self.do_cores_recur(&self.slots[slot]);
+                heat[slot] = Heat::Split { run, combine: long_run.is_none() || has_repeats };
                 // A record has about half a window of junctions, and is cut into one more piece than there are
                 // boundaries between its groups of `run` junctions.
                 split_load += load * (1.0 + layout.window() as f64 / f64::from(2 * run));
@@ -268,6 +273,18 @@ impl Sample {
         let mean_share = squares * self.records as f64 / f64::from(slot.all.max(1));
         let heaviest = squares.sqrt().max(mean_share) * self.records as f64 / total_load;
         heaviest <= (CORE_SHARE_MAX / self.nodes as f64).min(self.giant_share())
+    }
+
+    /// Whether the pieces of a slot's records are worth combining, because a batch has each core several times. In a large
+    /// team the windows are too short to show that by equal records, even for a satellite.
+    fn do_cores_recur(&self, slot: &SlotCounts) -> bool {
+        let others_in_window = 2.0 * slot.pairs_with_one_core as f64 / f64::from(slot.all.max(1));
+        others_in_window >= RECURRENCES_MIN * self.window_share()
+    }
+
+    /// The part of a batch that a window holds.
+    fn window_share(&self) -> f64 {
+        (self.bases as f64 / (self.windows.max(1) * BATCH_BASES) as f64).min(1.0)
     }
 
     /// Says for each slot whether it is to be split, because it is too heavy for one owner or is among the likeliest
@@ -308,9 +325,8 @@ impl Sample {
 
     /// Whether a slot is worth combining, and how many of its sampled records would then be sent.
     fn combined(&self, slot: &SlotCounts, remedies: Remedies) -> (Heat, f64) {
-        let window_share = (self.bases as f64 / (self.windows.max(1) * BATCH_BASES) as f64).min(1.0);
         let (all, repeated) = (f64::from(slot.all), f64::from(slot.second));
-        let left = slot.lone() + repeated * window_share;
+        let left = slot.lone() + repeated * self.window_share();
         if remedies.combine && all >= EVIDENCE_MIN && left <= COMBINED_SHARE_MAX * all {
             (Heat::Combined, left)
         } else {

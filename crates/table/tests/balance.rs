@@ -67,6 +67,39 @@ fn long_runs_save_bytes_and_are_not_used_where_they_would_overload_an_owner() {
     assert!(growth != 1.0 && growth < 1.5 && imbalance <= 2.0, "{growth} {imbalance}");
 }
 
+/// In a large team each thread samples so few reads that it seldom sees a record twice. Gives the imbalance in
+/// bytes under such a sample, and the job's tally, if one read in 500 is from a microsatellite.
+fn run_with_a_microsatellite(remedies: Remedies) -> (f64, Tally) {
+    let (k, owners, unit, mut rng) = (83, 240, b"GAA", fastrand::Rng::with_seed(1));
+    let mut read = |number: usize| -> Vec<u8> {
+        let (start, len) = (rng.usize(..unit.len()), rng.usize(120..=150));
+        let repeat = unit.iter().cycle().skip(start).take(len);
+        repeat
+            .map(|&base| if number.is_multiple_of(500) && rng.u8(..) > 0 { base } else { b"ACGT"[rng.usize(..4)] })
+            .collect()
+    };
+    let reads: Vec<_> = (0..200_000).map(&mut read).collect();
+    let sample_of = |reads: &[Vec<u8>]| {
+        let mut sample = Sample::new(k, 10_000_000_000, owners);
+        sample.add(Batch::from_reads(reads, true).stretches(&mut Vec::new()));
+        sample
+    };
+    let plan = reads.chunks(1500).map(sample_of).reduce(Sample::merge).unwrap().into_plan(remedies);
+    let batches: Vec<_> = reads.chunks(25_000).map(|reads| Batch::from_reads(reads, true)).collect();
+    let placed = job::place(&plan, owners);
+    let (all_bins, mut total) = (job::scatter(&plan, &batches, &placed, Bins::add).unwrap(), Tally::default());
+    job::count(&plan, &all_bins, &placed).unwrap().iter().for_each(|tally| total.merge(tally));
+    (job::imbalance(all_bins.iter().map(Bins::bytes)), Tally { inserts: 0, ..total })
+}
+
+/// A read of a short unit is cut into dozens of equal pieces, which all go to the same few owners.
+#[test]
+fn a_microsatellite_is_combined_though_a_sparse_sample_shows_no_equal_records() {
+    let (imbalance, tally) = run_with_a_microsatellite(Remedies::default());
+    assert!(imbalance <= 1.5, "{imbalance}");
+    assert_eq!(tally, run_with_a_microsatellite(Remedies { combine: false, ..Remedies::default() }).1);
+}
+
 #[test]
 fn a_split_minimizer_adds_little_to_the_bytes_sent() {
     let batches = job::batches(&Recipe::new(Profile::Motif, 500_000, 1));

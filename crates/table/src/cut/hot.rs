@@ -31,7 +31,7 @@ unsafe impl<const W: usize> Pod for Addressed<W> {}
 pub struct Combiner<const W: usize> {
     by_home: Counts<Addressed<W>>,
     pieces_by_shard: Counts<Addressed<W>>,
-    pub splitter: Splitter,
+    splitter: Splitter,
 }
 
 impl<const W: usize> Combiner<W> {
@@ -41,10 +41,27 @@ impl<const W: usize> Combiner<W> {
         self.by_home.add(Addressed(record, home.into()), 1 << FLAG_BITS);
     }
 
+    /// Splits an untrimmed record with this run, and passes its pieces to `send(shard, piece)` without combining them.
+    /// Only those of a tandem repeat are held back, since one read gives dozens of equal ones.
+    #[inline(always)]
+    pub fn split(&mut self, plan: &Plan, home: u32, run: u8, record: Record<W>, mut send: impl FnMut(u32, Record<W>)) {
+        self.splitter.split(
+            plan,
+            home,
+            run.into(),
+            record,
+            #[inline(always)]
+            |shard, piece, is_tandem| match is_tandem {
+                true => self.pieces_by_shard.add(Addressed(piece.trimmed(plan.k()), shard.into()), 1 << FLAG_BITS),
+                false => send(shard, piece),
+            },
+        );
+    }
+
     /// Whether it is time to flush.
     #[inline(always)]
     pub fn is_full(&self, plan: &Plan) -> bool {
-        self.by_home.len_bound() > held_max(plan)
+        self.by_home.len_bound().max(self.pieces_by_shard.len_bound()) > held_max(plan)
     }
 
     /// Passes the records that were held back to `send(shard, record, times)`. The pieces of split records are kept
@@ -61,7 +78,7 @@ impl<const W: usize> Combiner<W> {
             Instructions::best().run(
                 #[inline(always)]
                 || {
-                    self.splitter.split(plan, home, run.into(), record, |shard, piece| {
+                    self.splitter.split(plan, home, run.into(), record, |shard, piece, _| {
                         pieces.add(Addressed(piece.trimmed(plan.k()), shard.into()), state)
                     })
                 },
@@ -70,7 +87,7 @@ impl<const W: usize> Combiner<W> {
                 pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
             }
         });
-        if is_last {
+        if is_last || pieces.len_bound() > held_max(plan) {
             pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
         }
     }
@@ -82,7 +99,7 @@ fn held_max(plan: &Plan) -> usize {
 
 /// One thread's buffers for splitting records.
 #[derive(Default)]
-pub struct Splitter {
+struct Splitter {
     hashes: MmerHashes,
     /// The consecutive junctions of the present record that have the same place.
     groups: Vec<(Range<usize>, Place)>,
@@ -90,15 +107,15 @@ pub struct Splitter {
 
 impl Splitter {
     /// Cuts a record of a split minimizer wherever the next junction belongs to another partition, and visits each
-    /// piece with its shard. The pieces are not trimmed.
+    /// piece with its shard and with whether it lies in a tandem repeat. The pieces are not trimmed.
     #[inline(always)]
-    pub fn split<const W: usize>(
+    fn split<const W: usize>(
         &mut self,
         plan: &Plan,
         home: u32,
         usual_run: usize,
         record: Record<W>,
-        mut visit: impl FnMut(u32, Record<W>),
+        mut visit: impl FnMut(u32, Record<W>, bool),
     ) {
         let (bytes, header, Self { hashes, groups }) = (record.bytes(), record.header(), self);
         let (junctions, mut flank_homes) = (header.kmers() + 1, [0; 2]);
@@ -137,11 +154,12 @@ impl Splitter {
             );
             // More junctions than usual in one place mean a tandem repeat. It is cut into short pieces, or its few
             // junctions would receive a distinct record of every length.
-            let (step, mut done) = (if group.len() > usual_run { 2 } else { usual_run + 1 }, 0);
+            let is_tandem = group.len() > usual_run;
+            let (step, mut done) = (if is_tandem { 2 } else { usual_run + 1 }, 0);
             while done < kmers {
                 let foreign_ends = [foreign[0] && done == 0, foreign[1] && done + step >= kmers];
                 let header = Header::new((kmers - done).min(step), foreign_ends, place.partition);
-                visit(place.shard, Record::untrimmed(&bytes, HEADER_BASES + first + done, header));
+                visit(place.shard, Record::untrimmed(&bytes, HEADER_BASES + first + done, header), is_tandem);
                 done += step;
             }
         }

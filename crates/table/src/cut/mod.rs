@@ -142,10 +142,10 @@ impl<const W: usize> Output<W> {
         let runs = numbers.iter().flat_map(|&number| block.run(number.into()).chopped(kmers_max(k)));
         for run in runs {
             if let Heat::Split { run: together, combine: false } = self.plan.heat[block.layout.slot_of(run.home)] {
-                self.combiner.splitter.split(
+                self.combiner.split(
                     &self.plan,
                     run.home,
-                    together.into(),
+                    together,
                     block.record::<W>(run),
                     #[inline(always)]
                     |shard, piece| {
@@ -154,9 +154,9 @@ impl<const W: usize> Output<W> {
                         }
                     },
                 );
-                continue;
+            } else {
+                self.combiner.add(run.home, block.record(run).trimmed(k));
             }
-            self.combiner.add(run.home, block.record(run).trimmed(k));
             if self.combiner.is_full(&self.plan) {
                 self.flush(weight, routes, false);
             }
