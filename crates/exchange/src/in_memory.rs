@@ -23,14 +23,30 @@ impl Team {
         pool_bytes: u64,
         program: impl Fn(&Team) -> T + Sync,
     ) -> Vec<T> {
-        Self::run_on_grid(Grid::new(nodes, Routing::Auto), threads, 16 << 20, pool_bytes, program)
+        Self::run_with_own_pools(&vec![pool_bytes; nodes], threads, program)
     }
 
+    /// The same, with a node for each of the sizes of pool in a list.
+    pub fn run_with_own_pools<T: Send>(pools: &[u64], threads: usize, program: impl Fn(&Team) -> T + Sync) -> Vec<T> {
+        Self::run_with_limits(Grid::new(pools.len(), Routing::Auto), threads, 16 << 20, pools, program)
+    }
+
+    #[cfg(test)]
     fn run_on_grid<T: Send>(
         grid: Grid,
         threads: usize,
         send_budget: usize,
         pool_bytes: u64,
+        program: impl Fn(&Team) -> T + Sync,
+    ) -> Vec<T> {
+        Self::run_with_limits(grid, threads, send_budget, &vec![pool_bytes; grid.size()], program)
+    }
+
+    fn run_with_limits<T: Send>(
+        grid: Grid,
+        threads: usize,
+        send_budget: usize,
+        pools: &[u64],
         program: impl Fn(&Team) -> T + Sync,
     ) -> Vec<T> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().expect("threads can start");
@@ -43,9 +59,9 @@ impl Team {
                 pipes[peer].push(far);
             }
         }
-        let team = |(rank, pipes)| {
+        let team = |(rank, pipes): (usize, _)| {
             let (link_timeout, scheduler) = (Duration::from_secs(3600), Arc::new(Threads));
-            let pool = Pool::new(pool_bytes, std::env::temp_dir());
+            let pool = Pool::new(pools[rank], std::env::temp_dir());
             Team::new(
                 Setup {
                     rank,

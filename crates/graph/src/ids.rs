@@ -70,7 +70,7 @@ impl Ranges {
     }
 
     /// The number of the range that holds an id.
-    #[inline]
+    #[inline(always)]
     fn find(&self, id: u64) -> u32 {
         assert!(id < self.total(), "there is no id {id}");
         let mut range = self.guide[(id >> self.step_bits) as usize];

@@ -103,10 +103,10 @@ impl Seeds {
     #[inline(always)]
     fn retire(&mut self, mate: usize, read: Read, index: usize) {
         self.tried[mate] = u32::MAX;
-        let numbered = (mate * SEEDS_PER_MATE..).zip(seeds_of(read));
-        for (number, &seed) in numbered.skip(index) {
+        let (first, number) = (self.first, mate * SEEDS_PER_MATE + index);
+        for (number, &seed) in (number..).zip(&seeds_of(read)[index..]) {
             let head = &mut self.slots[slot_of(u32::from_le_bytes(seed))];
-            *head = select_unpredictable(*head == self.first + number as u16, self.next[number], *head);
+            *head = select_unpredictable(*head == first + number as u16, self.next[number % self.next.len()], *head);
         }
     }
 }
@@ -154,10 +154,16 @@ impl<'a> Extender<'a> {
             reads.sort_unstable_by_key(|read| read.header);
             reads.truncate(MOST_READS);
         }
-        overhangs.clear();
-        mates.clear();
-        let mut kinds = [overhangs, mates];
-        reads.iter().for_each(|&read| kinds[usize::from(read.header.insert_start().is_some())].push(read));
+        // The kind of a read cannot be predicted, so each is put into both lists, and then counted in one.
+        for (list, are_mates) in [(overhangs, false), (mates, true)] {
+            list.clone_from(reads);
+            let (room, mut count) = (&mut list[..], 0);
+            for &read in &*reads {
+                room[count] = read;
+                count += usize::from(read.header.insert_start().is_some() == are_mates);
+            }
+            list.truncate(count);
+        }
     }
 
     #[inline(never)]

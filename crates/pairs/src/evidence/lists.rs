@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, Word};
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd, UnitigId};
@@ -17,6 +18,8 @@ pub(super) type Rounds = u16;
 const JOINING: Rounds = 1 << (Rounds::BITS - 1);
 const _: () = assert!(1 << THREADING_ROUNDS < JOINING);
 
+/// How many ends ahead a list is fetched from memory.
+const ENDS_AHEAD: usize = 8;
 /// The bits that the number of an end takes.
 const END_BITS: u32 = Position::MOST_UNITIGS.ilog2() + 2;
 
@@ -206,21 +209,24 @@ impl Connections {
     /// Visits those of some `ends` that have connections in a round, with all of those in order.
     pub fn for_each_end(
         &self,
-        ends: impl IntoIterator<Item = UnitigEnd>,
+        ends: &[UnitigEnd],
         round: usize,
         mut visit: impl FnMut(UnitigEnd, &InRound),
     ) -> Result<()> {
-        let mut ends = ends.into_iter().peekable();
-        if ends.peek().is_none() {
+        if ends.is_empty() {
             return Ok(());
         }
         let (words, mut found) = (self.words.read()?, InRound::default());
-        for end in ends {
-            let list = words.get((end.number() - self.first_end) as usize).map_or(0..0, |&word| range(word));
+        let list = |end: &UnitigEnd| words.get((end.number() - self.first_end) as usize).map_or(0..0, |&it| range(it));
+        let lists = Vec::from_iter(ends.iter().map(list));
+        for (at, (&end, list)) in ends.iter().zip(&lists).enumerate() {
+            if let Some(later) = lists.get(at + ENDS_AHEAD) {
+                [later.start, later.end].into_iter().for_each(|word| prefetch(words.as_ptr().wrapping_add(word)));
+            }
             found.connections.clear();
             found.bases.clear();
             found.has_changed = round == 0;
-            for sent in Sent::read_all(&words[list]) {
+            for sent in Sent::read_all(&words[list.clone()]) {
                 found.has_changed |= sent.holds_in(round) != sent.holds_in(round.saturating_sub(1));
                 if sent.holds_in(round) {
                     found.connections.push(sent.connection());

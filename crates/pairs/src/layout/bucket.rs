@@ -85,7 +85,9 @@ impl LayoutBucket {
             (laid.is_changed, laid.offer) =
                 (laid.is_joined && now.as_ref().map(next) != before.as_ref().map(next), None);
             let told = [&before, &now].map(|it| it.as_ref().map(|(_, join)| (end, join.neighbour, join.overlap())));
-            changes.extend(told.into_iter().flatten().filter(|_| told[0] != told[1]));
+            if told[0] != told[1] {
+                told.into_iter().for_each(|offer| changes.extend(offer));
+            }
             self.offers.extend(now);
         }
         self.offers.extend(earlier);

@@ -113,7 +113,7 @@ impl<'a> Layout<'a> {
                 return Ok(Vec::new());
             }
             let anchors = anchors.read()?;
-            lists.for_each_end(ends.iter().copied(), round, |end, found| {
+            lists.for_each_end(&ends, round, |end, found| {
                 match found.has_changed.then(|| setting.rules.judge(anchors.coverage(end.unitig()), &found.connections))
                 {
                     Some(Verdict::Repeat) => repeats.push(end),
@@ -147,8 +147,9 @@ impl<'a> Layout<'a> {
                     history.receive(round, alleles.take(bucket)?.records().collect());
                 }
                 // In the first round, each path has a connection to every anchor on it.
-                let (ends, mut due) = (history.set_aside_in(round).flat_map(UnitigEnd::both), Vec::new());
-                self.connections[bucket].for_each_end(ends, 0, |end, InRound { connections, .. }| {
+                let (ends, mut due) =
+                    (Vec::from_iter(history.set_aside_in(round).flat_map(UnitigEnd::both)), Vec::new());
+                self.connections[bucket].for_each_end(&ends, 0, |end, InRound { connections, .. }| {
                     let sources = connections.iter().map(|it| it.source.unitig()).filter(|&it| it != end.unitig());
                     due.extend(sources.map(|source| Notice { source, anchor: end.unitig(), round: round as u8 }));
                 })?;
@@ -195,7 +196,7 @@ impl<'a> Layout<'a> {
                 ends.sort_unstable();
                 ends.dedup();
             }
-            lists.for_each_end(ends.iter().copied(), rounds, |end, found @ InRound { connections, .. }| {
+            lists.for_each_end(&ends, rounds, |end, found @ InRound { connections, .. }| {
                 let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
                 if let Verdict::Unique(first) = setting.rules.judge(anchor, connections)
                     && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)

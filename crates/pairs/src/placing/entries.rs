@@ -26,6 +26,8 @@ pub(super) struct EntryFormat {
     anchor_bits: [u32; 4],
     /// The least key of this node, without its spare bits.
     least_key: u64,
+    /// The most keys that any node owns.
+    pub most_keys: u64,
 }
 
 impl EntryFormat {
@@ -40,12 +42,17 @@ impl EntryFormat {
                 .rfold(0, |keys, bit| Some(with_bit(keys, bit)).filter(|&it| is_before(it)).unwrap_or(keys))
         };
         let starts = Vec::from_iter((0..=team.size()).map(keys_before));
-        let key_bits = starts.windows(2).map(|keys| width_of(keys[1] - keys[0] - 1)).max().expect("a team has a node");
+        let most_keys = starts.windows(2).map(|keys| keys[1] - keys[0]).max().expect("a team has a node");
         // An id has some 20 entries, so one node is sent an entry of about every so many ids.
         let usual_step = width_of(team.size() as u64 / 20);
         let [near, far, any] =
             [usual_step + 1, usual_step + 4, u64::BITS].map(|it| it.min(width_of(ids)) + u8::BITS + DISTANCE_BITS + 1);
-        Self { key_bits, anchor_bits: [0, near, far, any], least_key: starts[team.rank()] }
+        Self {
+            key_bits: width_of(most_keys - 1),
+            most_keys,
+            anchor_bits: [0, near, far, any],
+            least_key: starts[team.rank()],
+        }
     }
 
     /// Packs an entry, given its position on the anchor's own strand.

@@ -10,17 +10,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Shares, Team};
-use thresh_graph::shuffle::{
-    BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all, total,
-};
+use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all};
 use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
-use thresh_rules::pairs::{PairRules, Position};
+use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
 
 use super::entries::{Entries, EntryFormat};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
-use super::table::{Bins, Table, look_up_all};
+use super::table::{Line, Table, look_up_all};
 use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
@@ -107,17 +105,23 @@ impl AnchorIndex {
         ids: &IdRanges,
         k: usize,
         own_entries: usize,
-        make_table: fn(&RecordBuckets, usize) -> Result<Table>,
+        make_table: fn(&RecordBuckets, usize, u32) -> Result<Table>,
         totals: &Totals,
         add: impl Fn(usize, &mut Entries<W>) -> Result<()> + Sync,
     ) -> Result<Self> {
         assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         let (shares, position_bits) = (team.shares(), Position::bits(ids.total()));
         let format = EntryFormat::new(team, ids.total());
-        let bytes = Table::ENTRY_BYTES * total(team, own_entries)? / team.size() as u64;
-        let pass_bytes = (team.pool().limit() / 3).max(LEAST_PASS_BYTES);
-        let table_bytes = Table::USUAL_BYTES.min(pass_bytes / 4);
-        let (tables, owners) = (bytes.div_ceil(table_bytes).max(1) as u32, shares.clone());
+        // All nodes must have the same tables and passes, whatever their memory.
+        let own = (own_entries as u64, team.pool().limit());
+        let (all_entries, least_limit) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1.min(b.1)))?;
+        let bytes =
+            Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(format.most_keys)) >> FINGERPRINT_BITS) as u64;
+        let pass_bytes = (least_limit / 3).max(LEAST_PASS_BYTES);
+        let tables = bytes.div_ceil(Table::USUAL_BYTES.min(pass_bytes / 4));
+        let tables = tables.max(Table::least_tables(format.most_keys, position_bits));
+        let (passes, tables, owners) =
+            (bytes.div_ceil(pass_bytes).clamp(1, tables) as usize, tables as u32, shares.clone());
 
         let send_entries = |bucket, streams: &mut Streams| {
             let mut entries = Entries::new(k, format, &shares, streams);
@@ -137,11 +141,10 @@ impl AnchorIndex {
             },
         )?;
 
-        let own_entries = entries.words() / 2;
-        totals.indexed_kmers.came_out(own_entries);
-        let passes = (Table::ENTRY_BYTES * own_entries as u64).div_ceil(pass_bytes);
-        let passes = team.all_reduce(passes.clamp(1, tables.into()) as usize, usize::max)?;
-        let table = |table| Ok(SpillCell::with_priority(make_table(&entries, table)?, Priority::Low, team.pool())?);
+        totals.indexed_kmers.came_out(entries.words() / 2);
+        let table = |table| {
+            Ok(SpillCell::with_priority(make_table(&entries, table, position_bits)?, Priority::Low, team.pool())?)
+        };
         Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
     }
 
@@ -179,8 +182,8 @@ impl AnchorIndex {
         for pass in 0..self.passes {
             let [first, end] = [pass, pass + 1].map(|pass| (pass * self.tables.len()).div_ceil(self.passes));
             let loaded = team.map(self.tables[first..end].iter().collect(), |table| Ok(table.read()?))?;
-            let mut tables = vec![Bins::EMPTY; self.tables.len()];
-            tables[first..end].iter_mut().zip(&loaded).for_each(|(bins, table)| *bins = table.bins());
+            let mut tables = vec![Table::EMPTY; self.tables.len()];
+            tables[first..end].iter_mut().zip(&loaded).for_each(|(lines, table)| *lines = table.lines());
             let buckets = inbox.non_empty().into_iter().filter(|bucket| bucket / buckets_per_pass == pass).collect();
             let (_, replies) = all_to_all(team, askers, buckets, |bucket, outbox| {
                 inbox.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
@@ -204,7 +207,7 @@ impl AnchorIndex {
     }
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
-    fn answer(&self, runs: &[Word], tables: &[Bins], outbox: &mut Outbox) -> Result<()> {
+    fn answer(&self, runs: &[Word], tables: &[&[Line]], outbox: &mut Outbox) -> Result<()> {
         let (mut reply, mut words) = (Vec::new(), Vec::new());
         Instructions::best().run(
             #[inline(always)]
@@ -212,7 +215,9 @@ impl AnchorIndex {
                 for run in QuestionRun::read_all(runs) {
                     run.unpack(&mut words);
                 }
-                look_up_all(&mut words, |key| tables[self.shares.locate(key, tables.len() as u32).1 as usize]);
+                look_up_all(&mut words, self.position_bits, |key| {
+                    tables[self.shares.locate(key, tables.len() as u32).1 as usize]
+                });
                 let mut positions = &mut words[..];
                 for run in QuestionRun::read_all(runs) {
                     let own = positions.split_off_mut(..run.keys as usize).expect("each key has its answer");

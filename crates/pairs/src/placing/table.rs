@@ -1,28 +1,32 @@
 //! One part of the index on one node: a table from fingerprints to positions, which is built once and then only read.
 //!
-//! The entries are sorted into *bins* by a hash of their keys, and a directory says where each bin begins. A lookup
-//! compares a fixed number of entries from there on, so it seldom takes a branch that the processor mispredicts.
+//! The tables of a node are far larger than its cache, so what a lookup costs is the number of cache lines that it fetches. A hash
+//! of a key chooses a [`Line`] with room for five entries. An entry that finds it full goes on to the next, and leaves a mark.
+//! So 19 of 20 lookups read one line, and they take no branch that the processor mispredicts.
+//!
+//! An entry has 96 bits: the lowest 32 of its key, its position, and as many more bits of the key as fit above that. The
+//! keys of one table must differ in those bits: see [`Table::least_tables`].
 
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
 use std::io;
 
-use thresh_dna::prefetch_far;
+use thresh_dna::{Instructions, prefetch, prefetch_far};
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::{Pages, Spill};
 use thresh_rules::pairs::FINGERPRINT_BITS;
 
-/// The number of entries that every lookup compares. One bin in fifty has more.
-const COMPARED: usize = 4;
-/// The number of other lookups that take a step between two steps of one, while its memory is fetched.
-const KEYS_AHEAD: usize = 16;
+use crate::bits::lowest;
+
+const LINE_ENTRIES: usize = 5;
+/// How many lookups ahead a line is fetched from memory.
+const KEYS_AHEAD: usize = 32;
 /// Stands for no position. It is greater than the word of any.
 pub(super) const ABSENT: u64 = u64::MAX;
 
 /// A fingerprint, and the word of its position.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub key: u64,
     pub position: u64,
@@ -36,152 +40,186 @@ impl Record<'_> for Entry {
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let (key, position) = Record::take(words);
+        let [key, position] = Record::take(words);
         Self { key, position }
     }
 }
 
-/// The memory of a table: the number of its entries, the entries, [`COMPARED`] absent ones, and the directory.
-pub(super) struct Table(Pages<u64>);
-
-/// A table that is being read.
-#[derive(Clone, Copy)]
-pub(super) struct Bins<'a> {
-    entries: &'a [Entry],
-    /// The first entry of each bin, followed by the number of entries.
-    starts: &'a [u32],
+/// One cache line of a table. An empty one is all zeros.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct Line {
+    /// The complement of each position with the higher bits of its key.
+    words: [u64; LINE_ENTRIES],
+    /// The lowest bits of each key.
+    tags: [u32; LINE_ENTRIES],
+    /// Each entry that has found the line full has set the bit of its [`mark`].
+    passed: u32,
 }
+
+impl Line {
+    /// The word of the position that a key has here, or [`ABSENT`]. No position has all of its bits set.
+    #[inline(always)]
+    fn position(&self, key: u64, position_bits: u32) -> u64 {
+        let (mut found, flipped) = (ABSENT, !higher_bits(key, position_bits));
+        for (&word, &tag) in self.words.iter().zip(&self.tags) {
+            found = found.min(select_unpredictable(tag == tag_of(key), word ^ flipped, ABSENT));
+        }
+        select_unpredictable(found < lowest(u64::MAX, position_bits), found, ABSENT)
+    }
+}
+
+#[inline(always)]
+fn tag_of(key: u64) -> u32 {
+    (key >> (64 - FINGERPRINT_BITS)) as u32
+}
+
+/// The bits of a key above its tag, as they are kept above a position.
+#[inline(always)]
+fn higher_bits(key: u64, position_bits: u32) -> u64 {
+    (key >> (64 - FINGERPRINT_BITS + u32::BITS)).unbounded_shl(position_bits)
+}
+
+#[inline(always)]
+fn mark(key: u64) -> u32 {
+    1 << (tag_of(key) % u32::BITS)
+}
+
+/// The high bits of a key choose its node and its table, so the line is chosen by the lowest that it has.
+#[inline(always)]
+fn line_of(key: u64, lines: usize) -> usize {
+    ((u64::from(tag_of(key).wrapping_mul(0x9e37_79b1)) * lines as u64) >> 32) as usize
+}
+
+/// The lines of a table, of which there is at least one.
+pub(super) struct Table(Pages<Line>);
 
 impl Table {
     /// About the memory that a table takes for each entry.
     pub const ENTRY_BYTES: u64 = 19;
     /// A table should be a little smaller than a huge page, which it then lies on.
     pub const USUAL_BYTES: u64 = 1950 << 10;
+    /// The lines of a table without entries.
+    pub const EMPTY: &[Line] = &[Line { words: [0; _], tags: [0; _], passed: 0 }];
 
-    /// Empties a bucket of [`Entry`] records into a table.
-    pub fn of(entries: &RecordBuckets, bucket: usize) -> Result<Self> {
-        let bucket = entries.take(bucket)?;
-        Ok(Self::of_entries(bucket.words() / 2, || bucket.records()))
+    /// The least number of equal parts into which a range of so many keys must be divided, with some to spare.
+    pub fn least_tables(keys: u64, position_bits: u32) -> u64 {
+        (2 * keys).div_ceil(1 << (u32::BITS + u64::BITS - position_bits).min(FINGERPRINT_BITS + 1))
+    }
+
+    /// Empties a bucket of [`Entry`] records into a table. A key that comes more than once keeps its least position.
+    pub fn of(entries: &RecordBuckets, bucket: usize, position_bits: u32) -> Result<Self> {
+        let mut builder = Builder::new(entries.words_in(bucket) / 2, position_bits);
+        entries.drain(bucket, |records| {
+            builder.add_all(records.as_chunks::<2>().0, |words| Entry::take(&mut &words[..]));
+            Ok(())
+        })?;
+        Ok(builder.table)
     }
 
     /// Does the same, but leaves out every key that comes more than once.
-    pub fn of_unique(entries: &RecordBuckets, bucket: usize) -> Result<Self> {
+    pub fn of_unique(entries: &RecordBuckets, bucket: usize, position_bits: u32) -> Result<Self> {
         let mut entries = Vec::<Entry>::from_iter(entries.take(bucket)?.records());
         entries.sort_unstable_by_key(|entry| entry.key);
-        let unique = || entries.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1).map(|same| same[0]);
-        Ok(Self::of_entries(unique().count(), unique))
+        let unique = entries.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1);
+        let unique = Vec::from_iter(unique.map(|same| same[0]));
+        let mut builder = Builder::new(unique.len(), position_bits);
+        builder.add_all(&unique, |&entry| entry);
+        Ok(builder.table)
     }
 
-    fn of_entries<I: Iterator<Item = Entry>>(count: usize, all: impl Fn() -> I) -> Self {
-        let bins = bins_for(count);
-        assert!(count < u32::MAX as usize, "a table of the index has too many entries");
-        let mut memory = Self::allocate(1 + 2 * (count + COMPARED) + bins / 2 + 1);
-        memory[0] = count as u64;
-        let (entries, starts) = memory[1..].split_at_mut(2 * (count + COMPARED));
-        let (entries, starts): (&mut [Entry], &mut [u32]) =
-            (bytemuck::cast_slice_mut(entries), &mut bytemuck::cast_slice_mut(starts)[..=bins]);
-
-        // This is a counting sort, which fills each bin from its end.
-        all().for_each(|entry| starts[bin_of(entry.key, bins)] += 1);
-        (1..=bins).for_each(|bin| starts[bin] += starts[bin - 1]);
-        all().for_each(|entry| {
-            let start = &mut starts[bin_of(entry.key, bins)];
-            *start -= 1;
-            entries[*start as usize] = entry;
-        });
-        entries[count..].fill(Entry { key: 0, position: ABSENT });
-        Self(memory)
-    }
-
-    /// Lookups go all over the tables, so huge pages spare them most TLB misses.
-    fn allocate(words: usize) -> Pages<u64> {
-        const HUGE_PAGE_WORDS: usize = (2 << 20) / size_of::<u64>();
-        Pages::touched(if 4 * words > 3 * HUGE_PAGE_WORDS { words.max(HUGE_PAGE_WORDS) } else { words })
-    }
-
-    pub fn bins(&self) -> Bins<'_> {
-        let count = self.0[0] as usize;
-        let (entries, starts) = self.0[1..].split_at(2 * (count + COMPARED));
-        Bins { entries: bytemuck::cast_slice(entries), starts: &bytemuck::cast_slice(starts)[..=bins_for(count)] }
+    pub fn lines(&self) -> &[Line] {
+        &self.0
     }
 }
 
-impl<'a> Bins<'a> {
-    /// A table without entries.
-    pub const EMPTY: Self = Self { entries: &[Entry { key: 0, position: ABSENT }; COMPARED], starts: &[0, 0] };
+/// A table that is being filled.
+struct Builder {
+    table: Table,
+    /// The number of entries in each line.
+    filled: Vec<u8>,
+    position_bits: u32,
+}
 
-    /// Finds the bin of a key, and prefetches its place in the directory.
+impl Builder {
+    fn new(entries: usize, position_bits: u32) -> Self {
+        // Lookups go all over the tables, so huge pages spare them most TLB misses.
+        const HUGE_PAGE_LINES: usize = (2 << 20) / size_of::<Line>();
+        let lines = entries * Table::ENTRY_BYTES as usize / size_of::<Line>() + 1;
+        let lines = if 4 * lines > 3 * HUGE_PAGE_LINES { lines.max(HUGE_PAGE_LINES) } else { lines };
+        assert!(u32::try_from(lines).is_ok(), "a table of the index has too many entries");
+        Self { table: Table(Pages::touched(lines)), filled: vec![0; lines], position_bits }
+    }
+
     #[inline(always)]
-    fn bin(self, key: u64) -> Bin<'a> {
-        let range = self.starts[bin_of(key, self.starts.len() - 1)..].first_chunk().expect("each bin has an end");
-        prefetch_far(range);
-        Bin { key, range, entries: self.entries }
+    fn add_all<T>(&mut self, items: &[T], entry: impl Fn(&T) -> Entry) {
+        let (lines, filled, position_bits) = (&mut self.table.0[..], &mut self.filled[..], self.position_bits);
+        Instructions::best().run(
+            #[inline(always)]
+            move || {
+                for (at, item) in items.iter().enumerate() {
+                    if let Some(later) = items.get(at + KEYS_AHEAD / 2) {
+                        prefetch(&lines[line_of(entry(later).key, lines.len())]);
+                    }
+                    add(lines, filled, entry(item), position_bits);
+                }
+            },
+        );
     }
 }
 
-/// Replaces each key with the least word of a position that it has in its table, or with [`ABSENT`].
 #[inline(always)]
-pub(super) fn look_up_all<'a>(keys: &mut [u64], table_of: impl Fn(u64) -> Bins<'a>) {
-    let idle = Bins::EMPTY.bin(0);
-    let (mut bins, mut lookups) = ([idle; KEYS_AHEAD], [idle.candidates(); KEYS_AHEAD]);
-    for at in 0..keys.len() + 2 * KEYS_AHEAD {
-        let (bin, lookup) = (&mut bins[at % KEYS_AHEAD], &mut lookups[at % KEYS_AHEAD]);
-        if let Some(done) = keys.get_mut(at.wrapping_sub(2 * KEYS_AHEAD)) {
-            *done = lookup.position();
+fn add(lines: &mut [Line], filled: &mut [u8], Entry { key, position }: Entry, position_bits: u32) {
+    let (mut at, word) = (line_of(key, lines.len()), !(higher_bits(key, position_bits) | position));
+    loop {
+        let (line, count) = (&mut lines[at], usize::from(filled[at]));
+        if line.tags.iter().fold(false, |any, &tag| any | (tag == tag_of(key))) {
+            let is_same =
+                |&at: &usize| line.tags[at] == tag_of(key) && (line.words[at] ^ word).unbounded_shr(position_bits) == 0;
+            if let Some(same) = (0..count).find(is_same) {
+                return line.words[same] = line.words[same].max(word);
+            }
         }
-        *lookup = bin.candidates();
-        if let Some(&key) = keys.get(at) {
-            *bin = table_of(key).bin(key);
+        if count < LINE_ENTRIES {
+            (line.tags[count], line.words[count]) = (tag_of(key), word);
+            return filled[at] += 1;
+        }
+        line.passed |= mark(key);
+        at = if at + 1 < lines.len() { at + 1 } else { 0 };
+    }
+}
+
+/// Replaces each key with the word of the position that it has in its table, or with [`ABSENT`].
+#[inline(always)]
+pub(super) fn look_up_all<'a>(keys: &mut [u64], position_bits: u32, table_of: impl Fn(u64) -> &'a [Line]) {
+    // The keys that must be sought in further lines, each with its place.
+    let (mut further, mut count) = (vec![(0, 0); keys.len()], 0);
+    let mut lines = [&Table::EMPTY[0]; KEYS_AHEAD];
+    for ahead in 0..keys.len() + KEYS_AHEAD {
+        let (line, at) = (&mut lines[ahead % KEYS_AHEAD], ahead.wrapping_sub(KEYS_AHEAD));
+        if let Some(key) = keys.get_mut(at) {
+            let found = line.position(*key, position_bits);
+            let goes_on = (found == ABSENT) & (line.passed & mark(*key) != 0);
+            prefetch_far(std::ptr::from_ref::<Line>(line).wrapping_add(goes_on.into()));
+            further[count] = (std::mem::replace(key, found), at);
+            count += usize::from(goes_on);
+        }
+        if let Some(&key) = keys.get(ahead) {
+            let table = table_of(key);
+            *line = &table[line_of(key, table.len())];
+            prefetch_far::<Line>(*line);
         }
     }
-}
-
-/// The bin of one key. Each step of a lookup prefetches the memory that the next needs.
-#[derive(Clone, Copy)]
-struct Bin<'a> {
-    key: u64,
-    range: &'a [u32; 2],
-    entries: &'a [Entry],
-}
-
-impl<'a> Bin<'a> {
-    /// The entries among which the key must be, if it is in the table.
-    #[inline(always)]
-    fn candidates(self) -> Candidates<'a> {
-        let (start, end) = (self.range[0] as usize, self.range[1] as usize);
-        let entries = &self.entries[start..end.max(start + COMPARED)];
-        prefetch_far(&entries[0]);
-        prefetch_far(&entries[COMPARED - 1].position);
-        Candidates { key: self.key, entries }
+    for &(key, at) in &further[..count] {
+        let table = table_of(key);
+        let (before, after) = table.split_at(line_of(key, table.len()) + 1);
+        for line in after.iter().chain(before) {
+            keys[at] = line.position(key, position_bits);
+            if keys[at] != ABSENT || line.passed & mark(key) == 0 {
+                break;
+            }
+        }
     }
-}
-
-/// The entries that one lookup compares.
-#[derive(Clone, Copy)]
-struct Candidates<'a> {
-    key: u64,
-    entries: &'a [Entry],
-}
-
-impl Candidates<'_> {
-    /// The least word of a position that the key has, or [`ABSENT`].
-    #[inline(always)]
-    fn position(self) -> u64 {
-        let least = |found: u64, it: &Entry| found.min(select_unpredictable(it.key == self.key, it.position, ABSENT));
-        let (first, rest) = self.entries.split_first_chunk::<COMPARED>().expect("there are always so many");
-        rest.iter().fold(first.iter().fold(ABSENT, least), least)
-    }
-}
-
-fn bins_for(entries: usize) -> usize {
-    entries * 2 / 3 + 1
-}
-
-/// The high bits of a key choose its node and its table, so the bin is chosen by the lowest that it has.
-#[inline]
-fn bin_of(key: u64, bins: usize) -> usize {
-    let low_bits = (key >> (64 - FINGERPRINT_BITS)) as u32;
-    ((u64::from(low_bits.wrapping_mul(0x9e37_79b1)) * bins as u64) >> 32) as usize
 }
 
 impl Spill for Table {
@@ -199,13 +237,13 @@ impl Spill for Table {
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let mut memory = Pages::touched(bytes.len() / size_of::<u64>());
+        let mut memory = Pages::touched(bytes.len() / size_of::<Line>());
         bytemuck::cast_slice_mut(&mut memory).copy_from_slice(bytes);
         Self(memory)
     }
 
     fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        let mut memory = Pages::touched(len / size_of::<u64>());
+        let mut memory = Pages::touched(len / size_of::<Line>());
         fill(bytemuck::cast_slice_mut(&mut memory)).map(|()| Self(memory))
     }
 }
@@ -221,20 +259,25 @@ mod tests {
     #[test]
     fn a_table_answers_like_a_map_that_keeps_the_least_position_of_each_key() {
         let mut rng = fastrand::Rng::with_seed(1);
-        for count in [0, 1, 5, 1000, 100_000] {
-            let key = |number: u64| thresh_dna::mix(number) << (64 - FINGERPRINT_BITS);
+        for (count, position_bits) in
+            [0, 1, 5, 6, 1000, 100_000].into_iter().flat_map(|it| [(it, 40), (it, 59), (it, 64)])
+        {
+            // The keys are as far apart as a table allows. Many have the same tag, which may be that of an empty place.
+            let range = (1 << FINGERPRINT_BITS) / Table::least_tables(1 << FINGERPRINT_BITS, position_bits);
+            let kept = |number: u64| if number.is_multiple_of(50) { !0 << 32 | 7 } else { !0 };
+            let key = |number: u64| !((!thresh_dna::mix(number) | !kept(number)) % range) << (64 - FINGERPRINT_BITS);
             let (bucket, mut map, mut records) = (RecordBuckets::new(1, &Pool::unlimited()), BTreeMap::new(), vec![]);
             for _ in 0..count {
-                let entry = Entry { key: key(rng.u64(..count)), position: rng.u64(..ABSENT) };
+                let entry = Entry { key: key(rng.u64(..count)), position: rng.u64(..lowest(ABSENT, position_bits)) };
                 entry.write(&mut records);
                 let least = map.entry(entry.key).or_insert(ABSENT);
                 *least = entry.position.min(*least);
             }
             bucket.append(0, &records).unwrap();
-            let table = Table::from_bytes(&Table::of(&bucket, 0).unwrap().to_bytes());
-            let keys = (0..count + 10).map(key);
+            let table = Table::from_bytes(&Table::of(&bucket, 0, position_bits).unwrap().to_bytes());
+            let keys = (0..2 * count + 1000).map(key);
             let mut found = Vec::from_iter(keys.clone());
-            look_up_all(&mut found, |_| table.bins());
+            look_up_all(&mut found, position_bits, |_| table.lines());
             assert!(keys.map(|key| map.get(&key).copied().unwrap_or(ABSENT)).eq(found));
         }
     }

@@ -108,10 +108,15 @@ fn any_team_gives_the_contigs_of_the_reference() {
         for team in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
             assert!(crate::team::join(team, &graph, &batches, &options) == expected, "seed {seed}, {team:?}");
         }
+        if seed % 4 == 1 {
+            let ((memos, passes), pools) = (<([Memo; 3], Passes)>::default(), [u64::MAX, 48 << 10, 100 << 10]);
+            let found = crate::team::join_with_memos(&memos, &passes, &pools, &graph, &batches, true, &options);
+            assert!(found == expected, "seed {seed}: on nodes with unequal memory");
+        }
         if seed % 4 == 0 {
             let (mut memos, passes): ([Memo; 4], Passes) = Default::default();
             let attempt = |memos: &[Memo], are_readable| {
-                crate::team::join_with_memos(memos, &passes, 64 << 10, &graph, &batches, are_readable, &options)
+                crate::team::join_with_memos(memos, &passes, &[64 << 10], &graph, &batches, are_readable, &options)
             };
             assert!(attempt(&memos, true) == expected);
             assert!(

@@ -24,7 +24,7 @@ pub fn join(
     join_with_memos(
         &Vec::from_iter((0..nodes).map(|_| Memo::default())),
         &Passes::default(),
-        pool_bytes,
+        &[pool_bytes],
         graph,
         batches,
         true,
@@ -32,11 +32,11 @@ pub fn join(
     )
 }
 
-/// Like [`join`], with one node for each memo. Unless `are_readable`, every batch turns out to be empty.
+/// Like [`join`], with one node for each memo, which take turns at the sizes of the `pools`. Unless `are_readable`, every batch turns out to be empty.
 pub fn join_with_memos(
     memos: &[Memo],
     passes: &Passes,
-    pool_bytes: u64,
+    pools: &[u64],
     graph: &thresh_reference::UnitigGraph,
     batches: &[Batch],
     are_readable: bool,
@@ -45,51 +45,56 @@ pub fn join_with_memos(
     let nodes = memos.len();
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-    let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| -> Result<_> {
-        let own = graph.unitigs.iter().skip(team.rank()).step_by(nodes);
-        let own: Vec<_> = own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
-        let unitigs = Unitigs::of(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
-        let (graph, rules) = with_width!(k, W => {
-            let mut graph = EditableGraph::<W>::new(team, unitigs)?;
-            let rules = graph.survey(None)?.rules(options, k, summary.reads, summary.kmers(k));
-            if rules.collapses {
-                graph.merge_alleles(&rules)?;
-            }
-            (graph.finish()?.0, rules)
-        });
+    let texts = Team::run_with_own_pools(
+        &Vec::from_iter(pools.iter().copied().cycle().take(nodes)),
+        2,
+        |team| -> Result<_> {
+            let own = graph.unitigs.iter().skip(team.rank()).step_by(nodes);
+            let own: Vec<_> =
+                own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
+            let unitigs = Unitigs::of(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
+            let (graph, rules) = with_width!(k, W => {
+                let mut graph = EditableGraph::<W>::new(team, unitigs)?;
+                let rules = graph.survey(None)?.rules(options, k, summary.reads, summary.kmers(k));
+                if rules.collapses {
+                    graph.merge_alleles(&rules)?;
+                }
+                (graph.finish()?.0, rules)
+            });
 
-        let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
-        let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
-        let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
-        let batches = Batches {
-            numbers: &share,
-            all_batches: batches.len(),
-            all_pairs: summary.pairs,
-            mate_libraries: &[],
-            all_mate_pairs: 0,
-            lane_starts: &[0],
-            get: &get,
-        };
-        let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], &Store(team, passes), drop))?
-        {
-            Ok(joined) => joined,
-            Err(unusable) => return Ok(Err(unusable)),
-        };
-        assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
-        assert_eq!(figures.accounted_for, figures.in_graph);
-        assert_eq!(sequences.accounted_for, sequences.listed);
-        let (contigs, alternates) = (&sequences.contigs, sequences.alternates.as_ref().unwrap());
-        let [scaffolds, agp] = Text::of_scaffolds(team, sequences.scaffolds.as_ref().unwrap(), options)?;
-        let texts = [
-            Text::of_contigs(team, contigs, options)?,
-            Text::of_graph(team, &graph, contigs, options)?,
-            Text::of_alternates(team, alternates, contigs, options)?,
-            Text::of_table(team, contigs, SCALE, options)?,
-            scaffolds,
-            agp,
-        ];
-        Ok(Ok(texts.map(|text| text.to_vec().unwrap())))
-    });
+            let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();
+            let empty = Batch::from_pairs(Vec::<crate::sample::Pair>::new(), false);
+            let get = |number: usize| Ok(if are_readable { &batches[number] } else { &empty }.clone());
+            let batches = Batches {
+                numbers: &share,
+                all_batches: batches.len(),
+                all_pairs: summary.pairs,
+                mate_libraries: &[],
+                all_mate_pairs: 0,
+                lane_starts: &[0],
+                get: &get,
+            };
+            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], &Store(team, passes), drop))?
+            {
+                Ok(joined) => joined,
+                Err(unusable) => return Ok(Err(unusable)),
+            };
+            assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
+            assert_eq!(figures.accounted_for, figures.in_graph);
+            assert_eq!(sequences.accounted_for, sequences.listed);
+            let (contigs, alternates) = (&sequences.contigs, sequences.alternates.as_ref().unwrap());
+            let [scaffolds, agp] = Text::of_scaffolds(team, sequences.scaffolds.as_ref().unwrap(), options)?;
+            let texts = [
+                Text::of_contigs(team, contigs, options)?,
+                Text::of_graph(team, &graph, contigs, options)?,
+                Text::of_alternates(team, alternates, contigs, options)?,
+                Text::of_table(team, contigs, SCALE, options)?,
+                scaffolds,
+                agp,
+            ];
+            Ok(Ok(texts.map(|text| text.to_vec().unwrap())))
+        },
+    );
     let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
     Ok([0, 1, 2, 3, 4, 5].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
 }
