@@ -32,8 +32,7 @@ beside the genome is easily forgotten. So `genome.fa` holds the union, with the 
 header that says so. The scorer lets a contig have all of such a run or none. A test scores a mosaic of both haplotypes
 without a cut.
 
-`--verify-contigs` still looks for exact matches, in either haplotype. It misses a contig that mixes them, so a genome
-that is too large for `thresh score` can be checked only with `--heterozygosity 0`.
+For a genome that is too large for `thresh score`, `--verify-contigs` [scores a sample of the contigs](trace-of-the-full-job.md#the-contigs-from-outside) in the same way.
 
 ## A wrong guess
 
