@@ -1,7 +1,7 @@
 //! What the evidence and the layout have in common: the graph, its rules, and the way to the owner of a unitig.
 
-use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Outbox, Record, total};
+use thresh_exchange::Result;
+use thresh_graph::shuffle::{Outbox, Record};
 use thresh_graph::{UnitigGraph, UnitigId};
 use thresh_rules::pairs::{Library, PairRules};
 
@@ -21,12 +21,5 @@ impl Setting<'_> {
     #[inline]
     pub fn send<'r>(&self, outbox: &mut Outbox, unitig: UnitigId, record: &impl Record<'r>) -> Result<()> {
         outbox.send(self.graph.ids().bucket_of(unitig), record)
-    }
-
-    /// The layout for a shuffle to those buckets, given the words that this node sends. This takes one reduction.
-    /// Gives `None` if no node sends anything.
-    pub fn buckets_for(&self, team: &Team, own_words: usize) -> Result<Option<BucketLayout>> {
-        let words = total(team, own_words)?;
-        Ok((words > 0).then(|| self.graph.ids().layout(team, words)))
     }
 }

@@ -32,6 +32,8 @@ const SLOW_IN_COUNTING: f64 = 0.9;
 const TELLING_TIME: Duration = Duration::from_millis(250);
 /// The number of the team's slots for hashes that a node of the usual speed gets.
 const FULL_SLOTS: u64 = 32;
+/// If only one shard in so many is still to be sent, as after a late loss, a trial would cost more than it saves.
+const SHARDS_PER_FEW: usize = 16;
 /// At most this fraction of all the work is moved away from slow nodes.
 const SHED_MAX: f64 = 1.0 / 9.0;
 
@@ -39,7 +41,8 @@ const SHED_MAX: f64 = 1.0 / 9.0;
 /// the memory that it would like. The whole team must call this.
 pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) -> Result<Option<Vec<u64>>> {
     let is_placed = inventories.iter().map(Inventory::shards).sum::<usize>() >= plan.shards();
-    let may_help = !is_placed && context.node.spans_hosts;
+    let lacking = plan.shards().saturating_sub(inventories.iter().map(Inventory::complete_shards).sum());
+    let may_help = !is_placed && lacking > plan.shards() / SHARDS_PER_FEW && context.node.spans_hosts;
     let Some(least) = context.tuning.balance_from_batches.filter(|_| may_help) else { return Ok(None) };
     let (threads, own_batches) = (context.team.threads(), context.reads.batches / context.team.size());
     let has_room = context.node.memory >= context.node.workload.liked();

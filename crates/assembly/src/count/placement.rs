@@ -35,6 +35,12 @@ impl Inventory {
     pub fn shards(&self) -> usize {
         self.counted.len() + self.inboxes.iter().map(|inbox| inbox.shards.len()).sum::<usize>()
     }
+
+    /// Those of them that need no further message.
+    pub fn complete_shards(&self) -> usize {
+        let complete = self.inboxes.iter().filter(|inbox| inbox.is_complete);
+        self.counted.len() + complete.map(|inbox| inbox.shards.len()).sum::<usize>()
+    }
 }
 
 /// Where the owner of a shard gets its content from. The variants that need less work come first.

@@ -52,11 +52,18 @@ impl ExtensionMemo {
     }
 
     /// Sends every extension that any node remembers to the present owner of its end. The whole team must call this.
+    ///
+    /// They are not used unless half of the buckets were done. A team that recruits for some ends alone must search the
+    /// reads again before each later pass, which would cost more than the others save.
     pub(super) fn recall(&self, team: &Team, setting: Setting) -> Result<Recalled> {
         let lists = self.0.lock().clone();
-        let Some(layout) = setting.buckets_for(team, lists.iter().map(|list| list.words()).sum())? else {
+        let own = (lists.len(), lists.iter().map(|list| list.words() as u64).sum());
+        let (buckets, words) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
+        if words == 0 || 2 * buckets < team.size() * setting.graph.ids().local_buckets() {
+            self.0.lock().clear();
             return Ok(Recalled(None));
-        };
+        }
+        let layout = setting.graph.ids().layout(team, words);
         let (_, inbox) = all_to_all(team, layout, lists, |list, outbox| {
             Remembered::read_all(&list.read()?).try_for_each(|it| setting.send(outbox, it.end.unitig(), &it))
         })?;
@@ -68,7 +75,7 @@ impl ExtensionMemo {
 pub(super) struct Recalled(Option<Inbox>);
 
 impl Recalled {
-    /// The ends of all nodes that are not among them, or `None` if no node remembers any. The whole team must call this.
+    /// The ends of all nodes that are not among them, or `None` if none was recalled. The whole team must call this.
     pub fn other_ends(&self, team: &Team, graph: &UnitigGraph) -> Result<Option<WantedEnds>> {
         let Some(inbox) = &self.0 else { return Ok(None) };
         let others = |bucket| {
