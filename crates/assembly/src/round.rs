@@ -11,7 +11,7 @@ use thresh_graph::{Changes, EditableGraph, Filter, KmerChecksum, KmerTable, Look
 use thresh_report::Round;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
-use thresh_table::{Place, Plan};
+use thresh_table::{Locator, Place, Plan};
 
 use crate::carry::Carried;
 use crate::context::Context;
@@ -142,14 +142,17 @@ struct CountedTable<'a> {
     counted: &'a Counted,
 }
 
+fn number_of(Place { shard, partition }: Place) -> u64 {
+    u64::from(shard) << 32 | u64::from(partition)
+}
+
 fn place_of(partition: u64) -> Place {
     Place { shard: (partition >> 32) as u32, partition: partition as u32 }
 }
 
 impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     fn partition_of(&self, junction: Kmer<W>) -> u64 {
-        let Place { shard, partition } = self.plan.locate_junction(junction);
-        u64::from(shard) << 32 | u64::from(partition)
+        number_of(self.plan.locate_junction(junction))
     }
 
     fn holder_of(&self, partition: u64) -> usize {
@@ -157,8 +160,13 @@ impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     }
 
     fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()> {
-        let place = place_of(partition);
-        self.table.resident(place.shard).open(place, |lookup| visit(lookup))
+        let (place, mut locator) = (place_of(partition), Locator::new(self.plan));
+        self.table.resident(place.shard).open(place, |counts_at| {
+            visit(&mut |junction| match locator.locate(junction) {
+                owner if owner == place => Ok(counts_at(junction)),
+                owner => Err(number_of(owner)),
+            })
+        })
     }
 
     fn prefetch(&self, partition: u64) {

@@ -10,6 +10,7 @@
 use std::io;
 use std::sync::Arc;
 
+use thresh_dna::prefetch;
 use thresh_exchange::{Result, Shares, Sink};
 
 use crate::record::{Record, Word};
@@ -21,6 +22,8 @@ const BLOCK_WORDS: usize = 128 << 10;
 const MESSAGE_BYTES: usize = 192 << 10;
 /// Most records have no more words than this.
 const SHORT_WORDS: usize = 8;
+/// A block is larger than some processors' second-level cache, so a record is fetched this many records before it is copied.
+const PREFETCHED_RECORDS: usize = 16;
 
 /// The number of a bucket among the buckets of all nodes. Each node has a contiguous range of them.
 pub type BucketId = u32;
@@ -108,12 +111,19 @@ impl<'a> Outbox<'a> {
         words.extend([Word::default(); SHORT_WORDS]);
         counting_sort(addresses, half_sorted, *buckets_per_node as usize + *further_buckets, |address| address.bucket);
         counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
+        let mut ahead = addresses.iter().skip(PREFETCHED_RECORDS).map(|address| address.start as usize);
         for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
             let (mut runs, mut before) = (for_node.chunk_by(|a, b| a.bucket == b.bucket).peekable(), 0);
             while let Some(run) = runs.next() {
                 let len: u32 = run.iter().map(|address| address.end - address.start).sum();
                 postcard::to_io(&(run[0].bucket - before, len), &mut *message).expect("a list can grow");
-                run.iter().for_each(|address| copy_record(words, address, message));
+                for address in run {
+                    if let Some(start) = ahead.next() {
+                        prefetch(&words[start]);
+                        prefetch(&words[start + SHORT_WORDS - 1]);
+                    }
+                    copy_record(words, address, message);
+                }
                 before = run[0].bucket;
                 if message.len() >= MESSAGE_BYTES || runs.peek().is_none() {
                     send(run[0].rank as usize, message)?;

@@ -56,4 +56,5 @@ pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};
 pub use spectra::{Spectra, Window};
+pub use split::Locator;
 pub use tally::Tally;

@@ -19,7 +19,7 @@ use thresh_dna::Kmer;
 use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
-use crate::record::{CARRIED, HEADER_BASES, RecordSlice, SLACK, bases_at, word_at};
+use crate::record::{CARRIED, HEADER_BASES, RecordSlice, bases_at, keep_bases, word_at};
 use thresh_dna::{Instructions, prefetch};
 
 /// The number of seeds in a junction, of which the index holds one.
@@ -216,22 +216,21 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
         self.find_hits(0, junction, new_seeds[0].clone());
         self.find_hits(1, other, new_seeds[1].clone());
 
-        let [forward, reverse] = [self.around_strand(0, junction), self.around_strand(1, other)];
-        // A k-mer that enters the junction on one strand leaves it on the other, with the complementary base.
-        JunctionCounts {
-            counts: std::array::from_fn(|at| forward.counts[at] + reverse.counts[7 - at]),
-            carried: std::array::from_fn(|at| forward.carried[at] | reverse.carried[7 - at]),
-        }
+        let mut around = JunctionCounts::default();
+        self.add_strand(0, junction, &mut around);
+        self.add_strand(1, other, &mut around);
+        around
     }
 
     /// Looks up the seeds at some offsets of one strand.
     #[inline(always)]
     fn find_hits(&mut self, strand: usize, junction: Kmer<W>, offsets: Range<usize>) {
-        let mut packed = [0; SLACK];
-        packed.chunks_exact_mut(8).zip(junction.0).for_each(|(bytes, word)| bytes.copy_from_slice(&word.to_le_bytes()));
         let seeds = &mut [0; STRIDE_MAX][..offsets.len()];
         for (seed, skipped) in seeds.iter_mut().zip(offsets.clone()) {
-            *seed = seed_hash::<W>(&packed, skipped, self.records.k);
+            let next = |at: usize| junction.0.get(at + 1).map_or(0, |word| word << 1 << (63 - 2 * skipped));
+            let mut words: [u64; W] = std::array::from_fn(|at| junction.0[at] >> (2 * skipped) | next(at));
+            keep_bases(&mut words, self.records.k - stride::<W>());
+            *seed = hash(&Kmer(words));
         }
         self.index.prefetch(seeds);
         for (&seed, skipped) in seeds.iter().zip(offsets) {
@@ -246,26 +245,26 @@ impl<'a, const W: usize> JunctionFinder<'a, W> {
     }
 
     #[inline(always)]
-    fn around_strand(&mut self, strand: usize, junction: Kmer<W>) -> JunctionCounts {
-        let mut around = JunctionCounts::default();
+    fn add_strand(&mut self, strand: usize, junction: Kmer<W>, around: &mut JunctionCounts) {
+        // A k-mer that enters the junction on one strand leaves it on the other, with the complementary base.
+        let turned = |kmer: usize| kmer ^ (7 * strand);
         for &(hit, skipped) in &self.hits[strand] {
             match hit {
                 Hit::Filed(filed) => {
                     if let Some(seen) =
                         Occurrence::at(self.records, filed, skipped).filter(|seen| seen.junction == junction)
                     {
-                        seen.add_to(&mut around);
+                        Occurrence { touching: seen.touching.map(|kmer| kmer.map(turned)), ..seen }.add_to(around);
                     }
                 }
                 Hit::Crowded(seed) => {
                     if let Some(found) = self.crowds.at(self.records, self.index, seed, skipped).get(&junction) {
-                        around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[at]);
-                        around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[at]);
+                        around.counts = std::array::from_fn(|at| around.counts[at] + found.counts[turned(at)]);
+                        around.carried = std::array::from_fn(|at| around.carried[at] | found.carried[turned(at)]);
                     }
                 }
             }
         }
-        around
     }
 }
 

@@ -11,7 +11,7 @@
 
 use std::ops::Range;
 
-use thresh_dna::{Kmer, mix};
+use thresh_dna::{Kmer, mix, reverse_complement_word};
 
 use crate::layout::{LANES, Layout, least_of};
 use crate::plan::{Heat, Place, Plan};
@@ -51,6 +51,49 @@ impl Plan {
     }
 }
 
+/// Locates one junction after another. That is quick if a junction follows the one before, as it does in a walk, since it
+/// then usually has the same minimizer.
+pub struct Locator<'a, const W: usize> {
+    plan: &'a Plan,
+    last: Kmer<W>,
+    place: Place,
+    minimizer_hash: u32,
+    /// The number of further junctions that hold this minimizer. It is zero if the minimizer is split.
+    stays: usize,
+}
+
+impl<'a, const W: usize> Locator<'a, W> {
+    /// Begins with no junction.
+    pub fn new(plan: &'a Plan) -> Self {
+        Self { plan, last: Kmer([0; W]), place: Place::default(), minimizer_hash: 0, stays: 0 }
+    }
+
+    /// Gives the same as [`Plan::locate_junction`].
+    #[inline]
+    pub fn locate(&mut self, junction: Kmer<W>) -> Place {
+        let (layout, before) = (self.plan.layout, std::mem::replace(&mut self.last, junction));
+        let (at, word) = (layout.window() - 1, |at| u128::from(junction.0.get(at).copied().unwrap_or(0)));
+        let last_mmer = ((word(at / 32) | word(at / 32 + 1) << 64) >> (at % 32 * 2)) as u32 & layout.mmer_mask();
+        let reverse = (reverse_complement_word(last_mmer.into()) >> (64 - 2 * layout.m)) as u32;
+        let follows = before.suffix() == junction.prefix(layout.k - 2);
+        if follows && self.stays > 0 && layout.mmer_hash(last_mmer, reverse) | 1 >= self.minimizer_hash {
+            self.stays -= 1;
+            return self.place;
+        }
+        let minimizer = Instructions::best().run(
+            #[inline(always)]
+            || Minimizer::of_junction(layout, junction),
+        );
+        let home = layout.home_of_hash(minimizer.hash);
+        self.minimizer_hash = minimizer.hash;
+        (self.place, self.stays) = match self.plan.heat[layout.slot_of(home)] {
+            Heat::Cold | Heat::Combined => (self.plan.place_of(home), minimizer.last),
+            Heat::Split { run, .. } => (place_of_core(self.plan, minimizer.core_hash(layout, junction, run)), 0),
+        };
+        self.place
+    }
+}
+
 /// The least hash among the m-mers of a junction, and the positions of the first and the last m-mer that have it.
 struct Minimizer {
     hash: u32,
@@ -59,6 +102,21 @@ struct Minimizer {
 }
 
 impl Minimizer {
+    #[inline(always)]
+    fn of_junction<const W: usize>(layout: Layout, junction: Kmer<W>) -> Self {
+        let (mut hashes, window) = (MmerHashes::default(), layout.window());
+        for (chunk, hashes) in hashes[..window.div_ceil(LANES)].iter_mut().enumerate() {
+            *hashes = layout.mmer_hashes(&junction.0, chunk * LANES);
+        }
+        Self::of(hashes.as_flattened(), 0, window)
+    }
+
+    /// The hash of the core of the junction that has this minimizer, if that is split with this run.
+    #[inline(always)]
+    fn core_hash<const W: usize>(&self, layout: Layout, junction: Kmer<W>, run: u8) -> u64 {
+        hash_core(layout.k, junction, skipped(self.first, layout.window() - 1 - self.last, run.into()), run.into())
+    }
+
     /// Of the `window` hashes from `start` on. At least [`LANES`] more must follow them.
     #[inline(always)]
     fn of(hashes: &[u32], start: usize, window: usize) -> Self {
@@ -146,12 +204,7 @@ fn hash_core<const W: usize>(k: usize, junction: Kmer<W>, skipped: usize, run: u
 /// The hash of the core that a junction would have if its minimizer were split with this run.
 #[inline(always)]
 pub fn core_hash<const W: usize>(layout: Layout, junction: Kmer<W>, run: u8) -> u64 {
-    let (mut hashes, window) = (MmerHashes::default(), layout.window());
-    for (chunk, hashes) in hashes[..window.div_ceil(LANES)].iter_mut().enumerate() {
-        *hashes = layout.mmer_hashes(&junction.0, chunk * LANES);
-    }
-    let minimizer = Minimizer::of(hashes.as_flattened(), 0, window);
-    hash_core(layout.k, junction, skipped(minimizer.first, window - 1 - minimizer.last, run.into()), run.into())
+    Minimizer::of_junction(layout, junction).core_hash(layout, junction, run)
 }
 
 #[inline(always)]
@@ -207,6 +260,26 @@ mod tests {
             assert_eq!([junction, junction.reverse_complement(k - 1)].map(|it| plan.locate_junction(it)), [place; 2]);
         }
         places.chunk_by(|a, b| a == b).count()
+    }
+
+    #[test]
+    fn a_locator_agrees_with_the_plan_along_a_sequence_and_after_jumps() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut draw = |alphabet: &[u8], len| (0..len).map(|_| *rng.choice(alphabet).unwrap()).collect::<Vec<_>>();
+        let letters = [draw(b"ACGT", 900), draw(b"AAAT", 300), b"ACG".repeat(60), draw(b"ACGT", 300)].concat();
+        for k in (15..=127).step_by(2) {
+            let layout = Layout::new(k, 1 << 30, 64);
+            let heats = [Heat::Cold, Heat::Combined, Heat::Split { run: 3, combine: true }];
+            let heat = heats.into_iter().cycle().take(layout.slots()).collect();
+            let plan = Plan { layout, heat, weights: Vec::new(), combine: true, split_partitions: 9, shard_bytes: 0 };
+            with_width!(k, W => {
+                let mut locator = Locator::<W>::new(&plan);
+                for (_, bases) in letters.windows(k - 1).enumerate().filter(|(at, _)| at % 200 < 190) {
+                    let junction = Kmer::from_letters(bases).unwrap();
+                    assert_eq!(locator.locate(junction), plan.locate_junction(junction));
+                }
+            });
+        }
     }
 
     #[test]

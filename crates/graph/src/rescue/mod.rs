@@ -90,17 +90,21 @@ impl<'a, const W: usize> Walks<'a, W> {
 
     /// Takes a walk as far as it can go within its partition. Gives the last thing that it did there.
     fn walk_within(&self, walk: &mut Leg<W>, counts_at: &mut Lookup<W>) -> RescueStep {
-        let (k, partition) = (self.rules.k, walk.partition);
-        let mut junction =
-            walk.steps.iter().fold(walk.first, |junction, step| extended(junction, step.base(), k).suffix());
+        let after = |junction, base| extended(junction, base, self.rules.k).suffix();
+        let mut junction = walk.steps.iter().fold(walk.first, |junction, step| after(junction, step.base()));
+        let mut counts = counts_at(junction).expect("the walk was sent to its junction's partition");
         loop {
-            let outcome = self.rules.rescue_step(&counts_at(junction), walk.steps.len());
+            let outcome = self.rules.rescue_step(&counts, walk.steps.len());
             let RescueStep::Take { base, count } = outcome else { return outcome };
-            junction = extended(junction, base, k).suffix();
-            walk.partition = self.table.partition_of(junction);
-            walk.steps.push(Step::new(base, walk.partition != partition, count));
-            if walk.partition != partition {
-                return outcome;
+            junction = after(junction, base);
+            let found = counts_at(junction);
+            walk.steps.push(Step::new(base, found.is_err(), count));
+            match found {
+                Ok(next) => counts = next,
+                Err(partition) => {
+                    walk.partition = partition;
+                    return outcome;
+                }
             }
         }
     }

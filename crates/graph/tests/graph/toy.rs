@@ -44,7 +44,7 @@ impl Layout {
 /// The count of each canonical k-mer, and whether it is carried.
 pub type Table<const W: usize> = BTreeMap<Kmer<W>, (u64, bool)>;
 
-/// One node's view of a table. It panics if it is asked what only another node or another partition would know.
+/// One node's view of a table. It panics if it is asked what only another node would know.
 struct NodeTable<'a, const W: usize> {
     table: &'a Table<W>,
     k: usize,
@@ -64,13 +64,15 @@ impl<const W: usize> KmerTable<W> for NodeTable<'_, W> {
     fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()> {
         assert_eq!(self.holder_of(partition), self.rank);
         visit(&mut |junction| {
-            assert_eq!(self.partition_of(junction), partition);
+            if self.partition_of(junction) != partition {
+                return Err(self.partition_of(junction));
+            }
             let known: [_; 8] = std::array::from_fn(|at| {
                 let entering = junction.predecessor(at as u8 % 4, self.k);
                 let kmer = if at < 4 { entering } else { entering.successor(at as u8 % 4, self.k) };
                 self.table.get(&kmer.canonical(self.k)).copied().unwrap_or_default()
             });
-            JunctionCounts { counts: known.map(|known| known.0), carried: known.map(|known| known.1) }
+            Ok(JunctionCounts { counts: known.map(|known| known.0), carried: known.map(|known| known.1) })
         });
         Ok(())
     }

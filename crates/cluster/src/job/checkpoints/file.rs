@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,6 +16,9 @@ use crate::platform::{Disk, File};
 const PREFIX: &str = "checkpoint-";
 /// A header holds the record's number, the length and the checksum of its body, and its own checksum.
 const HEADER_BYTES: u64 = 32;
+/// A node writes one file for so many parts of its own, up to a limit.
+const PARTS_PER_FILE: usize = 16;
+const MOST_FILES: usize = 8;
 /// The number of the record that describes the checkpoint.
 pub(super) const DESCRIPTION: u64 = u64::MAX;
 
@@ -82,20 +86,37 @@ pub(super) fn records(file: &Arc<dyn File>) -> Vec<(u64, Record)> {
     records
 }
 
-/// Appends records to a new file, from any number of threads.
+/// Appends records to new files in turn, from any number of threads. A filesystem lets only one thread write into a file
+/// at a time, which in a virtual machine fills the page cache more slowly than the network brings the parts.
 pub(super) struct Writer {
+    files: Vec<OpenFile>,
+    turn: AtomicUsize,
+}
+
+impl Writer {
+    /// Makes enough files for about so many parts. Their writers count up from that of `name`.
+    pub fn create(disk: &dyn Disk, name: Name, description: &[u8], parts: usize) -> io::Result<Self> {
+        let create = |number: usize| {
+            let name = Name { writer: name.writer.wrapping_add(number as u64), ..name };
+            let file = OpenFile { file: disk.open(&name.text())?, end: Mutex::new(0) };
+            file.append(DESCRIPTION, description).map(|_| file)
+        };
+        let files = (0..(parts / PARTS_PER_FILE).clamp(1, MOST_FILES)).map(create).collect::<io::Result<_>>()?;
+        Ok(Self { files, turn: AtomicUsize::new(0) })
+    }
+
+    pub fn append(&self, number: u64, body: &[u8]) -> io::Result<Record> {
+        self.files[self.turn.fetch_add(1, Relaxed) % self.files.len()].append(number, body)
+    }
+}
+
+struct OpenFile {
     file: Arc<dyn File>,
     end: Mutex<u64>,
 }
 
-impl Writer {
-    pub fn create(disk: &dyn Disk, name: Name, description: &[u8]) -> io::Result<Self> {
-        let writer = Self { file: disk.open(&name.text())?, end: Mutex::new(0) };
-        writer.append(DESCRIPTION, description)?;
-        Ok(writer)
-    }
-
-    pub fn append(&self, number: u64, body: &[u8]) -> io::Result<Record> {
+impl OpenFile {
+    fn append(&self, number: u64, body: &[u8]) -> io::Result<Record> {
         let (length, checksum) = (body.len() as u64, xxh3_64(body));
         let mut header = [number, length, checksum, 0].map(u64::to_le_bytes);
         header[3] = xxh3_64(header[..3].as_flattened()).to_le_bytes();
@@ -117,11 +138,25 @@ mod tests {
     use crate::platform::disk_in;
 
     #[test]
+    fn many_parts_are_spread_over_files_that_each_describe_the_checkpoint() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, name) = (disk_in(folder.path()), Name { key: 1, version: 2, writer: u64::MAX });
+        let writer = Writer::create(&*disk, name, &[7], 2 * PARTS_PER_FILE).unwrap();
+        (4..7).for_each(|number| drop(writer.append(number, &[10 * number as u8]).unwrap()));
+        let read = |name: Name| {
+            assert_eq!((name.key, name.version), (1, 2));
+            Vec::from_iter(records(&disk.open(&name.text()).unwrap()).iter().map(|it| (it.0, it.1.read().unwrap()[0])))
+        };
+        let files = Vec::from_iter(Name::list(&*disk).unwrap().into_iter().map(read));
+        assert_eq!(files, [&[(DESCRIPTION, 7), (5, 50)][..], &[(DESCRIPTION, 7), (4, 40), (6, 60)]]);
+    }
+
+    #[test]
     fn damage_anywhere_in_a_file_never_gives_a_wrong_part() {
         let folder = tempfile::tempdir().unwrap();
         let (disk, name) = (disk_in(folder.path()), Name { key: 1, version: 2, writer: 3 });
         let whole = [(DESCRIPTION, b"summary".to_vec()), (4, b"first".to_vec()), (9, b"second".to_vec())];
-        let writer = Writer::create(&*disk, name, &whole[0].1).unwrap();
+        let writer = Writer::create(&*disk, name, &whole[0].1, 2).unwrap();
         whole[1..].iter().for_each(|(number, body)| drop(writer.append(*number, body).unwrap()));
         assert_eq!(Name::list(&*disk).unwrap(), [name]);
 

@@ -105,7 +105,7 @@ impl<'a> DiskCheckpoints<'a> {
             }
         }
         if any_to_copy {
-            let writer = self.create(key, version, &description)?;
+            let writer = self.create(key, version, &description, to_copy.len())?;
             team.exchange_into(writer, |post| {
                 team.map(to_copy.into_iter().enumerate().collect(), |(turn, part)| {
                     self.send_copy(post, turn, part, &own.parts[&part].read()?)
@@ -115,10 +115,10 @@ impl<'a> DiskCheckpoints<'a> {
         Ok(Some(checkpoint(version, description, share, own.parts)))
     }
 
-    fn create(&self, key: u64, version: u64, description: &Description) -> Result<Arc<Writer>> {
+    fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
         let name = Name { key, version, writer: self.writer_id() };
         let description = postcard::to_stdvec(description).expect("plain data can be encoded");
-        Ok(Arc::new(Writer::create(&*self.context.node.disk, name, &description)?))
+        Ok(Arc::new(Writer::create(&*self.context.node.disk, name, &description, parts)?))
     }
 
     /// Differs for every process and epoch.
@@ -185,7 +185,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (version, first) = (hash_of(&writers), parts_before(team.rank()));
         let description = Description { parts: parts_before(team.size()), summary };
 
-        let (writer, share) = (self.create(key, version, &description)?, Vec::from_iter(first..first + parts));
+        let (writer, share) = (self.create(key, version, &description, parts)?, Vec::from_iter(first..first + parts));
         let records = team.exchange_into(writer.clone(), |post| {
             team.map(share.clone(), |number| {
                 let body = part(number - first)?;
@@ -207,7 +207,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
     fn save_summary(&self, key: u64, summary: Vec<u8>) -> Result<()> {
         let key = key_on_disk(key, Role::Replacement);
         self.in_use.lock().insert(key);
-        self.create(key, SUMMARY_ONLY, &Description { parts: 0, summary }).map(drop)
+        self.create(key, SUMMARY_ONLY, &Description { parts: 0, summary }, 0).map(drop)
     }
 }
 
