@@ -82,7 +82,8 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let partner = effort.slowest_link.and_then(|(partner, _)| hosts.get(host_of.get(&partner)?));
         let serving = partner.filter(|it| it.speed > 2.0 * host.speed).map_or(0.0, |it| excuse(it.speed / usual_speed));
         let own = [
-            (Cause::Stops, beyond(effort.stopped, usual_stops), 0.0),
+            // A node that is flooded with frames is late for its readings too.
+            (Cause::Stops, beyond(effort.stopped, usual_stops), excuse(host.speed / usual_speed.max(host.best_speed))),
             (Cause::Disk, beyond(host.writing, usual_writing), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
