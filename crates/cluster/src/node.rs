@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
@@ -37,7 +38,7 @@ use crate::store::submit::SubmitHandler;
 
 /// A batch that comes while the team is forming waits this long for the team to be ready.
 const SUBMIT_WAIT: Duration = Duration::from_millis(500);
-/// After the end, voters stay this long, so that whoever has yet to hear of it can. Those
+/// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
 /// No stream may have more batches, because the inventory of batches has a bit for each.
@@ -164,11 +165,31 @@ impl Node {
         // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.
         if is_voter && (peers.len() > 1 || self.context.sources().iter().any(Source::is_stream)) {
             let was_turned_away = self.context.job_update.borrow().job == 0;
-            tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
+            let limit = if was_turned_away { GATHERING } else { self.lingering() };
+            let _ = timeout(limit, self.await_all_told(&outcome)).await;
         }
         let link_timeout = self.context.job_update.borrow().view.link_timeout;
         let _ = timeout(2 * link_timeout, self.await_exits_on_standby()).await;
         outcome
+    }
+
+    /// Returns once every node has heard of a success, or has gone. It never does if a client or an absent node may yet ask.
+    async fn await_all_told(&self, outcome: &Outcome) {
+        let has_clients = self.context.config.spec.serve || self.context.sources().iter().any(Source::is_stream);
+        let is_whole = self.context.job_update.borrow().view.absent.is_empty();
+        if has_clients || !is_whole || !matches!(outcome, Outcome::Published(_)) {
+            return std::future::pending().await;
+        }
+        let is_told = async |node| match self.follower.rpc.call(node, &Request::Presence).await {
+            Ok(answer) => matches!(answer, Response::Presence(presence) if presence.has_ended),
+            Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+        };
+        let await_told = async |node| {
+            while !is_told(node).await {
+                tokio::time::sleep(LINGER / 50).await;
+            }
+        };
+        join_all((0..self.context.config.spec.peers.len()).map(await_told)).await;
     }
 
     /// A node that was left out for its slow network needs longer than the others to hear of the end. So the leader

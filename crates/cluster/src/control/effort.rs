@@ -25,7 +25,8 @@ pub(super) struct Reading {
     pub is_assembling: bool,
     /// See [`Effort::running`].
     pub is_running: bool,
-    pub is_writing: bool,
+    pub is_disk_busy: bool,
+    pub disk_latency: Duration,
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -73,6 +74,7 @@ impl EffortMeter {
             // What is sent may only have reached a buffer, so it says nothing of what the network can carry.
             best_speed: receiving.max(self.effort.best_speed),
             frames: rate(|it| it.links.values().map(|link| link.frames).sum()),
+            disk_latency: now.disk_latency.as_secs_f32(),
             slowest_link,
             other_links,
             ..Effort::default()
@@ -85,7 +87,7 @@ impl EffortMeter {
             let awake = if gap > 2.0 * interval { interval } else { gap };
             effort.stopped += (gap - awake) / seconds;
             effort.running += awake / seconds * f32::from(after.is_running);
-            effort.writing += awake / seconds * f32::from(after.is_writing);
+            effort.on_disk += awake / seconds * f32::from(after.is_disk_busy);
         }
         self.effort = effort;
     }

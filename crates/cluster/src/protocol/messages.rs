@@ -55,7 +55,9 @@ pub(crate) struct Effort {
     /// The part for which its program had work to do, and was waiting for no other node.
     pub running: f32,
     /// The part for which a batch or a result was waiting for its disk.
-    pub writing: f32,
+    pub on_disk: f32,
+    /// The seconds that the latest of those waits has taken.
+    pub disk_latency: f32,
     /// A node of the other host whose link to this node was busy for the longest time, and that link.
     pub slowest_link: Option<(usize, LinkUse)>,
     /// Its links to the remaining hosts, and within its own.

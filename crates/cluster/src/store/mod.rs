@@ -89,8 +89,17 @@ pub(crate) struct Store {
     syncing: Arc<tokio::sync::Mutex<()>>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
-    /// Each call of [`Store::write`] holds a clone of this while it runs.
-    writes: Arc<()>,
+    /// Whatever waits for the disk holds a clone of this, and leaves in it how long it took.
+    disk_work: Arc<Mutex<Duration>>,
+}
+
+/// Counts as waiting for the disk until it is dropped.
+pub(crate) struct DiskWork(Arc<Mutex<Duration>>, Instant);
+
+impl Drop for DiskWork {
+    fn drop(&mut self) {
+        *self.0.lock() = self.1.elapsed();
+    }
 }
 
 #[derive(Default)]
@@ -133,8 +142,8 @@ impl Store {
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
-        let (syncing, scrubbing, writes) = Default::default();
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, writes })
+        let (syncing, scrubbing, disk_work) = Default::default();
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work })
     }
 
     /// Refuses from now on every batch that is sent in an earlier epoch.
@@ -195,7 +204,7 @@ impl Store {
 
     /// Lets `write` add a record at the end of a segment, and returns the file and offset at which the record begins.
     fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
-        let idle = self.state.lock().idle_segments.pop();
+        let (idle, _running) = (self.state.lock().idle_segments.pop(), self.begin_disk_work());
         let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
         let written = write(&*file, offset);
 
@@ -234,6 +243,7 @@ impl Store {
 
     fn read(&self, replica: Option<Replica>) -> io::Result<Batch> {
         let replica = replica.ok_or_else(|| io::Error::other("a saved batch has gone"))?;
+        let _running = self.begin_disk_work();
         replica.read().map_err(|error| {
             let ordinal = replica.version.id.ordinal;
             self.forget(replica.version);
@@ -303,14 +313,18 @@ impl Store {
         self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Whether a client or another node is waiting for this node's disk.
-    pub fn is_writing(&self) -> bool {
-        Arc::strong_count(&self.writes) > 1
+    /// Whether anything is waiting for this node's disk.
+    pub fn is_disk_busy(&self) -> bool {
+        Arc::strong_count(&self.disk_work) > 1
     }
 
-    /// Counts as writing until it is dropped.
-    pub fn begin_writing(&self) -> Arc<()> {
-        self.writes.clone()
+    /// How long the latest piece of work on the disk has taken.
+    pub fn disk_latency(&self) -> Duration {
+        *self.disk_work.lock()
+    }
+
+    pub fn begin_disk_work(&self) -> DiskWork {
+        DiskWork(self.disk_work.clone(), Instant::now())
     }
 
     /// Runs `write` on a thread that may block, and then syncs if `durability` asks for it. `write` returns `false` if
@@ -324,7 +338,7 @@ impl Store {
         durability: Durability,
         limit: Duration,
     ) -> io::Result<bool> {
-        let (sync, _running) = (durability == Durability::Sync, self.begin_writing());
+        let (sync, _running) = (durability == Durability::Sync, self.begin_disk_work());
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
         let written = async {

@@ -114,9 +114,9 @@ fn seeds_that_once_failed_pass() {
 fn seeds_that_once_blamed_the_wrong_host_pass() {
     let scripted = |name: &str| Run::Scripted(name.to_owned());
     for (how, seeds) in [
-        (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900][..]),
+        (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900, 544_610][..]),
         (Run::Paired, &[200_015, 200_529, 301_380, 311_518, 351_093, 351_929, 350_496, 352_077]),
-        (Run::MatePairs, &[743]),
+        (Run::MatePairs, &[743, 542_907]),
         (
             Run::AimedAtPairs,
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298],

@@ -1,6 +1,6 @@
 //! Says what part of its time the team is losing to each member.
 //!
-//! Each member reports for what part of the time it was stopped, was running, was writing to its disk, and had each of
+//! Each member reports for what part of the time it was stopped, was running, was waiting for its disk, and had each of
 //! its [links](super::slow_links) busy. A member is blamed for as much of each as it has beyond twice the usual, and only while the others
 //! are waiting. Trouble that all hosts share is therefore blamed on none.
 //!
@@ -36,8 +36,10 @@ pub(super) struct Blame {
     pub lost: Vec<(Cause, f32)>,
 }
 
-/// A disk that seems idle may have written between two looks at it, for about this part of the time.
-const UNSEEN_WRITING: f32 = 0.06;
+/// A disk that seems idle may have been busy between two looks at it, for about this part of the time.
+const UNSEEN_DISK_WORK: f32 = 0.06;
+/// A disk that takes less than this for a batch is not slow, however quick the others are.
+const SLOW_DISK_SECONDS: f32 = 0.05;
 
 pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) -> BTreeMap<usize, Blame> {
     // A host goes by the number of its first member.
@@ -51,19 +53,19 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     // The nodes of a host share its disk and its network, so these are their means. The frames are of the node that gets the most.
     let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
         let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;
-        let (cores, writing, best_speed) = (mean(|it| it.cores), mean(|it| it.writing), mean(|it| it.best_speed));
+        let (cores, on_disk, best_speed) = (mean(|it| it.cores), mean(|it| it.on_disk), mean(|it| it.best_speed));
         let frames = efforts.iter().map(|it| it.frames).fold(0.0, f32::max);
         let speed = mean(|it| it.speed).max(networks[&host].delivered / efforts.len() as f32);
-        (host, Effort { cores, writing, speed, best_speed, frames, ..Effort::default() })
+        (host, Effort { cores, on_disk, speed, best_speed, frames, ..Effort::default() })
     }));
 
     let usual = |figure: fn(&Effort) -> f32| median(efforts.values().flatten().map(figure));
     let (usual_stops, usual_running) = (usual(|it| it.stopped), usual(|it| it.running));
-    let (usual_speed, usual_writing) = (usual(Effort::capacity), median(hosts.values().map(|host| host.writing)));
-    let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.writing + UNSEEN_WRITING)));
+    let (usual_speed, usual_on_disk) = (usual(Effort::capacity), median(hosts.values().map(|host| host.on_disk)));
+    let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.on_disk + UNSEEN_DISK_WORK)));
     // What all links into a usual host come to, if the busiest is like the rest.
     let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
-    let usual_frames = usual(|it| it.frames);
+    let (usual_frames, usual_latency) = (usual(|it| it.frames), usual(|it| it.disk_latency));
     let time_of_frame =
         usual(|it| (it.other_links.busy + it.slowest_link.map_or(0.0, |it| it.1.busy)) / it.frames.max(1.0));
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
@@ -77,14 +79,19 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let excuse_at = |usual: f32| {
             excuse((host.cores / 2.0).max(host.speed / usual.max(host.best_speed)).max(is_publishing.into()))
         };
-        let own_work = excuse(effort.computing().max((report.phase == Phase::INGEST).into()));
+        // A slow source would be as slow elsewhere, but the disk on which its batches are saved would not.
+        let has_slow_disk = effort.on_disk > 0.5 && effort.disk_latency > SLOW_DISK_SECONDS.max(4.0 * usual_latency);
+        let is_reading_source = report.phase == Phase::INGEST && !has_slow_disk;
+        let own_work = excuse(effort.computing().max(is_reading_source.into()));
         // A host gets no more than its share from a partner that has many to serve.
         let partner = effort.slowest_link.and_then(|(partner, _)| hosts.get(host_of.get(&partner)?));
         let serving = partner.filter(|it| it.speed > 2.0 * host.speed).map_or(0.0, |it| excuse(it.speed / usual_speed));
+        // An acknowledgement may be waiting for the partner's disk.
+        let serving = serving.max(partner.map_or(0.0, |it| excuse(it.on_disk / 2.0)));
         let own = [
             // A node that is flooded with frames is late for its readings too.
             (Cause::Stops, beyond(effort.stopped, usual_stops), excuse(host.speed / usual_speed.max(host.best_speed))),
-            (Cause::Disk, beyond(host.writing, usual_writing), excuse_at(usual_disk_speed)),
+            (Cause::Disk, beyond(host.on_disk, usual_on_disk), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
         // The head of a row takes part in every reduction with many links, each of which is as quick as any.
@@ -93,7 +100,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let links = network.links.iter().map(|&(partner, part)| {
             (Cause::Network(partner), beyond(busy, usual_links) * part / busy, serving.max(excuse_at(usual_speed)))
         });
-        // Links are also busy while their host is stopped or writes, so they get only the time that is left.
+        // Links are also busy while their host is stopped or waits for its disk, so they get only the time that is left.
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
         let (mut blame, mut left) = (Blame::default(), others_waiting);
         for (cause, part, excuse) in own.into_iter().chain(links) {

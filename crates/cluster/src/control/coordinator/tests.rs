@@ -394,18 +394,18 @@ fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_no
 
 #[test]
 fn a_host_that_writes_is_left_out_only_if_it_stands_out_and_the_others_wait() {
-    let team_at = |writing, usual_writing, usual_running| {
+    let team_at = |on_disk, usual_on_disk, usual_running| {
         let mut leader = Leader::in_first_epoch();
         leader.run(60, |leader, node| {
-            let (writing, running) = if node == 1 { (writing, 0.0) } else { (usual_writing, usual_running) };
-            let effort = Effort { writing, running, ..Effort::default() };
+            let (on_disk, running) = if node == 1 { (on_disk, 0.0) } else { (usual_on_disk, usual_running) };
+            let effort = Effort { on_disk, running, ..Effort::default() };
             Report { effort, phase: Phase::INGEST, activity: leader.now.as_secs(), ..Report::default() }
         });
         leader.team().1
     };
     assert_eq!(team_at(1.0, 0.01, 0.0), [0, 2, 3]);
-    for (writing, usual_writing, usual_running) in [(1.0, 0.01, 1.0), (0.07, 0.001, 0.0), (1.0, 0.6, 0.0)] {
-        assert_eq!(team_at(writing, usual_writing, usual_running), [0, 1, 2, 3]);
+    for (on_disk, usual_on_disk, usual_running) in [(1.0, 0.01, 1.0), (0.07, 0.001, 0.0), (1.0, 0.6, 0.0)] {
+        assert_eq!(team_at(on_disk, usual_on_disk, usual_running), [0, 1, 2, 3]);
     }
 }
 

@@ -189,7 +189,7 @@ fn sync<T>(context: &EpochContext, files: Vec<Arc<File>>, meanwhile: impl FnOnce
     let syncs: Vec<_> =
         files.into_iter().map(|file| context.node.scheduler.offload(move || file.sync_data())).collect();
     let done_meanwhile = meanwhile()?;
-    let _writing = context.node.store.begin_writing();
+    let _writing = context.node.store.begin_disk_work();
     let syncing = async {
         for sync in syncs {
             sync.await?;
