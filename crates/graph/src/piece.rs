@@ -111,9 +111,7 @@ pub(crate) fn write(
     } else {
         out.extend([ends, len as u64, total_count].map(u64::to_le_bytes));
     }
-    for word in words {
-        out.push(word.to_le_bytes());
-    }
+    out.extend(words.map(u64::to_le_bytes));
 }
 
 /// Calls `write`, which must append one record, and notes in that record whether it has merged alleles.

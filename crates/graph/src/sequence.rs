@@ -94,13 +94,20 @@ impl<'a> Sequence<'a> {
     /// The packed form, 32 bases to a word with the first in the lowest bits. Bits past the end are zero.
     #[inline]
     pub fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
-        (0..self.words.len()).map(move |word| self.window(32 * word as isize) & first_bases(self.len - 32 * word))
+        (0..self.words.len()).map(move |word| {
+            let bases =
+                if self.reversed { self.window(32 * word as isize) } else { u64::from_le_bytes(self.words[word]) };
+            bases & first_bases(self.len - 32 * word)
+        })
     }
 
     /// The number of bases that are G or C, which are those whose two bits differ.
     #[inline]
     pub fn gc_bases(self) -> u64 {
-        self.words().map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones())).sum()
+        Self { reversed: false, ..self }
+            .words()
+            .map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones()))
+            .sum()
     }
 
     /// The number of positions at which two sequences differ, as far as both go.

@@ -59,31 +59,27 @@ pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
     Ok(made.into_iter().enumerate().map(route).collect())
 }
 
-/// Sends each member's range into a part on its own host, and into a copy on the node that holds its second copies.
+/// Sends each member's range into a part on its own host, and into a copy on one of its partners. The results go to
+/// different partners, since each link's text is written by one thread.
 pub(super) fn to_parts(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
     let team = &*context.team;
-    let partner = context.replicator.partners.first().copied();
-    let holders = team.all_gather(Vec::from_iter([team.rank()].into_iter().chain(partner)))?;
-    let route = |(name, text): &(&str, Text)| {
+    let partners =
+        team.all_gather(Vec::from_iter(context.replicator.partners.iter().copied().cycle().take(texts.len())))?;
+    let route = |(number, (name, text)): (usize, &(&str, Text))| {
+        let holders_of = |rank: usize| Vec::from_iter([rank].into_iter().chain(partners[rank].get(number).copied()));
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
-        for (rank, holders) in holders.iter().enumerate() {
-            for (copy, &holder) in holders.iter().enumerate() {
+        for (rank, copies) in copies.iter_mut().enumerate() {
+            for (copy, holder) in holders_of(rank).into_iter().enumerate() {
                 let file = drafts.part_name(rank, &[["", "copy-"][copy], name].concat());
                 if holder == team.rank() {
                     made.insert(rank, create(context, drafts, &file)?);
                 }
-                copies[rank].push(Copy { holder, host: context.locations[holder].host.clone(), file });
+                copies.push(Copy { holder, host: context.locations[holder].host.clone(), file });
             }
         }
-        Ok(Route {
-            range: 0..text.sizes.iter().sum(),
-            direct: None,
-            holders: holders[team.rank()].clone(),
-            made,
-            copies,
-        })
+        Ok(Route { range: 0..text.sizes.iter().sum(), direct: None, holders: holders_of(team.rank()), made, copies })
     };
-    texts.iter().map(route).collect()
+    texts.iter().enumerate().map(route).collect()
 }
 
 fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<File>> {

@@ -230,6 +230,8 @@ fn deliver(context: &EpochContext, texts: &[(&'static str, Text)], routes: &[Rou
             text.sizes.iter().scan(route.range.start, |next, size| Some(std::mem::replace(next, *next + size)));
         pieces.extend(offsets.enumerate().map(|(piece, offset)| (number, piece, offset)));
     }
+    // Only one thread at a time can write into a file, so the results take turns, and all end together.
+    pieces.sort_by_key(|&(number, piece, _)| (piece << 20) / texts[number].1.sizes.len());
     context.reporter.expect(pieces.len());
     let by_result = routes.iter().map(|route| route.made.clone()).collect();
     let received = (!context.config().spec.parts).then(AtomicU64::default);
