@@ -118,6 +118,7 @@ pub struct Sample {
     layout: Layout,
     total_kmers: u64,
     nodes: usize,
+    #[serde(with = "sparse")]
     slots: Vec<SlotCounts>,
     bases: u64,
     windows: u64,
@@ -371,6 +372,24 @@ impl SlotCounts {
         self.second = self.second.saturating_add(other.second);
         self.novelty += other.novelty;
         self.pairs_with_one_core += other.pairs_with_one_core;
+    }
+}
+
+/// Encodes only the slots that have records, each after the number of empty ones before it. In a large team, one node's
+/// sample has far fewer records than there are slots.
+mod sparse {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::SlotCounts;
+
+    pub fn serialize<S: Serializer>(slots: &[SlotCounts], serializer: S) -> Result<S::Ok, S::Error> {
+        let stretches = slots.split_inclusive(|slot| slot.all > 0);
+        Vec::from_iter(stretches.map(|stretch| (stretch.len() - 1, stretch[stretch.len() - 1]))).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<SlotCounts>, D::Error> {
+        let stretch = |(empty, last)| std::iter::repeat_n(SlotCounts::default(), empty).chain([last]);
+        Ok(Vec::<(usize, SlotCounts)>::deserialize(deserializer)?.into_iter().flat_map(stretch).collect())
     }
 }
 

@@ -165,7 +165,7 @@ impl Table {
             *self = Self { subject, ..Self::default() };
         }
         if chosen.is_none() {
-            self.plan = Some(Arc::new(sample::draw(context, k)?.into_plan(context.tuning.remedies)));
+            self.plan = Some(Arc::new(sample::plan(context, k)?));
         } else if inventories.iter().any(|inventory| inventory.plan != chosen) {
             self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
         }

@@ -2,17 +2,26 @@
 //!
 //! This sample decides only where work is done. So it may depend on how the reads fall into batches and nodes.
 
+use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::Result;
-use thresh_table::Sample;
+use thresh_table::{Plan, Sample};
 
 use crate::context::Context;
 
 /// A member's sample is drawn from at least this many of its batches, evenly spaced, since input may be sorted.
 const SAMPLED_BATCHES: usize = 32;
 
-/// Samples evenly spaced reads of evenly spaced batches, over the whole team.
-pub(super) fn draw(context: &Context, k: usize) -> Result<Sample> {
+/// The value of the reduction. The node that merges the last sample makes the plan, which is far smaller to hand round.
+#[derive(Serialize, Deserialize)]
+enum Merged {
+    /// The samples of so many nodes.
+    Part(Box<Sample>, usize),
+    Whole(Plan),
+}
+
+/// Makes the plan from evenly spaced reads of evenly spaced batches, over the whole team.
+pub(super) fn plan(context: &Context, k: usize) -> Result<Plan> {
     let reads = &context.reads;
     let (team, kmers) = (context.team, reads.summary.kmers(k));
     let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
@@ -30,5 +39,14 @@ pub(super) fn draw(context: &Context, k: usize) -> Result<Sample> {
         Ok(())
     })?;
     let own = samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty);
-    team.all_reduce(own, Sample::merge)
+    let merged = |sample: Sample, nodes| match nodes == team.size() {
+        true => Merged::Whole(sample.into_plan(context.tuning.remedies)),
+        false => Merged::Part(Box::new(sample), nodes),
+    };
+    let merge = |first, second| match (first, second) {
+        (Merged::Part(first, some), Merged::Part(second, more)) => merged(first.merge(*second), some + more),
+        _ => unreachable!("nothing is added to the samples of all nodes"),
+    };
+    let Merged::Whole(plan) = team.all_reduce(merged(own, 1), merge)? else { unreachable!("every node has a sample") };
+    Ok(plan)
 }
