@@ -1,15 +1,19 @@
 //! Recognises compressed streams by their first bytes, and decompresses them.
 
-use std::io::{self, BufReader, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::ops::Range;
 
-use flate2::bufread::MultiGzDecoder;
+use sirocco::Format;
+use sirocco::inflate::Decoder;
 
 use crate::error::Cause;
-use crate::window::Text;
+use crate::window::{Text, refill_by_reading};
 
 /// The number of leading bytes that identify the compression format.
 pub const MAGIC_BYTES: u64 = 6;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+/// The size of a buffer that gzip is inflated into. Whenever it is full, its last 32 KiB are moved to the front.
+const INFLATED_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Codec {
@@ -36,36 +40,109 @@ impl Codec {
 
 /// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
 /// checksum.
-pub struct Decompressed<'a> {
-    codec: Codec,
-    reader: Box<dyn Read + Send + 'a>,
+pub enum Decompressed<'a> {
+    Plain(Box<dyn Read + Send + 'a>),
+    Gzip(Inflater<'a>),
+    Zstd(Box<dyn Read + Send + 'a>),
 }
 
 impl<'a> Decompressed<'a> {
-    pub fn new(mut stream: impl Read + Send + 'a) -> Result<Self, Cause> {
+    pub fn new(stream: impl Read + Send + 'a) -> Result<Self, Cause> {
+        Self::of_buffered(BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, stream))
+    }
+
+    /// Does the same as [`Self::new`] without copying the stream's bytes into another buffer.
+    pub fn of_buffered(mut stream: impl BufRead + Send + 'a) -> Result<Self, Cause> {
         let mut head = Vec::new();
         stream.by_ref().take(MAGIC_BYTES).read_to_end(&mut head)?;
         let codec = Codec::detect(&head)?;
-        let raw = Raw(Cursor::new(head).chain(stream));
-        let buffered = |raw| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, raw);
-        let reader: Box<dyn Read + Send> = match codec {
-            Codec::Plain => Box::new(raw),
-            Codec::Gzip => Box::new(MultiGzDecoder::new(buffered(raw))),
-            Codec::Zstd => Box::new(zstd::Decoder::with_buffer(buffered(raw))?),
-        };
-        Ok(Self { codec, reader })
+        let stream = Cursor::new(head).chain(stream);
+        Ok(match codec {
+            Codec::Plain => Self::Plain(Box::new(Raw(stream))),
+            Codec::Gzip => Self::Gzip(Inflater::new(Box::new(stream))),
+            Codec::Zstd => Self::Zstd(Box::new(zstd::Decoder::new(Raw(stream))?)),
+        })
     }
 }
 
 impl Text for Decompressed<'_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
-        self.reader.read(buffer).map_err(|error| match error.downcast() {
-            Ok(RawError(error)) => Cause::Unreadable(error),
-            Err(error) => {
-                let codec = if self.codec == Codec::Gzip { "gzip" } else { "zstd" };
-                Cause::Compression { codec, offset, detail: error.to_string() }
+        match self {
+            Self::Gzip(inflater) => inflater.read(offset, buffer),
+            Self::Plain(reader) | Self::Zstd(reader) => reader.read(buffer).map_err(|error| match error.downcast() {
+                Ok(RawError(error)) => Cause::Unreadable(error),
+                Err(error) => Cause::Compression { codec: "zstd", offset, detail: error.to_string() },
+            }),
+        }
+    }
+
+    fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
+        match self {
+            Self::Gzip(inflater) => inflater.refill(offset, buffer, unread),
+            _ => refill_by_reading(buffer, unread, |rest| self.read(offset, rest)),
+        }
+    }
+}
+
+/// Inflates the members of a gzip stream straight into a window's buffer, where the decoder also finds its history. So the
+/// text is parsed where it was written. One inflater serves either [`Text::read`] or [`Text::refill`], and not both.
+pub struct Inflater<'a> {
+    stream: Box<dyn BufRead + Send + 'a>,
+    decoder: Box<Decoder>,
+    /// Where the decoder's part of the buffer begins, or `None` between members.
+    member_start: Option<usize>,
+    /// The buffer for [`Text::read`], and its unread part.
+    own: (Vec<u8>, Range<usize>),
+}
+
+impl<'a> Inflater<'a> {
+    fn new(stream: Box<dyn BufRead + Send + 'a>) -> Self {
+        Self { stream, decoder: Box::new(Decoder::new(Format::Gzip)), member_start: None, own: Default::default() }
+    }
+}
+
+impl Text for Inflater<'_> {
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        let (mut own, mut unread) = std::mem::take(&mut self.own);
+        if unread.is_empty() {
+            unread = self.refill(offset, &mut own, unread)?;
+        }
+        let count = unread.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&own[unread.start..][..count]);
+        self.own = (own, unread.start + count..unread.end);
+        Ok(count)
+    }
+
+    fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, mut unread: Range<usize>) -> Result<Range<usize>, Cause> {
+        buffer.resize(INFLATED_BUFFER_BYTES, 0);
+        loop {
+            let input = match self.stream.fill_buf() {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                input => input?,
+            };
+            let start = match self.member_start {
+                Some(start) if unread.end == buffer.len() => {
+                    let dropped = self.decoder.make_room(&mut buffer[start..]);
+                    unread = unread.start - dropped..unread.end - dropped;
+                    start
+                }
+                Some(start) => start,
+                None if input.is_empty() => return Ok(unread),
+                None => {
+                    buffer.copy_within(unread.clone(), 0);
+                    unread = 0..unread.len();
+                    unread.end
+                }
+            };
+            let progress = self.decoder.decompress(input, &mut buffer[start..], input.is_empty());
+            let progress =
+                progress.map_err(|it| Cause::Compression { codec: "gzip", offset, detail: it.to_string() })?;
+            self.stream.consume(progress.consumed);
+            self.member_start = (!progress.done).then_some(start);
+            if !progress.output.is_empty() {
+                return Ok(unread.start..unread.end + progress.output.len());
             }
-        })
+        }
     }
 }
 
@@ -84,6 +161,41 @@ impl<R: Read> Read for Raw<R> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => return result.map_err(|error| io::Error::other(RawError(error))),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::window::Window;
+
+    /// Members are empty, tiny, or end exactly where the buffer does, and the stream comes in pieces of any size.
+    #[test]
+    fn a_window_on_gzip_shows_the_whole_text_wherever_its_members_end() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for piece_bytes in [1, 7, 1000, 1 << 20].repeat(3) {
+            let (mut text, mut stream) = (Vec::new(), Vec::new());
+            for _ in 0..8 {
+                let len = [0, 1, 3, INFLATED_BUFFER_BYTES - rng.usize(..4), 600_000][rng.usize(..5)];
+                let member: Vec<u8> = (0..len).map(|_| b"AAAC"[rng.usize(..4)]).collect();
+                let mut encoder = flate2::write::GzEncoder::new(&mut stream, flate2::Compression::fast());
+                encoder.write_all(&member).and_then(|()| encoder.try_finish()).unwrap();
+                text.extend(member);
+            }
+            let inflated = Decompressed::of_buffered(BufReader::with_capacity(piece_bytes, &stream[..])).unwrap();
+            let mut buffer = Vec::new();
+            let mut window = Window::new(inflated, 0, &mut buffer);
+            while window.offset() < text.len() as u64 {
+                let (expected, wanted) = (&text[window.offset() as usize..], rng.usize(1..=4));
+                let unread = window.peek(wanted).unwrap();
+                assert!(expected.starts_with(unread) && unread.len() >= wanted.min(expected.len()));
+                let taken = unread.len().saturating_sub(rng.usize(..4));
+                window.consume(taken);
+            }
+            assert_eq!(window.peek(1).unwrap(), b"");
         }
     }
 }

@@ -68,7 +68,7 @@ impl<P: AsRef<Path>> Lane<P> {
                     let workers = (threads_per_file - 1).min(MAX_GZIP_WORKERS);
                     Box::new(ParallelGzip::spawn(scope, input, SLICE_BYTES, workers, &on_rereading))
                 } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
-                    Box::new(Decompressed::new(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
+                    Box::new(Decompressed::of_buffered(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
                 } else {
                     Box::new(Decompressed::new(FromStart::new(input.file())).map_err(|it| it.in_file(input.name()))?)
                 };
@@ -89,7 +89,7 @@ impl Lane<Stream<'_>> {
         threads: usize,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        let texts = self.try_map(|Stream { name, reader }| match Decompressed::new(reader) {
+        let texts = self.try_map(|Stream { name, reader }| match Decompressed::of_buffered(reader) {
             Ok(text) => Ok((name, Box::new(text) as Box<dyn Text + Send>)),
             Err(cause) => Err(cause.in_file(&name)),
         })?;

@@ -1,5 +1,7 @@
 //! A buffer that slides over a text, so that neither a batch nor a line has to fit in memory.
 
+use std::ops::Range;
+
 use crate::error::Cause;
 
 /// The size of the buffer. It is large enough to make the cost of system calls small, and small enough that the text is
@@ -11,11 +13,31 @@ pub trait Text {
     /// Reads the bytes at `offset`, which is where the previous call ended. Returns how many were read, which is zero
     /// only at the end of the text.
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause>;
+
+    /// Adds the bytes at `offset` to the few that are `unread` in a window's buffer, and returns where all of those then
+    /// lie. Each call is given the buffer as the last one left it.
+    fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
+        refill_by_reading(buffer, unread, |rest| self.read(offset, rest))
+    }
+}
+
+/// Does the work of [`Text::refill`] by moving the unread bytes to the front, and letting `read` fill the rest.
+pub fn refill_by_reading(
+    buffer: &mut [u8],
+    unread: Range<usize>,
+    read: impl FnOnce(&mut [u8]) -> Result<usize, Cause>,
+) -> Result<Range<usize>, Cause> {
+    buffer.copy_within(unread.clone(), 0);
+    Ok(0..unread.len() + read(&mut buffer[unread.len()..])?)
 }
 
 impl<T: Text + ?Sized> Text for Box<T> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
         (**self).read(offset, buffer)
+    }
+
+    fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
+        (**self).refill(offset, buffer, unread)
     }
 }
 
@@ -30,29 +52,29 @@ pub enum Then {
 
 pub struct Window<'a, T> {
     text: T,
-    buffer: &'a mut [u8],
+    buffer: &'a mut Vec<u8>,
     /// The unread part of the buffer is `start..end`.
     start: usize,
     end: usize,
-    /// Where in the text the buffer begins.
-    buffer_offset: u64,
+    /// Where in the text that part ends.
+    end_offset: u64,
     exhausted: bool,
 }
 
 /// Resizes `buffer` for a window on about `expected_bytes` of text, so that small inputs get small buffers.
-pub fn sized_buffer(buffer: &mut Vec<u8>, expected_bytes: u64) -> &mut [u8] {
+pub fn sized_buffer(buffer: &mut Vec<u8>, expected_bytes: u64) -> &mut Vec<u8> {
     buffer.resize(expected_bytes.clamp(16, WINDOW_BYTES as u64) as usize, 0);
     buffer
 }
 
 impl<'a, T: Text> Window<'a, T> {
-    pub fn new(text: T, offset: u64, buffer: &'a mut [u8]) -> Self {
-        Self { text, buffer, start: 0, end: 0, buffer_offset: offset, exhausted: false }
+    pub fn new(text: T, offset: u64, buffer: &'a mut Vec<u8>) -> Self {
+        Self { text, buffer, start: 0, end: 0, end_offset: offset, exhausted: false }
     }
 
     /// Returns the offset in the text of the next unread byte.
     pub fn offset(&self) -> u64 {
-        self.buffer_offset + self.start as u64
+        self.end_offset - (self.end - self.start) as u64
     }
 
     /// Returns the unread bytes in the buffer. There are at least `wanted` of them, unless the text ends first.
@@ -70,10 +92,9 @@ impl<'a, T: Text> Window<'a, T> {
 
     #[cold]
     fn slide(&mut self) -> Result<(), Cause> {
-        self.buffer.copy_within(self.start..self.end, 0);
-        (self.buffer_offset, self.start, self.end) = (self.offset(), 0, self.end - self.start);
-        let count = self.text.read(self.buffer_offset + self.end as u64, &mut self.buffer[self.end..])?;
-        self.end += count;
+        let unread = self.text.refill(self.end_offset, self.buffer, self.start..self.end)?;
+        let count = unread.len() - (self.end - self.start);
+        (self.start, self.end, self.end_offset) = (unread.start, unread.end, self.end_offset + count as u64);
         self.exhausted = count == 0;
         Ok(())
     }
