@@ -361,10 +361,7 @@ impl Node {
         };
         let put = move |store: &Store| store.put(epoch, version, false, &batch);
         match if is_member { self.context.store.write(put, durability, limit).await } else { Ok(false) } {
-            Ok(true) => {
-                self.context.store.uncache_second_replicas();
-                Response::Done
-            }
+            Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
             Err(error) => {
                 // The sender blames the link, and of its two ends the leader could pick the wrong one.

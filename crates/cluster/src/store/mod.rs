@@ -43,8 +43,6 @@ use crate::protocol::Durability;
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
-/// Second replicas are dropped from the page cache whenever so many bytes of them have been written.
-const UNCACHED_EVERY_BYTES: u64 = 16 << 20;
 
 /// What is known of a replica without reading it.
 #[derive(Clone)]
@@ -93,8 +91,6 @@ pub(crate) struct Store {
     scrubbing: Mutex<()>,
     /// Whatever waits for the disk holds a clone of this, and leaves in it how long it took.
     disk_work: Arc<Mutex<Duration>>,
-    /// Held while second replicas are being dropped from the cache.
-    uncaching: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Counts as waiting for the disk until it is dropped.
@@ -119,11 +115,8 @@ struct State {
     selected: BTreeMap<SourceId, Arc<BatchDigests>>,
     /// The earliest epoch that is not over.
     fence: u64,
-    /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other. Those for
-    /// second replicas come second, and hold nothing else.
-    idle_segments: [Vec<(Arc<dyn File>, u64)>; 2],
-    /// The bytes of second replicas that have been written since they were last dropped from the cache.
-    cached_bytes: u64,
+    /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
+    idle_segments: Vec<(Arc<dyn File>, u64)>,
     segments_made: usize,
     unsynced: Vec<Arc<dyn File>>,
     /// Whether the folder has a new file, whose name needs a sync of its own.
@@ -149,8 +142,8 @@ impl Store {
             state.note_unsynced(&file);
             state.has_unsynced_names = true;
         }
-        let (syncing, scrubbing, disk_work, uncaching) = Default::default();
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work, uncaching })
+        let (syncing, scrubbing, disk_work) = Default::default();
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work })
     }
 
     /// Refuses from now on every batch that is sent in an earlier epoch.
@@ -179,12 +172,10 @@ impl Store {
                 return Ok(epoch >= state.fence);
             }
         }
-        let place =
-            self.append(!is_first, |file, offset| segment::write_replica(file, offset, version, is_first, batch))?;
+        let place = self.append(|file, offset| segment::write_replica(file, offset, version, is_first, batch))?;
         let replica = Replica::new(version, is_first, batch, place);
 
         let mut state = self.state.lock();
-        state.cached_bytes += if is_first { 0 } else { replica.bytes };
         let is_in_time = epoch >= state.fence;
         if is_in_time {
             state.unreadable.retain(|other| other.key() != key);
@@ -197,7 +188,7 @@ impl Store {
     pub fn put_digests(&self, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<()> {
         let key = (source, digests.checksum());
         if !self.state.lock().digest_lists.contains_key(&key) {
-            self.append(false, |file, offset| segment::write_digests(file, offset, source, &digests))?;
+            self.append(|file, offset| segment::write_digests(file, offset, source, &digests))?;
             self.state.lock().digest_lists.insert(key, digests);
         }
         Ok(())
@@ -212,17 +203,13 @@ impl Store {
     }
 
     /// Lets `write` add a record at the end of a segment, and returns the file and offset at which the record begins.
-    fn append(
-        &self,
-        is_second: bool,
-        write: impl FnOnce(&dyn File, u64) -> io::Result<u64>,
-    ) -> io::Result<(Arc<dyn File>, u64)> {
-        let (idle, _running) = (self.state.lock().idle_segments[usize::from(is_second)].pop(), self.begin_disk_work());
+    fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
+        let (idle, _running) = (self.state.lock().idle_segments.pop(), self.begin_disk_work());
         let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
         let written = write(&*file, offset);
 
         let mut state = self.state.lock();
-        state.idle_segments[usize::from(is_second)].push((file.clone(), *written.as_ref().unwrap_or(&offset)));
+        state.idle_segments.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
         written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
         state.note_unsynced(&file);
         Ok((file, offset))
@@ -319,23 +306,6 @@ impl Store {
             state.check_syncs()
         };
         self.platform.scheduler.offload(sync).await
-    }
-
-    /// Now and then starts to write the second replicas out, and drops from the page cache those that have been. Few of
-    /// them are ever read, and the next ones then reuse their pages, which in a virtual machine cost far less than fresh
-    /// ones. Nothing waits for this, so a slow disk merely leaves more in the cache.
-    pub fn uncache_second_replicas(&self) {
-        let mut state = self.state.lock();
-        if state.cached_bytes >= UNCACHED_EVERY_BYTES
-            && let Ok(turn) = self.uncaching.clone().try_lock_owned()
-        {
-            state.cached_bytes = 0;
-            let files: Vec<_> = state.idle_segments[1].iter().map(|(file, _)| file.clone()).collect();
-            drop(self.platform.scheduler.offload(move || {
-                files.iter().for_each(|file| file.uncache());
-                drop(turn);
-            }));
-        }
     }
 
     /// For how long the present sync has been running, or zero if there is none.
