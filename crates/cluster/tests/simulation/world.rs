@@ -279,9 +279,9 @@ impl World {
         } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {
-            // It asks the voters in turn, so its news of them may be a few seconds old.
+            // It asks the voters in turn, so its news of them may be 3 s old. It then stays for up to 4 s.
             let seems_to_have_missed_the_end = reason.contains("exited while it was out of touch")
-                && self.last_outage.is_some_and(|last| self.judge.now() < last + Duration::from_secs(3))
+                && self.last_outage.is_some_and(|last| self.judge.now() < last + Duration::from_secs(3 + 4))
                 && self.struck.contains(&self.judge.workload.hosts[port]);
             let may_give_up = !is_node
                 || seems_to_have_missed_the_end

@@ -109,8 +109,15 @@ impl Holdups {
         is_news.then(warning).map(Effect::Warn)
     }
 
-    /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if it can be spared.
-    pub fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, deadline: &Deadline) -> Vec<Order> {
+    /// Names the host whose debt is furthest above the cost of an epoch, and leaves it out if enough nodes are `ready` for a
+    /// team without it.
+    pub fn judge(
+        &mut self,
+        roster: &Roster,
+        quarantine: &Quarantine,
+        deadline: &Deadline,
+        ready: Vec<usize>,
+    ) -> Vec<Order> {
         let (view, cost) = (&roster.manifest().view, cost(roster, deadline));
         let worst = self.debtor().filter(|&(node, debt)| debt > cost.as_secs_f32() && roster.report_of(node).is_some());
         if let Some((worst, debt)) = worst
@@ -145,8 +152,7 @@ impl Holdups {
         } else if sick.is_empty() {
             sick.extend(view.suppliers.iter().filter_map(|&node| Some((node, quarantine.sickness(node)?.to_owned()))));
         }
-        let rest =
-            Vec::from_iter(roster.reports().filter(|it| !sick.contains_key(&it.0)).map(|it| roster.host_of(it.0)));
+        let rest = Vec::from_iter(ready.iter().filter(|it| !sick.contains_key(it)).map(|&it| roster.host_of(it)));
         // Files can be read again, but a stream's batches must stay on two hosts.
         let needs_two_hosts = view.spans_hosts && roster.manifest().has_stream();
         if !sick.is_empty() && rest.len() >= 2 && (!needs_two_hosts || rest.iter().any(|&it| it != rest[0])) {

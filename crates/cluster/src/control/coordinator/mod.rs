@@ -166,7 +166,10 @@ impl Coordinator {
             self.effects.extend(self.holdups.mention(&self.roster));
             // A node beyond a partition goes with the rest of its side, in one epoch.
             if self.holdups.debtor().is_none_or(|(node, _)| !self.liveness.silent_together(now).contains(&node)) {
-                let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline);
+                let stays = |node| self.roster.stays(node);
+                let ready =
+                    self.roster.followers.keys().copied().filter(|&it| stays(it) || self.may_join(it, stays)).collect();
+                let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline, ready);
                 if orders.iter().any(|order| matches!(order, Order::Evict(..))) {
                     self.deadline.note_retry();
                 }

@@ -170,13 +170,21 @@ impl Roster {
     /// Whether other members do not hear this one either. It is `None` if they cannot tell, since it has no links to them.
     ///
     /// A node has links to at least about the square root of the team, and one witness is not enough. But once one of
-    /// its links has been given up, there will be a new epoch anyway.
+    /// its links has been given up, there will be a new epoch anyway. A link to the leader's host does not count, since the
+    /// fault may be with that.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
-        let is_party =
-            |&member: &usize| self.complaint_of(member).is_some_and(|it| member == node || it.0.contains(&node));
+        let is_elsewhere = |&other: &usize| self.host_of(other) != self.config.location.host;
+        let has_lost_link = |&member: &usize| {
+            let accused = self.complaint_of(member).map_or(&[][..], |it| it.0);
+            if member == node {
+                accused.iter().any(is_elsewhere)
+            } else {
+                accused.contains(&node) && is_elsewhere(&member)
+            }
+        };
         let witnesses = self.reports().filter(|(_, report)| report.unheard.contains(&node)).count();
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
-        self.stays(node).then_some(self.members.iter().any(is_party) || witnesses >= others.isqrt().max(2))
+        self.stays(node).then_some(self.members.iter().any(has_lost_link) || witnesses >= others.isqrt().max(2))
     }
 
     /// Whether this process has introduced itself, and has not been given up since.

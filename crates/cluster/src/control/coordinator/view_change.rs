@@ -23,9 +23,17 @@ use crate::protocol::view::{View, next_epoch};
 use crate::source::{hash_of, list_numbers};
 
 impl Coordinator {
-    fn is_fit(&self, node: usize, team: &BTreeMap<usize, u64>) -> bool {
+    /// Whether a follower may join a team that has these members so far.
+    pub(super) fn may_join(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
+        let (roster, is_paused) = (&self.roster, self.deadline.pause(&self.roster).is_some());
+        refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
+            && !self.quarantine.holds(roster.now, node, is_paused)
+            && (is_paused || self.is_fit(node, is_member))
+    }
+
+    fn is_fit(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
         let is_stuck = self.roster.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
-        !is_stuck && self.links.cut_off_from(node).all(|other| !team.contains_key(&other))
+        !is_stuck && self.links.cut_off_from(node).all(|other| !is_member(other))
     }
 
     /// The next view, if it is time for one. The error says why the job cannot go on, if it cannot.
@@ -39,9 +47,7 @@ impl Coordinator {
         let mut team: BTreeMap<usize, u64> = kept.collect::<Option<_>>().ok_or_else(|| self.want_of_batches())?;
         let (kept, is_paused) = (team.len(), self.deadline.pause(roster).is_some());
         for (&node, follower) in roster.followers.iter().filter(|(node, _)| !roster.stays(**node)) {
-            let is_welcome =
-                refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none();
-            if is_welcome && !self.quarantine.holds(now, node, is_paused) && (is_paused || self.is_fit(node, &team)) {
+            if self.may_join(node, |it| team.contains_key(&it)) {
                 team.insert(node, follower.incarnation);
             }
         }
@@ -75,7 +81,9 @@ impl Coordinator {
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
             (!roster.stays(node) || old.suppliers.contains(&node))
-                && (!self.is_fit(node, &team) || is_suspect(node) || self.quarantine.holds(now, node, false))
+                && (!self.is_fit(node, |it| team.contains_key(&it))
+                    || is_suspect(node)
+                    || self.quarantine.holds(now, node, false))
         };
         let suppliers: Vec<usize> = team.keys().copied().filter(is_supplier).collect();
         // Pings queue behind batches on a sick supplier's link, so links get the longest time-out while it is a member.
