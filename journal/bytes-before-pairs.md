@@ -45,7 +45,7 @@ On 32 nodes, link to clean fell from 0.28 to 0.168, and the aim was 0.15. Three 
 
 - **Unitigs are not sorted before cleaning.** They stay on the node that glued them.
 - **The filter is part of cleaning,** whose junction tables already know every end. That also spares one checksum of the graph.
-- **Bridges travel as runs,** and are compacted by partition as the reads' k-mers are ([`bridges.rs`](../crates/graph/src/clean/bridges.rs)).
+- **Bridges travel as runs,** and are compacted by partition as the reads' k-mers are ([`bridges.rs`](../crates/graph/src/rescue/bridges.rs)).
 
 Sending a fragment to the owner of its boundary k-mer would keep half of them at home, and save 0.02. It was not built.
 

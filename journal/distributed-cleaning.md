@@ -16,6 +16,8 @@ the same decisions, with no node holding the graph, and at a small share of a ro
 - **Walks travel.** A rescue walk goes to the partition that owns its junction, and steps there until it leaves. A
   lookup for each step would take two exchanges a step, up to 128 in all. A hop takes one and covers many steps.
 
+The walks have [since moved](steps-of-the-graph.md) into the exchanges of joining.
+
 ## What went wrong
 
 I expected the cost to be in the exchanges. It was in one partition. On `wheat` at 100 Mb and k = 63, with 4 nodes of 3

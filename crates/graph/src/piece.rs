@@ -3,7 +3,8 @@
 //!
 //! A record is a header word followed by the packed bases. From its lowest bit, the header holds two bits that say
 //! which ends are open, one that says whether it has merged alleles, one for the end at which it is glued next, the
-//! length in 21 bits, and the total count in 39 bits. If either number does not fit, the length field is zero, and the two numbers follow the header in a word each.
+//! length in 21 bits, and the total count in 39 bits. If either number does not fit, the length field is zero, and
+//! the two numbers follow the header in a word each.
 
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;

@@ -1,10 +1,10 @@
 //! What is kept of a counted shard in order to answer lookups.
 //!
 //! Each partition keeps its distinct super-k-mers, from which the count of any k-mer can be recomputed exactly, or only
-//! [what walks need](Keep::RareCounts) in records of the same form. It may
-//! also keep its solid k-mers, which answer faster but can take several times the memory. Singletons are never stored
-//! as k-mers. Both lists are plain bytes that spill to disk when memory is short. Each is indexed when it is first
-//! needed, and the index is kept if the pool has room for it.
+//! [what walks need](Keep::RareCounts) in records of the same form. It may also keep its solid k-mers, which answer
+//! faster but can take several times the memory. Singletons are never stored as k-mers. Both lists are plain bytes that
+//! spill to disk when memory is short. Each is indexed when it is first needed, and the index is kept if the pool has
+//! room for it.
 
 use std::io;
 use std::sync::Arc;

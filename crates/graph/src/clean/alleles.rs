@@ -3,9 +3,10 @@
 //! A *fork* is a junction with one unitig on one side, the *flank*, and two on the other, the *arms*. A bubble is two
 //! arms that share a fork at each of their ends. The steps are these.
 //!
-//! 1. The owner of each fork describes it to both arms.
+//! 1. The table that holds a fork describes it to both arms, unless it can tell that they end in different places.
 //! 2. Each arm that hears of the same other arm at both ends decides, by [`PairRules::merged_arm`]. The two see the same
-//!    bubble, so they agree. One leaves the graph. The other takes over its count, is marked as having alleles, and tells the flanks.
+//!    bubble, so they agree. One leaves the graph. The other takes over its count, is marked as having alleles, and
+//!    tells the flanks.
 //! 3. The unitigs are glued at those junctions and nowhere else. Where a likely error has been left out, it may have
 //!    been a true variant, so its neighbours must still stop at the branch.
 

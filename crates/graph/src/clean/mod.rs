@@ -1,6 +1,7 @@
-//! Cleans a unitig graph: glues in the bridges over gaps in coverage, and then removes tips, bubbles, erroneous connections and islands.
+//! Cleans a unitig graph: glues in the bridges over gaps in coverage, and then removes tips, bubbles, erroneous
+//! connections and islands. If read pairs are to be used, it then merges [`alleles`].
 //!
-//! For read pairs, it then merges [`alleles`]. The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
+//! The rules are in [`thresh_rules`]. This module applies them to a graph that is spread over the nodes.
 //!
 //! While it is being cleaned, the graph is kept in a form that can be edited. Each unitig is in a [`UnitigStore`] on the
 //! node that made it, and each of its ends is registered in the [`JunctionTable`] that owns its junction. The stores

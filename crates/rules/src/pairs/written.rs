@@ -40,7 +40,8 @@ impl PairRules {
     }
 
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
-    /// `has_tandem_repeat` must [search](super::consensus::Consensus::has_tandem_repeat) up to so many bases from that end on, before any are cut.
+    /// `has_tandem_repeat` must [search](super::consensus::Consensus::has_tandem_repeat) up to so many bases from
+    /// that end on, before any are cut.
     ///
     /// In a tandem repeat whose unit is shorter than the range of the inserts, the mates of a neighbouring unit can
     /// be placed on this one, and may all agree on a variant that it does not have. So there the flank is kept only as
