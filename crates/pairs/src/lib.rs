@@ -4,8 +4,8 @@
 //!
 //! | Stage | Step | Who does the work | What travels |
 //! |---|---|---|---|
-//! | `placing` | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 9 to 13 bytes for every third k-mer near an end of an anchor |
-//! | | `PlacedReads::place` | The same owners | 5 bytes there and up to 8 back, for one or two k-mers of each read |
+//! | `placing` | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 8 to 10 bytes for every third k-mer near an end of an anchor |
+//! | | `PlacedReads::place` | The same owners | 4 bytes there and up to 8 back, for one or two k-mers of each read |
 //! | `evidence` | `Recruiter` | The node that holds each batch | About one read for each pair, to its anchor's owner |
 //! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |

@@ -84,12 +84,12 @@ impl<'a> Evidence<'a> {
             None => recruiter.recruit_all(team)?,
         };
         on_recruited();
-        // About one unitig in three is an anchor, and has two ends.
+        // Few graphs have more ends of anchors than they have unitigs.
         let (buckets, extended_ends) = extend_and_find_paths::<W, _>(
             team,
             setting,
             index,
-            graph.ids().total() / 2,
+            graph.ids().total(),
             graph.buckets(),
             |bucket, unitigs| {
                 let mut anchors = AnchorBucket::new(setting, bucket, unitigs);
@@ -174,7 +174,7 @@ impl<'a> Evidence<'a> {
             Ok((anchors, extended))
         };
         (self.buckets, self.extended_ends) =
-            extend_and_find_paths::<W, _>(team, setting, index, open_ends / 4, buckets, extend)?;
+            extend_and_find_paths::<W, _>(team, setting, index, open_ends, buckets, extend)?;
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use crate::setting::Setting;
 /// About the number of k-mers of an extension that are looked up.
 const PROBES_PER_END: u64 = 16;
 
-/// Runs a pass of extension, in which about so many `ends` get other bases on all nodes together. There is one item for each
+/// Runs a pass of extension, in which up to about so many `ends` get other bases on all nodes together. There is one item for each
 /// bucket, with which `extend` gives the bucket and those of its ends.
 ///
 /// Gives the buckets with the paths of those ends, and a better estimate of their number.

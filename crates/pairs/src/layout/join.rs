@@ -18,9 +18,9 @@ use crate::evidence::{AnchorBucket, ChangedSource, Connections, Evidence, InRoun
 
 /// About the words that the connections of an anchor take when they are sent.
 const WORDS_PER_SOURCE: u64 = 16;
-/// The findings of a round take fewer words than the changes of the connections that lead to them, by about this factor or more.
-/// A guess spares the reduction that would count them, and a wrong one costs only time.
-const CHANGES_PER_FINDING: u64 = 8;
+/// The findings of a round take fewer words than the changes of the connections that lead to them, by this factor at least, and
+/// usually by ten. This bound spares the reduction that would count them.
+const CHANGES_PER_FINDING: u64 = 2;
 
 /// The roles and the joins of this node's unitigs.
 pub(crate) struct Layout<'a> {
