@@ -23,7 +23,7 @@ unitig 24 bytes instead of 40, since its junction is a fingerprint.
 **Alleles are merged before the graph is sorted** (`04ef7f4`). Cleaning's tables already know every junction, so the ends are not sent again,
 and the graph is sorted and summed once instead of twice. An end carries five bits of its unitig's other junction, which spares two thirds of the reports of
 forks. The checkpoint is a fifth smaller, and a late loss no longer repeats the merging. The price is that `--keep-state` with other `--haplotypes` now
-counts again. The survey of depths also leaves out unitigs of over six copies, which made up most of the 15 MB that one host had to merge. That is
+counts again. The survey of depths also leaves out unitigs of over six copies, which were presumably most of the 15 MB that one host had to merge. That is
 a change of rule, in the reference too. It changed no output of the simulated samples below or of the three real ones.
 
 **Spelling and publishing** (`5cabc4e`, `72f1b07`, `8a55a3a`). Reductions that only chose a layout are gone, and contigs and alternates share the others. An anchor
@@ -48,7 +48,7 @@ The end got more bytes on 240 nodes of one machine, because the further partners
 
 ## The busiest owner
 
-Checkpoint copies were dealt to the partners by the part's number in the whole team, so with few parts some nodes got three and others none. They are now
+Checkpoint copies were dealt to the partners by the part's number in the whole team, so with few parts some nodes got twice the mean or more. They are now
 dealt by its number on its own node, and on 96 nodes the busiest receives 1.6 times the mean, with the early bytes of the next step.
 
 Of the 167 shuffles of that job, none in which a node receives over 130 kB exceeds twice the mean. The greatest that do are those that gather the last

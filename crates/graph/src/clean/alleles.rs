@@ -127,3 +127,34 @@ fn other_arm_sorts_first<const W: usize>(arm: &Piece, other_bases: [u8; 2], k: u
     let other = [0, 1].map(|end| own[end].predecessor(0, k).successor(other_bases[end], k));
     other.map(sort_key).iter().min() < own.map(sort_key).iter().min()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SequenceBuf;
+
+    /// That order decides between two arms of equal count.
+    #[test]
+    fn an_arm_tells_from_two_bases_whether_the_other_sorts_first() {
+        const K: usize = 41;
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            let mut draw = |len| Vec::from_iter((0..len).map(|_| rng.u8(..4)));
+            let (before, own, after) = (draw(K - 1), draw(5), draw(K - 1));
+            let other = [vec![own[0] ^ 1], draw(7), vec![own[4] ^ 2]].concat();
+            let [own, other] =
+                [own, other].map(|middle| SequenceBuf::from_bases(&[&before[..], &middle, &after].concat()));
+            let [own_record, other_record] = [&own, &other].map(|arm| {
+                let mut record = Vec::new();
+                piece::write_linear::<2>(&mut record, arm.sequence(), 1, K);
+                record
+            });
+            let arm = Piece::read(&own_record);
+            let is_reversed = arm.sequence.mismatches(own.sequence()) > 0;
+            let other_bases =
+                [false, true].map(|is_last| other.sequence().reversed_if(is_reversed ^ is_last).base(K - 1));
+            let key = |record: &[Word]| sort_key(Piece::read(record).sequence.kmer::<2>(0, K));
+            assert_eq!(other_arm_sorts_first::<2>(&arm, other_bases, K), key(&other_record) < key(&own_record));
+        }
+    }
+}
