@@ -29,7 +29,7 @@ impl<T: Send + Sync + 'static> Cache<T> {
     pub fn offer(&self, bytes: usize, value: T, pool: &Arc<Pool>) {
         let Some(reservation) = pool.try_reserve(bytes, Priority::Low) else { return };
         if self.0.0.lock().replace(Arc::new((value, reservation))).is_none() {
-            pool.register(&self.0, Queue::Low);
+            pool.register(&self.0, Queue::CleanLow);
         }
     }
 }

@@ -51,7 +51,7 @@ mod unsorted;
 
 pub use bins::Bins;
 pub use count::{Counted, Counter};
-pub use cut::{Cutter, Origin, Routes};
+pub use cut::{Cutter, Origin, Routes, Sieve};
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};

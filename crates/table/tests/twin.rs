@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
 use thresh_pool::Pool;
-use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Tally};
+use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Sieve, Tally};
 
 const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
 
@@ -101,7 +101,8 @@ fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, reme
     sample.into_plan(remedies)
 }
 
-/// Scatters in two passes over three destinations, as a job does that loses some shards, and gives each shard's bins.
+/// Scatters in two passes over three destinations, as a job does that loses some shards, and gives each shard's bins. The
+/// second pass cuts only the reads that are sifted out by the notes of the first.
 fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> Vec<Arc<Bins>> {
     let shards = 0..plan.shards() as u32;
     let bins = |destination| {
@@ -109,22 +110,27 @@ fn scatter<const W: usize>(plan: &Plan, batches: &[Batch], pool: &Arc<Pool>) -> 
     };
     let all_bins = [0, 1, 2].map(bins).map(Arc::new);
     let (mut cutter, mut counter) = (Cutter::new(plan), Counter::<W>::new(plan));
+    let (owners, mut sieve) = (Vec::from_iter((0..plan.shards()).map(|shard| shard % 5)), Sieve::default());
+    let mut notes = vec![Vec::new(); batches.len()];
     for lost in [false, true] {
         let destinations: Vec<_> =
             shards.clone().map(|shard| ((shard % 5 == 0) == lost).then_some(shard % 3)).collect();
-        let routes = Routes::new(plan, &destinations, 3);
+        let routes = Routes::new(plan, &destinations, 3).with_classes(plan, &owners);
         for (destination, bins) in (0..).zip(&all_bins) {
             let is_sent = |&shard: &u32| destinations[shard as usize] == Some(destination);
             bins.expect(&shards.clone().filter(is_sent).collect::<Vec<_>>()).unwrap();
         }
-        for batch in batches {
+        for (batch, notes) in batches.iter().zip(&mut notes) {
+            let sifted = lost.then(|| sieve.sift(batch.stretches(), plan.k(), notes, &routes));
             let mut emitted = Vec::new();
-            let Ok(()) = cutter.cut(batch.stretches(), batch.origin, &routes, |destination, message| {
-                emitted.push(destination);
-                all_bins[destination as usize].add(message).unwrap();
-                Ok::<_, Infallible>(())
-            });
+            let Ok(()) =
+                cutter.cut(sifted.unwrap_or(batch.stretches()), batch.origin, &routes, |destination, message| {
+                    emitted.push(destination);
+                    all_bins[destination as usize].add(message).unwrap();
+                    Ok::<_, Infallible>(())
+                });
             assert_eq!(emitted, [0, 1, 2]);
+            *notes = cutter.notes().to_vec();
             // The bins of the last destination are never merged early.
             all_bins[..2].iter().for_each(|bins| counter.condense(bins).unwrap());
         }
@@ -396,4 +402,17 @@ fn samples_merge_in_any_order_and_survive_the_wire() {
     assert_eq!(forward, backward);
     assert_eq!(forward, postcard::from_bytes(&postcard::to_stdvec(&forward).unwrap()).unwrap());
     assert!((1..forward.shards() as u32).any(|shard| forward.weight(shard) != forward.weight(0)));
+}
+
+#[test]
+fn a_sieve_passes_few_reads_for_one_owner_of_many() {
+    let (k, mut rng) = (95, Rng::with_seed(1));
+    let batches = [Batch::new(Origin::Reads, (0..2000).map(|_| random(150, &mut rng)).collect(), &mut rng)];
+    let plan = plan_from(&batches, k, 1 << 30, 64, Remedies::default());
+    let owners = Vec::from_iter((0..plan.shards()).map(|shard| shard % 64));
+    let destinations = Vec::from_iter(owners.iter().map(|&owner| (owner == 7).then_some(0)));
+    let (routes, mut cutter) = (Routes::new(&plan, &destinations, 1).with_classes(&plan, &owners), Cutter::new(&plan));
+    let Ok(()) = cutter.cut(batches[0].stretches(), Origin::Reads, &routes, |_, _| Ok::<_, Infallible>(()));
+    let passed = Sieve::default().sift(batches[0].stretches(), k, cutter.notes(), &routes).spans.len();
+    assert!((20..300).contains(&passed), "{passed} of 2000");
 }

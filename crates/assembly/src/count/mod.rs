@@ -12,6 +12,7 @@
 //! and repeats these steps only for the shards that nobody has.
 
 mod input;
+mod notes;
 mod pace;
 mod placement;
 mod sample;
@@ -37,8 +38,9 @@ use thresh_table::{Counter, Plan, Shard, Tally};
 use tokio::time::Instant;
 
 pub(crate) use self::input::Input;
+use self::notes::Notes;
 use self::placement::{FULL_SHARE, InboxInventory, Inventory, ShardSource};
-use self::scatter::Inbox;
+use self::scatter::{Deliveries, Inbox};
 use self::seal::{Sealed, Sealer};
 pub use self::tables::{ServedShards, Tables};
 use self::waves::{Held, WAVE_OF_SHARD};
@@ -52,6 +54,8 @@ pub(crate) struct Table {
     /// The digest of the input, and k. Asking for another input or k empties the table.
     subject: (u64, usize),
     plan: Option<Arc<Plan>>,
+    /// They are of that plan, and are dropped with it.
+    notes: Option<Arc<Notes>>,
     /// Each inbox, with those of its shards that have not been counted yet.
     inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     sealed: BTreeMap<u32, Sealed>,
@@ -126,6 +130,7 @@ impl Table {
         context.progress.note_room(context.node.workload.room(context.node.memory));
         self.take_on(input, &plan, &placement)?;
 
+        let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();
         let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
         let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
         let (binned_before, sent_before) = (binned(), team.gauges().sent());
@@ -138,8 +143,10 @@ impl Table {
             is_scatter_over: AtomicBool::new(false),
         };
         let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
-        let scattered =
-            scatter::scatter::<W>(input, &plan, &inventories, &placement, inboxes.clone(), shares.is_some(), send_held);
+        let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, &notes)?;
+        let scattered = deliveries.map_or(Ok(()), |deliveries| {
+            scatter::scatter::<W>(input, &plan, &deliveries, &notes, inboxes.clone(), shares.is_some(), send_held)
+        });
         let sent = team.gauges().sent();
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;

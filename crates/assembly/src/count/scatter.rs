@@ -6,7 +6,8 @@
 //! Each batch sends exactly one message to each inbox, even if it is empty. The inbox keeps one bit for each batch. It
 //! ignores a message from a batch that it has already heard from, and it is complete when it has heard from all. So after
 //! a fault the scatter is simply run again, by whichever node now holds each batch. A batch that has reached all of the
-//! old inboxes is cut only for the new ones, and if there are no new ones it is not read at all.
+//! old inboxes is cut only for the new ones, from the reads that [touch them](super::notes). If there are no new ones, it is
+//! not read at all.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,10 +18,11 @@ use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::{Post, Result, Sink};
 use thresh_pool::Pool;
-use thresh_table::{Bins, Counter, Cutter, Plan, Routes};
+use thresh_table::{Bins, Counter, Cutter, Plan, Routes, Sieve};
 use tokio::sync::SetOnce;
 
 use super::input::Input;
+use super::notes::Notes;
 use super::placement::{Inventory, ShardSource};
 use super::waves::{Held, LaterMessages, WAVES};
 
@@ -93,7 +95,12 @@ struct Destinations {
 
 impl Destinations {
     /// The destinations are the incomplete inboxes for which `wanted(owner, index)` holds.
-    fn new(plan: &Plan, placement: &[(usize, ShardSource)], wanted: impl Fn(usize, usize) -> bool) -> Self {
+    fn new(
+        plan: &Plan,
+        placement: &[(usize, ShardSource)],
+        notes: &Notes,
+        wanted: impl Fn(usize, usize) -> bool,
+    ) -> Self {
         let end_of = |&(owner, source): &(usize, ShardSource)| match source {
             ShardSource::Incomplete(inbox) if wanted(owner, inbox) => Some((owner, inbox)),
             _ => None,
@@ -104,12 +111,16 @@ impl Destinations {
             placement.iter().map(|place| end_of(place).map(|end| destinations[&end])).collect();
         let ends: Vec<_> = destinations.into_keys().collect();
         let waves = ends.chunk_by(|a, b| a.0 == b.0).flat_map(|own| (0..own.len()).map(|at| at.min(WAVES - 1)));
-        Self { routes: Routes::new(plan, &destination_of_shard, ends.len()), waves: waves.collect(), ends }
+        Self {
+            routes: Routes::new(plan, &destination_of_shard, ends.len()).with_classes(plan, &notes.owners),
+            waves: waves.collect(),
+            ends,
+        }
     }
 }
 
 /// Which inboxes each batch has yet to reach.
-struct Deliveries {
+pub(super) struct Deliveries {
     to_all: Destinations,
     to_new: Destinations,
     /// The batches that some inbox of an earlier epoch has not had.
@@ -117,21 +128,23 @@ struct Deliveries {
 }
 
 impl Deliveries {
-    /// The whole team must call this. Gives `None` if every inbox is complete.
-    fn agree(
+    /// The whole team must call this. Gives `None` if every inbox is complete. `inventories` are those that the placement
+    /// was made from.
+    pub fn agree(
         input: &Input,
         plan: &Plan,
         inventories: &[Inventory],
         placement: &[(usize, ShardSource)],
         inboxes: &[Arc<Inbox>],
+        notes: &Notes,
     ) -> Result<Option<Self>> {
         let team = input.context.team;
-        let to_all = Destinations::new(plan, placement, |_, _| true);
+        let to_all = Destinations::new(plan, placement, notes, |_, _| true);
         if to_all.ends.is_empty() {
             return Ok(None);
         }
         let is_old = |owner: usize, inbox| inbox < inventories[owner].inboxes.len();
-        let to_new = Destinations::new(plan, placement, |owner, inbox| !is_old(owner, inbox));
+        let to_new = Destinations::new(plan, placement, notes, |owner, inbox| !is_old(owner, inbox));
         let mut lacking = FixedBitSet::with_capacity(input.batches());
         if to_all.ends.len() > to_new.ends.len() {
             for &(owner, inbox) in &to_all.ends {
@@ -149,27 +162,28 @@ impl Deliveries {
     }
 }
 
-/// Completes every inbox that `placement` uses. `inventories` are those that it was made from.
+/// Completes every inbox.
 ///
 /// With `in_waves`, this node holds back the messages of all waves but the first, and `send_held` must send them.
 pub(super) fn scatter<const W: usize>(
     input: &Input,
     plan: &Plan,
-    inventories: &[Inventory],
-    placement: &[(usize, ShardSource)],
+    deliveries: &Deliveries,
+    notes: &Notes,
     inboxes: Vec<Arc<Inbox>>,
     in_waves: bool,
     send_held: impl FnOnce(&Post, Held) -> Result<()>,
 ) -> Result<()> {
-    let Some(deliveries) = Deliveries::agree(input, plan, inventories, placement, &inboxes)? else { return Ok(()) };
     let is_needed = |number| !deliveries.destinations_for(number).ends.is_empty();
-    let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), LaterMessages::default());
+    let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Sieve::default(), LaterMessages::default());
     input.context.team.exchange_into(Arc::new(Inboxes(inboxes.clone())), |post| {
         let own = deliveries.to_all.ends.iter().filter(|&&(owner, _)| owner == input.context.team.rank());
         let held = in_waves.then(|| Held::new(input.context, plan, own.map(|&(_, at)| inboxes[at].clone()).collect()));
-        input.scan(is_needed, tools, |(cutter, counter, spans, later), number, batch, origin| {
+        input.scan(is_needed, tools, |(cutter, counter, spans, sieve, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
-            cutter.cut(batch.stretches(spans), origin, &destinations.routes, |destination, message| {
+            let whole = batch.stretches(spans);
+            let sifted = notes.get(number).map(|notes| sieve.sift(whole, plan.k(), &notes, &destinations.routes));
+            cutter.cut(sifted.unwrap_or(whole), origin, &destinations.routes, |destination, message| {
                 let (owner, inbox) = destinations.ends[destination as usize];
                 let tag = (inbox as u64) << BATCH_BITS | number as u64;
                 match destinations.waves[destination as usize] {
@@ -178,6 +192,9 @@ pub(super) fn scatter<const W: usize>(
                 }
                 Result::<()>::Ok(())
             })?;
+            if sifted.is_none() {
+                notes.offer(number, cutter.notes(), 4 * whole.packed.len(), input.context.team.pool());
+            }
             held.iter().try_for_each(|held| held.keep(later))?;
             Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
         })?;

@@ -4,12 +4,14 @@
 mod buffers;
 mod hot;
 mod routes;
+mod sieve;
 
 use thresh_dna::{Stretches, with_width};
 
 use self::buffers::Buffers;
 use self::hot::Combiner;
 pub use self::routes::Routes;
+pub use self::sieve::Sieve;
 use crate::plan::{Heat, Plan};
 use crate::record::{CARRIED, kmers_max};
 use crate::scan::{BLOCK, Block};
@@ -40,12 +42,13 @@ impl Origin {
 /// One thread's buffers for cutting batches.
 pub struct Cutter {
     sorter: Box<dyn Sort>,
+    notes: Vec<u8>,
 }
 
 impl Cutter {
     /// The buffers grow with the first batch, to two or three times the size of its messages.
     pub fn new(plan: &Plan) -> Self {
-        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))) }
+        Self { sorter: with_width!(plan.k(), W => Box::new(Sorter::<W>::new(plan))), notes: Vec::new() }
     }
 
     /// Emits exactly one message, possibly empty, for each destination in ascending order. Stops at the first error.
@@ -56,16 +59,22 @@ impl Cutter {
         routes: &Routes,
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.sorter.sort(stretches, origin.weight(), routes);
+        self.notes.clear();
+        self.sorter.sort(stretches, origin.weight(), routes, &mut self.notes);
         let mut destinations = 0..routes.groups_of_destination.len();
         destinations.try_for_each(|destination| emit(destination as u32, self.sorter.message(routes, destination)))
+    }
+
+    /// What a [`Sieve`] needs to know of the batch that was cut last.
+    pub fn notes(&self) -> &[u8] {
+        &self.notes
     }
 }
 
 /// Hides the width of a k-mer from the callers of a [`Cutter`].
 trait Sort: Send {
     /// Cuts a batch.
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes);
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes, notes: &mut Vec<u8>);
     /// The message that this batch has for a destination.
     fn message(&mut self, routes: &Routes, destination: usize) -> &[u8];
 }
@@ -92,12 +101,12 @@ impl<const W: usize> Sorter<W> {
 }
 
 impl<const W: usize> Sort for Sorter<W> {
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes) {
+    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes, notes: &mut Vec<u8>) {
         let Self { block, wanted, output } = self;
         let kmers = || stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(output.plan.k())).sum();
         output.buffers.begin(&output.plan, routes, kmers);
         block.scan(stretches, |block| {
-            let [cold, hot] = routes.select(block, wanted);
+            let [cold, hot] = routes.select(block, wanted, notes);
             block.instructions.run(
                 #[inline(always)]
                 || output.send_cold(block, cold, weight, routes),

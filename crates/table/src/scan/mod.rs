@@ -129,7 +129,7 @@ impl Block {
 
     /// The home of each run. The gaps between reads count as runs with the home [`Layout::nowhere`].
     #[inline(always)]
-    pub fn homes(&self) -> impl Iterator<Item = u32> {
+    pub fn homes(&self) -> impl ExactSizeIterator<Item = u32> {
         self.kernel.runs.marks[1..self.kernel.runs.len].iter().map(|mark| mark >> 1)
     }
 
@@ -150,7 +150,7 @@ impl Block {
 
 /// Cuts a span into pieces that fit a block and overlap by k-1 bases. One shorter than k has none.
 #[inline(always)]
-fn pieces(span: &Range<u32>, k: usize) -> impl Iterator<Item = Range<usize>> {
+pub fn pieces(span: &Range<u32>, k: usize) -> impl Iterator<Item = Range<usize>> {
     let (mut start, end) = (span.start as usize, span.end as usize);
     std::iter::from_fn(move || {
         let piece = (start + k <= end).then(|| start..end.min(start + BLOCK - 4))?;
