@@ -57,7 +57,8 @@ The gain of about 0.5 s is within the noise of the whole job there. We did not f
 `thresh simulate --verify-contigs` used to look for whole contigs in one haplotype, which tells nothing if alleles are collapsed. It now finds the loci of a sample
 of the contigs by seeds, and cuts each contig into exact pieces of those, as `thresh score` does. On all contigs of 20 Mb, both count 4.5 cuts a Mb.
 
-Of 3,000 random contigs of this run, with 8.9 Mb, 2,929 are exact. The others have 211 cuts, so **the rate is 24 a Mb, five times that of a small genome.**
-Contigs of 2 kb or more, which hold 78% of the bases, have 3.5 a Mb. Nearly all other cuts are in contigs of under 1.3 kb and of low depth, which are not tandem repeats. Presumably they are
-mosaics of the largest transposon families, in whose many copies the same miscall recurs. A piece that occurs only far from its contig's seeds counts as cut, so the
-rate is an upper bound. No rule has been changed for this.
+Of 3,000 random contigs of this run, with 8.9 Mb, 2,970 are exact. The others have 36 cuts, so **the rate is 4.1 a Mb, as in a small genome.**
+
+**A wrong guess.** The first version counted 24 a Mb, nearly all in short contigs, which we took for mosaics of the largest transposon families. But a genome of 60 Mb
+with four families had the same excess in a sample, and none against the whole genome. The seeds covered only half of each contig, so another copy of a young
+transposon often tied with the true locus. They now cover all of it, and on that genome each of 3,000 contigs gets the same cuts in both ways. At 16 Gb only the 71 contigs that had cuts were checked again.

@@ -178,3 +178,17 @@ fn the_sampled_checks_accept_mixed_alleles_and_notice_what_is_missing() {
     let share = cover_genome(genome, &path, 2000).unwrap().share;
     assert!((0.63..0.8).contains(&share), "{share}");
 }
+
+#[test]
+fn a_contig_of_a_young_transposon_is_not_compared_with_another_copy() {
+    let plant = Recipe { plant: Some(PLAIN), ..Recipe::new(Profile::Plant, 9_000_000, 1) };
+    let simulation = Simulation::new(&Recipe { transposon_age: 0.005, divergence: 0.002, ..plant }).unwrap();
+    let contig = |at: u64| {
+        let letters = simulation.genome().letters(2, at * 100_000..at * 100_000 + 600);
+        format!(">{at}\n{}\n", str::from_utf8(&letters).unwrap())
+    };
+    let dir = TempDir::new().unwrap();
+    let path = [dir.path().join("contigs.fa")];
+    fs::write(&path[0], String::from_iter((0..30).map(contig))).unwrap();
+    assert_eq!(verify_contigs(simulation.genome(), &path, 30, 100, 2).unwrap().found, 30);
+}
