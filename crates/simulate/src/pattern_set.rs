@@ -34,8 +34,8 @@ impl PatternSet {
         index
     }
 
-    /// Calls `found` with a pattern's number for each occurrence of that pattern, on either strand.
-    pub fn search(&self, text: &[u8], mut found: impl FnMut(usize)) {
+    /// Calls `found` with a pattern's number and with its start in the text, for each occurrence on either strand.
+    pub fn search(&self, text: &[u8], mut found: impl FnMut(usize, usize)) {
         if self.strands.is_empty() {
             return;
         }
@@ -44,7 +44,8 @@ impl PatternSet {
             recent = roll(recent, letter);
             let (word, bit) = filter_place(recent & mask);
             if self.filter[word] & bit != 0 && at + 1 >= self.prefix_len {
-                self.compare(recent & mask, &text[at + 1 - self.prefix_len..], &mut found);
+                let start = at + 1 - self.prefix_len;
+                self.compare(recent & mask, &text[start..], &mut |number| found(number, start));
             }
         }
     }

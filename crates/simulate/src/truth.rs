@@ -106,6 +106,6 @@ impl TruthCounter {
             let kmers = |stretch: &[u8]| (stretch.len() + 1).saturating_sub(*k) as u64;
             *total += if is_split { letters.split(|&letter| letter == b'N').map(kmers).sum() } else { kmers(letters) };
         }
-        self.patterns.search(letters, |probe| totals.probes[probe] += 1);
+        self.patterns.search(letters, |probe, _| totals.probes[probe] += 1);
     }
 }

@@ -103,7 +103,7 @@ pub fn cover_genome(genome: &Genome, files: &[PathBuf], sample: usize) -> Result
     }
     let (index, mut found) = (PatternSet::new(patterns.iter().map(|(_, letters)| &letters[..])), BTreeSet::new());
     for_each_contig(files, |_, letters| {
-        index.search(&letters.to_ascii_uppercase(), |pattern| found.extend([patterns[pattern].0]));
+        index.search(&letters.to_ascii_uppercase(), |pattern, _| found.extend([patterns[pattern].0]));
         Ok(())
     })?;
     Ok(Coverage { sampled: sample, share: found.len() as f64 / sample.max(1) as f64, found })
@@ -157,18 +157,27 @@ fn likely_loci(genome: &Genome, contigs: &[Contig], threads: usize) -> Result<Ve
         pieces(0..len, WINDOW_BASES / 2).map(window)
     });
     let search = |window: Locus| {
-        let mut found = BTreeSet::new();
+        let mut hits = BTreeSet::new();
         for alleles in genome.haplotypes() {
-            index.search(&genome.alleles(window.sequence, window.range.clone(), alleles), |seed| found.extend([seed]));
+            let letters = genome.alleles(window.sequence, window.range.clone(), alleles);
+            index.search(&letters, |seed, at| hits.extend([(seed, at)]));
         }
-        (window, Vec::from_iter(found))
+        let mut scores = BTreeMap::new();
+        for &(seed, at) in &hits {
+            // Several copies of a repeat may together have all seeds, so a seed counts twice if the next lies beside it.
+            let beside = [at + SEED_LEN, at.wrapping_sub(SEED_LEN)].iter().any(|&at| hits.contains(&(seed + 1, at)));
+            let score = scores.entry(seed).or_insert(1);
+            *score = usize::max(*score, 1 + usize::from(beside));
+        }
+        (window, Vec::from_iter(scores))
     };
     let mut best = vec![(0, None); seeds.len()];
-    map_in_order(windows, threads, search, |(window, found)| {
-        for of_contig in found.chunk_by(|&one, &other| seeds[one].0 == seeds[other].0) {
-            for &seed in of_contig {
-                if of_contig.len() > best[seed].0 {
-                    best[seed] = (of_contig.len(), Some(window.clone()));
+    map_in_order(windows, threads, search, |(window, scores)| {
+        for of_contig in scores.chunk_by(|one, other| seeds[one.0].0 == seeds[other.0].0) {
+            let total: usize = of_contig.iter().map(|&(_, score)| score).sum();
+            for &(seed, _) in of_contig {
+                if total > best[seed].0 {
+                    best[seed] = (total, Some(window.clone()));
                 }
             }
         }
