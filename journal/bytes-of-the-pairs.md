@@ -34,7 +34,7 @@ A census of the reads showed what could be left out.
 - **Entries and recruits are packed bit by bit,** in one stream for each node. A mate takes 45 bytes instead of 48 and a header of 8.
 - **A third of the k-mers are indexed instead of half,** as the next section says.
 - **Hot questions.** A task remembers its last 8,192 questions instead of 1,024. A test gives a satellite a fifth of all questions,
-  and no node of 1,000 gets twice its share.
+  and no node of 1,000 gets twice its share. Questions are [now sorted](time-of-the-pairs.md), which finds the repeated ones too.
 - **What repeats in a stream takes one bit:** an entry's anchor, and a mate's length.
 
 With [merged alleles](alleles.md), which leave fewer ends, anchoring, recruiting and extending now send 0.58 bytes a base on 32 nodes at 100 Mb,
@@ -74,6 +74,7 @@ that they cannot, and that changed nothing (the first row is the same either way
 
 - The first table of the index had open addressing, and a lookup took 89 ns on a busy machine: a miss probes five slots at two thirds
   full, and each probe is a branch. Entries are now sorted into bins, and every lookup compares four without a branch. That takes 19 bytes an entry instead of 24.
+  The bins have since given way to [one cache line for each lookup](time-of-the-pairs.md).
 - A third of the consensus's time went to adding each read's votes, base by base. Reads now note their bits in a pileup, a word at a
   time, and votes are counted only where they differ.
 - Recruits are sorted by end with one counting sort, instead of a comparison sort of the whole bucket.
