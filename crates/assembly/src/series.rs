@@ -26,6 +26,8 @@ use crate::stage::Stage;
 const SAMPLE: Phase = Phase::named("sample");
 /// A bucket of this many windows takes about a megabyte.
 const WINDOWS_PER_BUCKET: u64 = 20_000;
+/// A thread collects so many bytes of windows before it adds them to those of its node.
+const APPENDED_BYTES: usize = 4 << 10;
 
 /// What is kept of the sample for the report.
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,16 +80,22 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
     let buckets_per_node = 1 + expected_windows / nodes / WINDOWS_PER_BUCKET;
 
     let found = Buckets::new(1, team.pool());
+    let append = |windows: &mut Vec<u8>| found.append(0, windows).inspect(|()| windows.clear());
     let counts = context.scan_reads(
         |_| true,
-        || (Vec::new(), CentreCounts::default()),
-        |(spans, kept), _, batch| {
-            Ok(Window::find_all(batch.stretches(spans), sampling, |window| {
-                if kept.is_needed(&window) { found.append(0, &window.to_bytes()) } else { Ok(()) }
-            })?)
+        || (Vec::new(), Vec::new(), CentreCounts::default()),
+        |(spans, windows, kept), _, batch| {
+            // The threads would spend most of their time on the bucket's lock if they appended each window by itself.
+            Window::find_all(batch.stretches(spans), sampling, |window| {
+                if kept.is_needed(&window) {
+                    windows.extend_from_slice(&window.to_bytes());
+                }
+                if windows.len() < APPENDED_BYTES { Ok(()) } else { append(windows) }
+            })?;
+            Ok(append(windows)?)
         },
     )?;
-    let counts = counts.into_iter().map(|(_, counts)| counts).fold(CentreCounts::default(), CentreCounts::merge);
+    let counts = counts.into_iter().map(|(.., counts)| counts).fold(CentreCounts::default(), CentreCounts::merge);
     let buckets = send_to_owners(team, &found, counts, buckets_per_node)?;
 
     let count = |bucket| {

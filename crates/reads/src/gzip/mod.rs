@@ -71,10 +71,10 @@ pub struct ParallelGzip<'a> {
     slices: u64,
     next_slice: u64,
     piece: Piece,
-    /// Of the text so far: of the current member, and of all.
+    /// Of the text so far: of the current member, and of those before it.
     member_crc: Hasher,
     member_bytes: u32,
-    total_crc: Hasher,
+    earlier_crc: Hasher,
     serial: Option<Decompressed<'a>>,
     on_rereading: &'a (dyn Fn() + Sync),
 }
@@ -122,7 +122,7 @@ impl<'a> ParallelGzip<'a> {
             piece,
             member_crc: crc(),
             member_bytes: 0,
-            total_crc: crc(),
+            earlier_crc: crc(),
             serial: None,
             on_rereading,
         }
@@ -156,7 +156,8 @@ impl<'a> ParallelGzip<'a> {
             skipped += count as u64;
         }
         self.serial = Some(serial);
-        if crc.finalize() == self.total_crc.clone().finalize() { Ok(()) } else { Err(wrong_crc(offset)) }
+        self.earlier_crc.combine(&self.member_crc);
+        if crc.finalize() == self.earlier_crc.clone().finalize() { Ok(()) } else { Err(wrong_crc(offset)) }
     }
 }
 
@@ -171,10 +172,10 @@ impl Text for ParallelGzip<'_> {
             buffer[..count].copy_from_slice(text);
             if count > 0 {
                 self.member_crc.update(&buffer[..count]);
-                self.total_crc.update(&buffer[..count]);
                 self.member_bytes = self.member_bytes.wrapping_add(count as u32);
                 return Ok(count);
             } else if let Some(trailer) = self.piece.take_trailer() {
+                self.earlier_crc.combine(&self.member_crc);
                 let found = [std::mem::take(&mut self.member_crc).finalize(), std::mem::take(&mut self.member_bytes)];
                 if found != trailer {
                     return Err(wrong_crc(offset));
