@@ -117,14 +117,19 @@ fn words_with_a_sampled_centre(packed: &[u8], bases: usize, sampling: Sampling) 
             for first in (0..bases.div_ceil(16)).step_by(LANES) {
                 let words: &[[u8; 4]; LANES + 1] =
                     packed[4 * first..].as_chunks().0.first_chunk().expect("it is padded");
-                let forward = words.map(u32::from_le_bytes);
-                let reverse = forward.map(reverse_complement_half_word);
+                // A plain loop is sure to be inlined, and so is compiled with the vector instructions.
+                let ([mut forward, mut reverse], [mut next, mut next_reverse]) = ([[0; LANES]; 2], [[0; LANES]; 2]);
+                for lane in 0..LANES {
+                    (forward[lane], next[lane]) =
+                        (u32::from_le_bytes(words[lane]), u32::from_le_bytes(words[lane + 1]));
+                    reverse[lane] = reverse_complement_half_word(forward[lane]);
+                    next_reverse[lane] = reverse_complement_half_word(next[lane]);
+                }
                 let mut least = [u32::MAX; LANES];
                 for at in 0..16 {
                     for (lane, least) in least.iter_mut().enumerate() {
-                        let centre =
-                            (forward[lane] >> (2 * at) | forward[lane + 1] << 1 << (31 - 2 * at)) & CENTRE_MASK;
-                        let other = (reverse[lane] << (2 * at) | reverse[lane + 1] >> 1 >> (31 - 2 * at)) >> 2;
+                        let centre = (forward[lane] >> (2 * at) | next[lane] << 1 << (31 - 2 * at)) & CENTRE_MASK;
+                        let other = (reverse[lane] << (2 * at) | next_reverse[lane] >> 1 >> (31 - 2 * at)) >> 2;
                         *least = Sampling::hash(centre.min(other)).min(*least);
                     }
                 }
