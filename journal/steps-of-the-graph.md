@@ -46,6 +46,10 @@ end is all from labelling the chains on. Every pair of runs gave the same five f
 
 The end got more bytes on 240 nodes of one machine, because the further partners are two hops away there. Separate hosts send directly.
 
+On 64 hosts, `439e934` had the first three changes and `5cabc4e`, beside other work. Linking, joining and cleaning took 3.3 and 4.1 s, alleles included. At `4640ed9` they took 4.9 s in one run,
+and the alleles about 0.9 more. Spelling took 1.1 and 1.3 s against 1.4, and publishing 0.6 and 0.7 against 0.8. **So the graph's CPU time is halved on few nodes, but its time on hosts fell only by a
+third, and the end by less.** Most of what remains there is the bytes, and 6 to 12 ms for each step.
+
 ## The busiest owner
 
 Checkpoint copies were dealt to the partners by the part's number in the whole team, so with few parts some nodes got twice the mean or more. They are now
@@ -67,5 +71,6 @@ These are estimates from the trace, and were not measured.
 | Checkpoint copies in the background | The steps after the graph's checkpoint fill the network anyway, and the table could not be freed meanwhile |
 | A bitmap of the anchors near contig ends, to filter spanning pairs where they start | Saves 20 MB a host, but every node would hold a bit for every unitig |
 
-**What is left.** Walks through microsatellites change partition every other step, so some 40 hops follow the last round of gluing. They take half a
-second on 64 hosts and on 240. Only an exchange without barriers would shorten them.
+**What is left.** Some 40 hops follow the last round of gluing. They take 0.3 to 0.5 s on 64 hosts, and 0.6 on 240. The longest walks that I printed were all in
+the GAA microsatellite. Its minimizer recurs all through a junction, so the core by which a split minimizer is placed moves at every step, and each step is a hop. A run that is a
+multiple of the period would cure that. But it also changes how the scatter is balanced, which can be checked only on many hosts.
