@@ -78,4 +78,4 @@ the trial and 49.3 without. So one slow link still costs a job 40%. The remedy h
 
 - Place the last wave only when it is known who is ahead. The slowest host counts for a second longer than the median, and no trial foresees which it will be.
 - Split the first hops of the walks in a heavy partition among threads.
-- With 32,768 shards, a receiver appends two records at a time, each under two locks.
+- With 32,768 shards, a receiver appends two records at a time, each under two locks. That has [since been cured](paced-waves.md), and the waves are now six, and paced.

@@ -14,7 +14,7 @@ The machine was shared with other builds (load 10 to 17 on 32 cores), so runs we
 |---|---|---|
 | 0.67 s | 0.42 s | 0.30 s |
 
-So sirocco, through flate2. It is young, but every member's CRC is checked. With parsing, the file takes 0.39 s; as
+So sirocco, at first through flate2 and [now directly](paced-waves.md#ingest). It is young, but every member's CRC is checked. With parsing, the file takes 0.39 s; as
 BGZF 0.45 s, and as zstd 0.94 s.
 
 ## One stream on several threads

@@ -10,8 +10,8 @@
 //! hosts would flood a slow one, whose own messages would then be so late that nobody could count until nearly the end. The
 //! node that is furthest behind never waits, so all get on.
 //!
-//! What a sender holds is no more than it has yet to receive, so the waves need no more memory than the table does. A fault drops all that is held, and the next
-//! scatter cuts it again for the inboxes that lack it.
+//! What a sender holds is no more than it has yet to receive, so the waves need no more memory than the table does. A
+//! fault drops all that is held, and the next scatter cuts it again for the inboxes that lack it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
