@@ -21,7 +21,8 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
 - **Blame.** A host is blamed for what it has of these beyond twice the usual, while the others wait. A link counts against the
   end whose other links have been the slower. Pings supply that evidence where a step leaves links idle.
 - **Excuses.** Back-pressure always collects at the slowest host, even if the next is hardly faster. So nothing counts while that
-  host computes, or moves data at half of the speed of which a usual member is capable. Nor does it count for the reader of a source, or for the publisher.
+  host computes, or moves data at half of the speed of which a usual member is capable. Nor does it count for the publisher, or for the reader of a source whose own disk is not slow.
+  While the team waits longer for a host that is excused, no other is blamed.
 - **Debt.** A host's debt grows while the team loses more than a third of its time to it. Answers to heartbeats carry the greatest
   debt, so that a lossy leader does not take its own with it when it loses an election.
 - **Cost.** An epoch is taken to cost three quarters of a link time-out, which grows with the team, plus an eighth of the time that the job has
@@ -29,7 +30,7 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
 - **Doubt.** The greater a host's debt, the less its busy links are excused.
 - **One link.** A debt from a single link may grow twice as high, and its ends then first get a new connection.
 - **Silence.** A silent member is given up after 2.5 s (4.4 s at 240 hosts) only if at least two others have not heard it on their own
-  links. Otherwise it gets four times as long, since the fault may be with the leader's link.
+  links, or one of its links to other hosts than the leader's has been given up. Otherwise it gets four times as long, since the fault may be with the leader's link.
 
 The root of a reduction takes turns. With a fixed root, a fault of its link looks exactly like a network that is bad for all.
 
@@ -81,10 +82,10 @@ While the first design was built, these tests were changed after they had failed
 | `a_host_with_a_thin_link_is_named_and_left_out` | A link 8 times as thin | As at `8f81d83`, but under load |
 | `a_sick_host_is_named_and_left_out_until_it_recovers` | A link 40 times as thin, messages made quicker, and the load ended early | The slow disk, the loss, the 10 s and the load are as first written. With small batches this load cannot fill 20 Mbit/s, so leaving that host out would gain nothing. **That case is replaced** by `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds`, which has all three faults of `8f81d83`. The thinner link stays as a further case |
 | `a_host_that_falls_sick_during_the_assembly_is_left_out_once` | A load to warm up, one more epoch allowed, and no relaying on 4 hosts | As first written (`1ce7cc6`) |
-| `links_that_the_job_itself_fills_cost_no_host` | Links 4 times as fast, and no relaying on 3 or 4 hosts | As first written, but it keeps 600 s to finish in place of 60. Sixteen hosts at 0.2 Mbit/s need that long for their bytes |
+| `links_that_the_job_itself_fills_cost_no_host` | Links 4 times as fast, and no relaying on 3 or 4 hosts | As first written. It has its 60 s, plus 1.25 times what the fullest link needs for its bytes (`cbeb7f8`). In 99 seeds those needed 1 to 403 s, and the job took 1 to 89 s more |
 | `no_node_is_blamed_for_its_partners_beyond_a_partition` | The load ended after 12 s | As first written |
 | All scenarios with large batches | Batches of 30 KB only, in place of 30, 70 or 200 | As first written |
-| No sound host is left out, in every random seed | Any node called restarted was exempt, and so were the whole host of one that had exited, and all hosts in any cut | The first exemption is gone. A process that has exited is exempt, but not its host. Of a cut only the ends of broken links are, and the far side of a partition only if its victims can carry on alone |
+| No sound host is left out, in every random seed | Any node called restarted was exempt, and so were the whole host of one that had exited, and all hosts in any cut | The first exemption is gone. A process that has exited is exempt until it is at work in a team again, but not its host. Of a cut only the ends of broken links are, and the far side of a partition only if its victims can carry on alone |
 
 The coordinator's unit tests now play totals in place of awaited nodes, with the same outcomes.
 The exchange's test that waiting leads to the late member went with that mechanism.
@@ -162,37 +163,66 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 - **The simulator's first congesting links** fixed a frame's arrival when it was sent, so a connection crawled on a link that had
   fallen idle, and sound hosts were evicted. Ports now share their rate anew in every turn.
 
+## The size of the coordinator
+
+| Without tests, comments or blank lines | `8f81d83` | `bb507ec` | `4640ed9` | Now |
+|---|---|---|---|---|
+| Lines of the coordinator with its measuring, also that in the exchange | 1,301 | 1,719 | 1,958 | **@ALL@** |
+| Lines of its folder alone | 1,215 | | 1,793 | @FOLDER@ |
+| Lines of all of `control` | 2,674 | | 3,413 | @CONTROL@ |
+| Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 | 10, 1 |
+| Time constants | 12 | 8 | 9 | 8 |
+
+The aim was fewer lines than at `8f81d83`, and it is missed. These simplifications took out 180 lines, and the mending below put some back.
+
+- All links in question are checked as one round, whose result counts once their ends have been heard again. That replaced the lists of
+  probes and checks under way, and the separate rechecking (`3c4f1b6`).
+- One part has all limits on time without progress, and the function that forms a team says why there is none (`6d2c950`).
+
+| Considered, and not built | Why not |
+|---|---|
+| Nodes check their own links, and report whom they cannot reach | It moves the code to the follower, and a stale report would keep a restarted node out |
+| Silence is a debt like any other | The cost of an epoch grows with the job, so a dead host would be waited for ever longer |
+| Debts replace the deadline | They take one host at a time, and each doubles the cost. Many hosts that hang on one file server would fail the job |
+| A standstill is trouble like a pause, with no failure of its own | A retry that works for a while before it hangs again would go on for ever |
+| No new connection for a single slow link | The wait before it is also what tells the link's ends apart |
+
+About 600 of the lines say which job a group runs, which processes belong to it and what they are told. No rule on waiting can replace those.
+
+## Seeds that failed
+
+None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. @SWEEP@ All are regression seeds.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 351093, pairs | [Two jobs were drawn at the start](one-assembly-for-each-job.md#two-groups-at-the-start) | See there |
+| 351929, pairs, and 353562 | The leader asked for the check of a link over its usual connection, which an earlier fault had left silent, and took its own links for broken | A late answer is also asked for over a new connection |
+| 361158 | A node that had given up was elected as it lingered, stayed for those on standby, and found itself silent | A leader stays for them only if the job has an outcome |
+| 350496, pairs | One link is reset twice in a team of three, and nothing tells its ends apart | A link that passes its checks is believed broken only the third time. That can still be the wrong end |
+| 352077, pairs | The second of two hosts has a slow disk, and was never left out | It is, unless the job has a stream |
+| 556316, aimed at pairs | A sick member could not be spared, though a sound node was on standby | That node counts |
+| 542907, mate pairs | A node with a slow disk was excused as the reader of a source | Not if its disk takes four times as long as the others'. Without that comparison, 21 of 120 seeds in which all disks are slow lost a node |
+| 544610 | Both partners of a sound host had slow disks, so its links were the busiest | A link is excused while its other end waits for its disk |
+| 531564, aimed at pairs | The debt of a lossy host was forgotten with its new connection | Half of it is kept |
+| 531872 and 532298, aimed at pairs | A new group called a node restarted that had not yet begun. A leader that was paused took the gathering to be over | Neither does. The leader's clock stands still while it is stopped |
+| 553795 and 555703, pairs | My own first rule on lost links let a leader that had been cut off give up the other end | Links to the leader's host do not count |
+| 61, congested | Pings queued at sound hosts while all waited for the root of a reduction | Nobody is blamed while the team waits longer for one that is excused |
+| 1087, congested | A client took a primary whose news of the leader was late for lost, and sent its batches again | It asks any node for the epoch |
+| 330900, 351929 and 553706 | See below | **The test is replaced** |
+
+A node that was away while most voters were killed cannot tell that from the end of the job, after which it must exit within 15 s. The
+simulator kills for up to 15 s, and failed any node that gave up, so it demanded two answers to the same observations. It now lets such a node
+exit only if most voters have really just been down, one of them for 12 s (`6cd241f`, `e0aa9ed`). The node is started again, and the job must finish.
+
 ## What remains
 
-| The coordinator with its measuring, without tests | `8f81d83` | `bb507ec` | Now |
-|---|---|---|---|
-| Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 |
-| Time constants | 12 | 8 | 9 |
-| Lines that are not comments or blank, with the exchange's part | 1,301 | 1,719 | **1,958** |
-
-- The aim was fewer lines, and it is missed by more than before. The second design has fewer holes, but it is not shorter.
-- A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. So
-  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes 21 to 29 s against its 20 in 6 of 80 fresh seeds from 1000, at `461a9d3`.
-  `a_sick_host_is_named_and_left_out_until_it_recovers` takes 10.2 to 12.3 s against its 10 in 4 of them. In two earlier such seeds, large batches on the
-  thinner link had starved the heartbeats. Three other scenarios with large batches pass all 80.
-- **7 of 23,000 fresh random runs failed at `461a9d3`,** none with a wrong result. Four are mended, and are regression seeds. 9,000 further runs then passed.
-
-  | Seed | Cause | Now |
-  |---|---|---|
-  | 351093, pairs | [Two jobs were drawn at the start](one-assembly-for-each-job.md#two-groups-at-the-start) | Mended |
-  | 351929, pairs, and 353562 | The leader asked for the check of a link over its usual connection, which an earlier fault had left silent, and took its own links for broken | A late answer is also asked for over a new connection |
-  | 361158 | A node that had given up was elected as it lingered, stayed for those on standby, and found itself silent | A leader stays for them only if the job has an outcome |
-  | 350496, pairs | One link is reset twice in a team of three. Every check passes, so nothing tells its ends apart | **Still fails** |
-  | 352077, pairs, in two kinds of run | See below | **Still fails** |
-
-- **352077 is slow, and does not hang.** The second of two hosts takes 250 ms for each read of its disk, for good. It is named, but such a host is never
-  left out. Other nodes take over its batches in a scan, but not in the sample for the plan or in the passes over the pairs, which take over 30 s each.
-  Time limits on the sample and on the trial of speed cut a round from 41 s to 6, but `anchor` alone still took 33 s, so they were not kept. It would take
-  work stealing in the pairs, or leaving out the second host of a job that has no streams.
-- A node that was away while all others that it reaches were killed cannot tell that from the end of the job. If they stay down for 12 s it
-  gives up, and the simulator fails that seed (330900). To wait longer would miss the 15 s within which a node that has missed the end must exit.
+- A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. In 160 seeds from 1000,
+  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` missed its 20 s in 8 at `9724e99`, and
+  `a_sick_host_is_named_and_left_out_until_it_recovers` its 10 s in 8. @SICK@
+- The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
+  against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
-- A program that spins for ever counts as computing, so it is neither left out nor timed out.
+- A program that spins for ever counts as computing. It is named each time that half of the pause limit has passed, but neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node with a slow disk once took 34 s to join on 64 hosts. With a warm page cache it takes 2 s, so that was probably the reading of its own program and folders.
 - Heartbeats share the network's queues with the job's data. At 240 hosts, 24 nodes once found no leader for 10 s. That cost no epoch, and is not mended.

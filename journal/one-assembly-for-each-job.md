@@ -98,9 +98,10 @@ of one were refused as left over. In a script of this, 58 of 200 seeds took othe
   leaves its group when it meets a process that runs another job with streams, and the next group chooses between the manifests as usual. 2,000 of 2,000 seeds pass.
   Two narrower rules failed: only in the first epoch (8 of 1,000 seeds), and only once the leader has heard from itself (476 of 2,000).
 
-## What remains
+- If both sides were exactly half of the nodes once the one that changed sides was lost, both began: `two_halves_that_have_both_drawn_a_job_make_one_team`
+  failed 40 of 40 seeds. Drawing a job broke that tie by the seeds, but forming a team did not. Both now ask one function (`9724e99`), and 200 of 200 pass.
 
-By reading only: if both sides of that script are exactly half of the nodes once the one that changed sides is lost, both may still begin.
+## What remains
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
 files can also be finished by both sides of a firewall, with the same bytes.

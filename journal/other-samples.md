@@ -72,7 +72,16 @@ exited with 0 and the old contigs were published. At `10dc4e7` nobody exited wit
 `--force`. The two held the only copies of some batches, so there the old run failed as well. With the same reads, both rejoined and the bytes were right.
 The first and the last row of the table above held too, the last with a thin link: a slow disk no longer had rank 0 left out.
 
+## An old process on the host whose reads have changed
+
+If all commands have `--force` and the old process is still alive there, the new command fails, since its folder is in use. On hosts whose
+old process had ended, the same command could not be told from a restart, and exited with 0 and the old contigs.
+
+| Option | Verdict |
+|---|---|
+| A forced resume waits until no old process is left | A forced job would fail whenever most of its nodes crash and are restarted. Nor does it cover a minority. Not built |
+| **The refused command tells the old process, and that job fails** | Chosen (`9724e99`). It takes `--force` on both, the same OUT and other reads, so a command that is merely given twice costs nothing |
+
 ## What remains
 
-If all commands have `--force`, and the old process is still alive on the very host whose reads have changed, the new command fails
-there, since its folder is in use. On hosts whose old process has ended, the same command cannot be told from a restart.
+That command must come before the old job ends, and the old process must be able to answer. It cannot tell whether a pipe would bring other reads.
