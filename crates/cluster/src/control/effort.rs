@@ -4,6 +4,7 @@
 //! heartbeat is sent, and delays that are far shorter than the time between two heartbeats add up.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use thresh_exchange::Inflow;
@@ -26,7 +27,7 @@ pub(super) struct Reading {
     /// See [`Effort::running`].
     pub is_running: bool,
     pub is_disk_busy: bool,
-    pub disk_latency: Duration,
+    pub latest_disk_work: Option<Range<Instant>>,
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
@@ -59,7 +60,8 @@ impl EffortMeter {
 
     pub fn take(&mut self, now: Reading) {
         let age = |reading: &Reading| (now.at - reading.at).as_secs_f32();
-        self.readings.retain(|reading| reading.epoch == now.epoch);
+        // The totals of calls go on from epoch to epoch, and are listed only once the team has formed.
+        self.readings.retain(|reading| (reading.epoch, reading.links.is_empty()) == (now.epoch, now.links.is_empty()));
         while self.readings.get(1).is_some_and(|second| age(second) >= SECONDS_AVERAGED) {
             self.readings.pop_front();
         }
@@ -68,13 +70,14 @@ impl EffortMeter {
         let rate = |total: fn(&Reading) -> u64| total(&now).saturating_sub(total(first)) as f32 / seconds;
         let (receiving, sending) = (rate(|it| it.bytes_received), rate(|it| it.bytes_sent));
         let (slowest_link, other_links) = self.links(first, &now, seconds);
+        let disk_work = now.latest_disk_work.as_ref().filter(|work| work.end > first.at);
         let mut effort = Effort {
             cores: now.processor_time.saturating_sub(first.processor_time).as_secs_f32() / seconds,
             speed: receiving.max(sending),
             // What is sent may only have reached a buffer, so it says nothing of what the network can carry.
             best_speed: receiving.max(self.effort.best_speed),
             frames: rate(|it| it.links.values().map(|link| link.frames).sum()),
-            disk_latency: now.disk_latency.as_secs_f32(),
+            disk_latency: disk_work.map_or(f32::INFINITY, |work| (work.end - work.start).as_secs_f32()),
             slowest_link,
             other_links,
             ..Effort::default()

@@ -97,7 +97,7 @@ impl Progress {
                 is_assembling: is_at_work && report.phase != Phase::INGEST,
                 is_running: is_at_work && !report.waiting,
                 is_disk_busy: store.is_disk_busy(),
-                disk_latency: store.disk_latency(),
+                latest_disk_work: store.latest_disk_work(),
                 processor_time: scheduler.processor_time(),
                 bytes_sent: sent + self.gauges.sent().1,
                 bytes_received: received + self.gauges.received(),

@@ -56,7 +56,7 @@ pub(crate) struct Effort {
     pub running: f32,
     /// The part for which a batch or a result was waiting for its disk.
     pub on_disk: f32,
-    /// The seconds that the latest of those waits has taken.
+    /// The seconds that the latest of those waits has taken. It is infinite if none has ended lately.
     pub disk_latency: f32,
     /// A node of the other host whose link to this node was busy for the longest time, and that link.
     pub slowest_link: Option<(usize, LinkUse)>,

@@ -89,16 +89,16 @@ pub(crate) struct Store {
     syncing: Arc<tokio::sync::Mutex<()>>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
-    /// Whatever waits for the disk holds a clone of this, and leaves in it how long it took.
-    disk_work: Arc<Mutex<Duration>>,
+    /// Whatever waits for the disk holds a clone of this, and leaves in it when it began and ended.
+    disk_work: Arc<Mutex<Option<Range<Instant>>>>,
 }
 
 /// Counts as waiting for the disk until it is dropped.
-pub(crate) struct DiskWork(Arc<Mutex<Duration>>, Instant);
+pub(crate) struct DiskWork(Arc<Mutex<Option<Range<Instant>>>>, Instant);
 
 impl Drop for DiskWork {
     fn drop(&mut self) {
-        *self.0.lock() = self.1.elapsed();
+        *self.0.lock() = Some(self.1..Instant::now());
     }
 }
 
@@ -318,9 +318,9 @@ impl Store {
         Arc::strong_count(&self.disk_work) > 1
     }
 
-    /// How long the latest piece of work on the disk has taken.
-    pub fn disk_latency(&self) -> Duration {
-        *self.disk_work.lock()
+    /// When the latest piece of work on the disk began and ended.
+    pub fn latest_disk_work(&self) -> Option<Range<Instant>> {
+        self.disk_work.lock().clone()
     }
 
     pub fn begin_disk_work(&self) -> DiskWork {

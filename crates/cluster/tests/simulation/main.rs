@@ -127,6 +127,8 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
         (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
         (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1003, 1054, 1111]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087]),
+        (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
+        (scripted("slow_disks_cause_no_elections"), &[9047]),
         (scripted("a_sick_host_stays_if_it_is_the_second_of_two"), &[9_920_037]),
     ] {
         campaign::run_all(seeds.to_vec(), &how);

@@ -66,6 +66,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     // What all links into a usual host come to, if the busiest is like the rest.
     let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
     let (usual_frames, usual_latency) = (usual(|it| it.frames), usual(|it| it.disk_latency));
+    let usual_slowest = usual(|it| it.slowest_link.map_or(0.0, |(_, link)| link.busy));
     let time_of_frame =
         usual(|it| (it.other_links.busy + it.slowest_link.map_or(0.0, |it| it.1.busy)) / it.frames.max(1.0));
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
@@ -97,9 +98,12 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         // The head of a row takes part in every reduction with many links, each of which is as quick as any.
         let usual_links = usual_links + time_of_frame * (host.frames - usual_frames).max(0.0);
         let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
-        let links = network.links.iter().map(|&(partner, part)| {
-            (Cause::Network(partner), beyond(busy, usual_links) * part / busy, serving.max(excuse_at(usual_speed)))
-        });
+        // In a large team, one link that crawls is lost in the sum over many quick ones, though every step waits for it.
+        let slow = beyond(busy, usual_links).max(beyond(network.slowest, usual_slowest));
+        let links = network
+            .links
+            .iter()
+            .map(|&(partner, part)| (Cause::Network(partner), slow * part / busy, serving.max(excuse_at(usual_speed))));
         // Links are also busy while their host is stopped or waits for its disk, so they get only the time that is left.
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
         let (mut blame, mut left) = (Blame::default(), others_waiting);
@@ -108,7 +112,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             (blame.waited, left) = (blame.waited + part * others_waiting, left - lost);
             blame.lost.extend((lost > 0.0).then_some((cause, lost)));
         }
-        blame.excused_links = (beyond(busy, usual_links) * others_waiting - (others_waiting - left)).max(0.0);
+        blame.excused_links = (slow * others_waiting - (others_waiting - left)).max(0.0);
         most_excused = most_excused.max(blame.waited.min(others_waiting) - (others_waiting - left));
         blames.insert(node, blame);
     }

@@ -16,6 +16,7 @@ use super::roster::Roster;
 use super::slow_links::SlowLinks;
 use crate::protocol::job_state::{Link, link};
 use crate::protocol::messages::{Phase, Report, State};
+use crate::protocol::view::least_link_timeout;
 
 /// Survivors keep most of their work, so a new epoch repeats about this part of the time that the job has worked.
 const PART_REPEATED: f32 = 0.125;
@@ -64,11 +65,14 @@ impl Holdups {
             *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
         }
         let cost = cost(roster, deadline).as_secs_f32();
-        self.accounts.retain(|node, _| roster.members.contains(node));
+        if self.accounts.keys().any(|node| !roster.members.contains(node)) {
+            // Its partners may have run up debts with it.
+            self.accounts.clear();
+        }
         for (node, mut blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
-            let doubted = blame.excused_links * (2.0 * account.debt / cost).min(1.0).powi(2);
+            let doubted = blame.excused_links * (1.5 * account.debt / cost).min(1.0).powi(2);
             blame.lost.push((Cause::Network(None), doubted));
             let lost = blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
@@ -156,7 +160,6 @@ impl Holdups {
         // Files can be read again, but a stream's batches must stay on two hosts.
         let needs_two_hosts = view.spans_hosts && roster.manifest().has_stream();
         if !sick.is_empty() && rest.len() >= 2 && (!needs_two_hosts || rest.iter().any(|&it| it != rest[0])) {
-            // Their partners may have run up debts with them.
             self.accounts.clear();
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }
@@ -192,10 +195,10 @@ impl Account {
     }
 }
 
-/// The time that a new epoch is taken to cost. A link's time-out grows with the team and with the load on its machines, as
-/// the time to form a team does.
+/// The time that a new epoch is taken to cost. A link's least time-out grows with the team, as the time to form one does. The
+/// present time-out would not do, since a lossy host has it doubled.
 fn cost(roster: &Roster, deadline: &Deadline) -> Duration {
-    deadline.stretch(roster.manifest().view.link_timeout * 3 / 4 + Duration::from_secs_f32(repeated(roster)))
+    deadline.stretch(least_link_timeout(roster.members.len()) * 3 / 4 + Duration::from_secs_f32(repeated(roster)))
 }
 
 /// The seconds of work that a new epoch would repeat.

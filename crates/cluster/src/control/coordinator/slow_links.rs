@@ -16,6 +16,8 @@ pub(super) type BusyLinks = (Option<usize>, f32);
 pub(super) struct Network {
     /// The time for which its links were busy, added up, and divided among them by how slow they were.
     pub links: Vec<BusyLinks>,
+    /// The time for which the busiest of those that have been named was busy.
+    pub slowest: f32,
     /// The bytes that get from it to other hosts in a second, over the links that they have named.
     pub delivered: f32,
 }
@@ -57,7 +59,9 @@ impl SlowLinks {
         }
         for (&(a, b), &busy) in &named {
             let (worse, partner) = if (self.0[&a], a) > (self.0[&b], b) { (a, b) } else { (b, a) };
-            networks.entry(worse).or_default().links.push((Some(partner), busy));
+            let network = networks.entry(worse).or_default();
+            network.links.push((Some(partner), busy));
+            network.slowest = network.slowest.max(busy);
         }
         for Network { links, .. } in networks.values_mut() {
             let (busy, squares) =

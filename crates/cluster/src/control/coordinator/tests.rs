@@ -441,6 +441,20 @@ fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
 }
 
 #[test]
+fn a_host_whose_links_crawl_in_turn_is_left_out_though_all_hosts_have_many_quick_ones() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(15, |leader, node| {
+        let is_waiting_for_it = node == [0, 2, 3][leader.now.as_secs() as usize % 3];
+        let (partner, busy) = if is_waiting_for_it { (1, 1.0) } else { ((node + 2) % NODES, 0.05) };
+        let other_links = LinkUse { busy: if node == 1 { 1.2 } else { 1.0 }, speed: 0.0 };
+        let effort =
+            Effort { slowest_link: Some((partner, LinkUse { busy, speed: 0.0 })), other_links, ..Effort::default() };
+        Report { waiting: true, effort, activity: leader.now.as_secs(), ..Report::default() }
+    });
+    assert_eq!(leader.team(), (2, vec![0, 2, 3]));
+}
+
+#[test]
 fn links_that_time_out_but_work_get_more_time_before_anybody_is_left_out() {
     let mut leader = Leader::in_first_epoch();
     for epoch in 2..=3 {
