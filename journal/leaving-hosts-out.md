@@ -25,7 +25,7 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
   While the team waits longer for a host that is excused, no other is blamed.
 - **Debt.** A host's debt grows while the team loses more than a third of its time to it. Answers to heartbeats carry the greatest
   debt, so that a lossy leader does not take its own with it when it loses an election.
-- **Cost.** An epoch is taken to cost three quarters of a link time-out, which grows with the team, plus an eighth of the time that the job has
+- **Cost.** An epoch is taken to cost three quarters of the least link time-out, which grows with the team, plus an eighth of the time that the job has
   worked. That is 3.5 to 4 s on 8 hosts, where 1.5 s was measured. A host goes when its debt exceeds that, and stays out for ten times as long unless its reads are needed.
 - **Doubt.** The greater a host's debt, the less its busy links are excused.
 - **One link.** A debt from a single link may grow twice as high, and its ends then first get a new connection.
@@ -72,6 +72,18 @@ those two runs gave one checksum. So did all the others on 64 hosts.
 | One host is destroyed while spelling, once, on other hosts | 38.8 against 32.2; named | 74 |
 
 The slow run at 1 Gbit/s spent 23 s in the scatter instead of 9. We do not know why.
+
+## A lossy host once the job was quicker
+
+At `439e934` the job took 27 s on 64 hosts, which makes the bar 64. With a lossy host it took 82, and that host was never left out. Its log showed three faults.
+
+- One of its links had timed out, which doubled the time-out, and with it the supposed cost of an epoch. The cost now follows the least time-out.
+- A usual host's 63 links added up to a busy time of nearly 3, so one link that crawled all the time was within twice the usual. A host's busiest link
+  is now also compared with the usual busiest.
+- Sound hosts were charged, in each new epoch, for all their earlier calls.
+
+In 65 network namespaces of one busy machine, with 1 Gbase, the job then took 11.2 s, and 29.2 and 20.2 s with a host that lost 20% of its packets. That host was
+left out both times. But so it was by `4640ed9`, after which the job took 24.3 s, so these runs do not show the gain.
 
 ## Tests that had been eased, and are put back
 
@@ -167,9 +179,9 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 
 | Without tests, comments or blank lines | `8f81d83` | `bb507ec` | `4640ed9` | Now |
 |---|---|---|---|---|
-| Lines of the coordinator with its measuring, also that in the exchange | 1,301 | 1,719 | 1,958 | **@ALL@** |
-| Lines of its folder alone | 1,215 | | 1,793 | @FOLDER@ |
-| Lines of all of `control` | 2,674 | | 3,413 | @CONTROL@ |
+| Lines of the coordinator with its measuring, also that in the exchange | 1,301 | 1,719 | 1,958 | **about 1,840** |
+| Lines of its folder alone | 1,215 | | 1,793 | 1,664 |
+| Lines of all of `control` | 2,674 | | 3,413 | 3,304 |
 | Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 | 10, 1 |
 | Time constants | 12 | 8 | 9 | 8 |
 
@@ -191,7 +203,8 @@ About 600 of the lines say which job a group runs, which processes belong to it 
 
 ## Seeds that failed
 
-None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. @SWEEP@ All are regression seeds.
+None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of 83,000 more, from seed 500000 and run while the code was changing, 9 failed, and none of the last 24,000.
+A run takes 0.18 s of processor time. All that failed are regression seeds.
 
 | Seed | Cause | Now |
 |---|---|---|
@@ -218,7 +231,9 @@ exit only if most voters have really just been down, one of them for 12 s (`6cd2
 
 - A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. In 160 seeds from 1000,
   `a_host_that_falls_sick_during_the_assembly_is_left_out_once` missed its 20 s in 8 at `9724e99`, and
-  `a_sick_host_is_named_and_left_out_until_it_recovers` its 10 s in 8. @SICK@
+  `a_sick_host_is_named_and_left_out_until_it_recovers` its 10 s in 8. Each now misses it in 2 of the first 100, taking up to 27 and 16 s.
+  Doubting excuses from a debt of half of the cost, in place of two thirds, did a little better, but helped to leave out a sound host (seed 9031).
+- In 1 of 100 seeds of `slow_disks_of_all_followers_do_not_unseat_a_fast_leader` (9085), the leader waits 10 s for its disk and is left out by the deadline.
 - The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
   against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
