@@ -16,7 +16,7 @@ use std::ops::Range;
 
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
-pub use prefetch::{prefetch, prefetch_far};
+pub use prefetch::prefetch;
 pub use spectrum::Spectrum;
 
 /// The letter of each base.

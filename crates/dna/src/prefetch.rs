@@ -11,15 +11,3 @@ pub fn prefetch<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
-
-/// Does the same, but only as far as the second cache. More such requests can be under way at once.
-#[inline(always)]
-pub fn prefetch_far<T>(address: *const T) {
-    // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 processor has the instruction.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}

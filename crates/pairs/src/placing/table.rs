@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::hint::select_unpredictable;
 use std::io;
 
-use thresh_dna::{Instructions, prefetch, prefetch_far};
+use thresh_dna::{Instructions, prefetch};
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::{Pages, Spill};
@@ -20,8 +20,8 @@ use thresh_rules::pairs::FINGERPRINT_BITS;
 use crate::bits::lowest;
 
 const LINE_ENTRIES: usize = 5;
-/// How many lookups ahead a line is fetched from memory.
-const KEYS_AHEAD: usize = 32;
+/// The number of keys whose lines are fetched from memory together.
+const KEYS_AT_ONCE: usize = 32;
 /// Stands for no position. It is greater than the word of any.
 pub(super) const ABSENT: u64 = u64::MAX;
 
@@ -158,7 +158,7 @@ impl Builder {
             #[inline(always)]
             move || {
                 for (at, item) in items.iter().enumerate() {
-                    if let Some(later) = items.get(at + KEYS_AHEAD / 2) {
+                    if let Some(later) = items.get(at + KEYS_AT_ONCE / 2) {
                         prefetch(&lines[line_of(entry(later).key, lines.len())]);
                     }
                     add(lines, filled, entry(item), position_bits);
@@ -192,34 +192,46 @@ fn add(lines: &mut [Line], filled: &mut [u8], Entry { key, position }: Entry, po
 /// Replaces each key with the word of the position that it has in its table, or with [`ABSENT`].
 #[inline(always)]
 pub(super) fn look_up_all<'a>(keys: &mut [u64], position_bits: u32, table_of: impl Fn(u64) -> &'a [Line]) {
-    // The keys that must be sought in further lines, each with its place.
-    let (mut further, mut count) = (vec![(0, 0); keys.len()], 0);
-    let mut lines = [&Table::EMPTY[0]; KEYS_AHEAD];
-    for ahead in 0..keys.len() + KEYS_AHEAD {
-        let (line, at) = (&mut lines[ahead % KEYS_AHEAD], ahead.wrapping_sub(KEYS_AHEAD));
-        if let Some(key) = keys.get_mut(at) {
-            let found = line.position(*key, position_bits);
-            let goes_on = (found == ABSENT) & (line.passed & mark(*key) != 0);
-            prefetch_far(std::ptr::from_ref::<Line>(line).wrapping_add(goes_on.into()));
-            further[count] = (std::mem::replace(key, found), at);
-            count += usize::from(goes_on);
-        }
-        if let Some(&key) = keys.get(ahead) {
+    // The lines of two groups of keys. Those of one are fetched while those of the other are read.
+    let mut lines = [[&Table::EMPTY[0]; KEYS_AT_ONCE]; 2];
+    let [mut present, mut next] = lines.each_mut();
+    // The keys of the group before that must be sought in further lines, each with its place.
+    let mut further = Vec::with_capacity(KEYS_AT_ONCE);
+    for ahead in (0..keys.len() + 2 * KEYS_AT_ONCE).step_by(KEYS_AT_ONCE) {
+        for (line, &key) in next.iter_mut().zip(keys.get(ahead..).unwrap_or_default()) {
             let table = table_of(key);
             *line = &table[line_of(key, table.len())];
-            prefetch_far::<Line>(*line);
+            prefetch::<Line>(*line);
+        }
+        for (key, at) in further.drain(..) {
+            keys[at] = seek_further(table_of(key), key, position_bits);
+        }
+        let (first, mut going_on, mut asked) = (ahead.wrapping_sub(KEYS_AT_ONCE), 0_u32, [0; KEYS_AT_ONCE]);
+        for (at, key) in (0..KEYS_AT_ONCE).zip(keys.get_mut(first..).unwrap_or_default()) {
+            (asked[at], *key) = (*key, present[at].position(*key, position_bits));
+            going_on |= u32::from((*key == ABSENT) & (present[at].passed & mark(asked[at]) != 0)) << at;
+        }
+        while going_on != 0 {
+            let at = going_on.trailing_zeros() as usize;
+            prefetch(std::ptr::from_ref::<Line>(present[at]).wrapping_add(1));
+            further.push((asked[at], first + at));
+            going_on &= going_on - 1;
+        }
+        std::mem::swap(&mut present, &mut next);
+    }
+}
+
+/// Looks for a key in the lines after its own, for as long as it may have passed them.
+#[inline(always)]
+fn seek_further(table: &[Line], key: u64, position_bits: u32) -> u64 {
+    let (before, after) = table.split_at(line_of(key, table.len()) + 1);
+    for line in after.iter().chain(before) {
+        let found = line.position(key, position_bits);
+        if found != ABSENT || line.passed & mark(key) == 0 {
+            return found;
         }
     }
-    for &(key, at) in &further[..count] {
-        let table = table_of(key);
-        let (before, after) = table.split_at(line_of(key, table.len()) + 1);
-        for line in after.iter().chain(before) {
-            keys[at] = line.position(key, position_bits);
-            if keys[at] != ABSENT || line.passed & mark(key) == 0 {
-                break;
-            }
-        }
-    }
+    ABSENT
 }
 
 impl Spill for Table {
