@@ -116,6 +116,14 @@ impl Script {
         self.start(self.nodes());
     }
 
+    /// Starts the nodes that were killed, and waits for the whole team. No other may have exited meanwhile.
+    #[track_caller]
+    pub fn start_crashed(&mut self) {
+        assert!(self.exits.is_empty(), "{:?}", self.exits);
+        self.start_all();
+        self.await_whole_team();
+    }
+
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = Port>) {
         for node in nodes {
             tracing::info!("node {node} is killed");

@@ -59,6 +59,8 @@ scenarios! {
     partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,
     partitions::no_node_is_blamed_for_its_partners_beyond_a_partition: 12,
     partitions::a_node_that_misses_the_end_gives_up_soon: 6,
+    partitions::a_node_that_was_away_waits_for_crashed_voters_if_it_meets_a_witness: 12,
+    partitions::a_node_that_was_away_waits_for_voters_that_are_back_within_twelve_seconds: 6,
     restarts::a_voter_may_return_with_any_disk_and_the_leader_die_at_any_moment_after: 100,
     restarts::a_closing_outlives_a_voter_that_forgot_and_one_that_never_knew: 6,
     restarts::empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them: 3,

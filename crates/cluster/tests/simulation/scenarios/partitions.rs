@@ -5,7 +5,7 @@ use std::time::Duration;
 use thresh_cluster::Role;
 
 use crate::entropy::{millis, one_in, pick};
-use crate::network::Trouble;
+use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
 
 pub fn a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next() -> Script {
@@ -253,4 +253,36 @@ pub fn a_node_that_misses_the_end_gives_up_soon() -> Script {
     assert!(exit.is_ok() || exit.is_err_and(|reason| reason.contains("If another host's log ends")));
     assert!(job.judge().now() < healed + seconds(15), "it took {:?}", job.judge().now() - healed);
     job
+}
+
+/// The judge of the random seeds lets any node on a host that has had a fault take a long outage for the end of its job.
+/// Only one that was away, and that meets no witness, may do so.
+pub fn a_node_that_was_away_waits_for_crashed_voters_if_it_meets_a_witness() -> Script {
+    let (mut job, away) = with_a_node_away();
+    let witness = pick(&job.others(&[away]));
+    job.kill(job.others(&[away, witness]));
+    job.wait(millis(0..=5000));
+    job.heal();
+    job.wait(seconds(40));
+    job.start_crashed();
+    job
+}
+
+pub fn a_node_that_was_away_waits_for_voters_that_are_back_within_twelve_seconds() -> Script {
+    let (mut job, away) = with_a_node_away();
+    job.kill(job.others(&[away]));
+    job.heal();
+    job.wait(millis(10_000..=11_500));
+    job.start_crashed();
+    job
+}
+
+/// Gives a job that has left out a node that is still cut off, and that node.
+fn with_a_node_away() -> (Script, Port) {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    let away = job.others(&job.status().voters)[0];
+    job.partition(&[away]);
+    job.await_status("it is left out", |status| status.nodes[away].role != Role::Member);
+    job.wait(seconds(3));
+    (job, away)
 }
