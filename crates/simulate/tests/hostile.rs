@@ -20,7 +20,12 @@ fn the_motif_crowds_one_partition_with_distinct_kmers() {
     let kmers = counts(Profile::Motif, 0.002);
     // The table lengthens its minimizers with the input: these are 100 Mb, 500 Mb and 16 Gb at 40x.
     for total_kmers in [3_200_000_000, 16_000_000_000, 512_000_000_000] {
-        let plan = Sample::new(31, total_kmers, 64).into_plan(Remedies { combine: false, split: false, weigh: false });
+        let plan = Sample::new(31, total_kmers, 64).into_plan(Remedies {
+            combine: false,
+            split: false,
+            weigh: false,
+            group_shards: None,
+        });
         let mut partitions = BTreeMap::<_, usize>::new();
         for place in kmers.keys().map(|&kmer| plan.locate_kmer(kmer)) {
             *partitions.entry((place.shard, place.partition)).or_default() += 1;

@@ -59,6 +59,8 @@ pub struct Layout {
     pub partition_bits: u32,
     /// The number of low bits that are dropped from a home to give its slot.
     pub slot_shift: u32,
+    /// The number of shards whose records travel together in a message.
+    pub group_shards: usize,
 }
 
 impl Layout {
@@ -85,16 +87,12 @@ impl Layout {
         let slot_shift = home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS));
         let finer =
             bits_for(load / SMALL_PARTITION_KMERS).saturating_sub(home_bits).min(PARTITION_BITS_MAX - partition_bits);
-        Self { k, m, shard_bits, partition_bits: partition_bits + finer, slot_shift: slot_shift + finer }
+        let group_shards = if 1 << shard_bits > UNGROUPED_SHARDS_MAX { GROUP_SHARDS } else { 1 };
+        Self { k, m, shard_bits, partition_bits: partition_bits + finer, slot_shift: slot_shift + finer, group_shards }
     }
 
     pub fn shards(&self) -> usize {
         1 << self.shard_bits
-    }
-
-    /// The number of shards whose records travel together in a message.
-    pub fn group_shards(&self) -> usize {
-        if self.shards() > UNGROUPED_SHARDS_MAX { GROUP_SHARDS } else { 1 }
     }
 
     pub fn home_bits(&self) -> u32 {
@@ -245,7 +243,7 @@ mod tests {
     #[test]
     fn the_layout_and_the_home_are_pinned() {
         let layout = Layout::new(31, 500_000_000_000, 400);
-        assert_eq!(layout, Layout { k: 31, m: 14, shard_bits: 14, partition_bits: 7, slot_shift: 5 });
+        assert_eq!(layout, Layout { k: 31, m: 14, shard_bits: 14, partition_bits: 7, slot_shift: 5, group_shards: 64 });
         assert_eq!(layout.home(Kmer::<1>::from_letters(b"AGATCGGAAGAGCACACGTCTGAACTCCAG").unwrap()), 1_041_410);
     }
 

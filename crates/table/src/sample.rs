@@ -90,11 +90,13 @@ pub struct Remedies {
     pub split: bool,
     /// Shards are placed on nodes by their sampled weights, instead of being taken as equal.
     pub weigh: bool,
+    /// Replaces [`Layout::group_shards`], so that a test's small job can send its shards as the largest jobs do.
+    pub group_shards: Option<usize>,
 }
 
 impl Default for Remedies {
     fn default() -> Self {
-        Self { combine: true, split: true, weigh: true }
+        Self { combine: true, split: true, weigh: true, group_shards: None }
     }
 }
 
@@ -227,7 +229,7 @@ impl Sample {
 
     /// Makes the plan, by deciding how each slot is treated and estimating the weight of each shard.
     pub fn into_plan(self, remedies: Remedies) -> Plan {
-        let layout = self.layout;
+        let layout = Layout { group_shards: remedies.group_shards.unwrap_or(self.layout.group_shards), ..self.layout };
         let (mut heat, loads): (Vec<_>, Vec<_>) = self.slots.iter().map(|slot| self.combined(slot, remedies)).unzip();
         let total: f64 = loads.iter().sum();
         let to_split = if remedies.split { self.slots_to_split(&loads) } else { vec![false; loads.len()] };

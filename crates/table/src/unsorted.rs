@@ -28,7 +28,7 @@ pub struct Unsorted {
 impl Unsorted {
     /// Gives `None` if senders sort the records by shard under this plan.
     pub fn new(plan: &Plan, shards: usize, pool: &Pool) -> Option<Self> {
-        let group_shards = plan.layout.group_shards();
+        let group_shards = plan.layout.group_shards;
         let bytes = (pool.limit() / PARTS_OF_POOL / shards.max(1) as u64).min(BYTES_PER_SHARD as u64) as usize;
         let group = |first| (Mutex::default(), bytes * group_shards.min(shards - first));
         let groups = || (0..shards).step_by(group_shards).map(group).collect();

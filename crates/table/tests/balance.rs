@@ -25,7 +25,7 @@ fn run(batches: &[Batch], remedies: Remedies) -> ([f64; 2], Tally) {
 
 fn check(profile: Profile) {
     let batches = job::batches(&Recipe::new(profile, 2_000_000, 1));
-    let (plain, expected) = run(&batches, Remedies { combine: false, split: false, weigh: false });
+    let (plain, expected) = run(&batches, Remedies { combine: false, split: false, weigh: false, group_shards: None });
     let (remedied, tally) = run(&batches, Remedies::default());
     assert!(plain.iter().all(|&imbalance| imbalance > 2.0), "{plain:?} without the remedies");
     assert!(remedied.iter().all(|&imbalance| imbalance <= 1.25), "{remedied:?} with the remedies");

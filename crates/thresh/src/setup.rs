@@ -75,6 +75,7 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         combine: uses(Mechanism::Combining),
         split: uses(Mechanism::Splitting),
         weigh: uses(Mechanism::Weighing),
+        group_shards: None,
     };
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),

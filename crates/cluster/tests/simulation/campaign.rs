@@ -45,6 +45,8 @@ pub enum Run {
     AimedAtPairs,
     /// Like `AimedAtPairs`, with mate pairs too.
     MatePairs,
+    /// Like `Random`, but the shards are sent in groups, as those of the largest jobs are.
+    GroupedShards,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -130,7 +132,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::MatePairs = how {
         crate::lanes::pair_up_with_mate_pairs(&mut workload);
     }
-    if let Run::Random | Run::Paired | Run::AimedAtPairs | Run::MatePairs = how {
+    if let Run::GroupedShards = how {
+        workload.spec.remedies.group_shards = Some(4);
+    }
+    if let Run::Random | Run::GroupedShards | Run::Paired | Run::AimedAtPairs | Run::MatePairs = how {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }

@@ -58,6 +58,11 @@ fn seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_shards_in_groups_keep_every_promise() {
+    campaign::run_all(campaign::chosen_seeds().unwrap_or(2000..2100).collect(), &Run::GroupedShards);
+}
+
+#[test]
 fn seeds_with_pairs_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..150);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Paired);

@@ -35,7 +35,8 @@ fn main() -> std::io::Result<()> {
     let args = Args::parse();
     let [combine, split, weigh] = ["combine", "split", "weigh"].map(|name| !args.off.iter().any(|off| off == name));
     let batches = job::batches(&Recipe::new(args.profile, args.megabases * 1_000_000, args.seed));
-    let (plan, planning) = timed(|| job::plan(&batches, args.k, args.owners, Remedies { combine, split, weigh }));
+    let (plan, planning) =
+        timed(|| job::plan(&batches, args.k, args.owners, Remedies { combine, split, weigh, group_shards: None }));
     let placed = job::place(&plan, args.owners);
 
     let lost = [(0..plan.shards() as u32).step_by(16).collect()];

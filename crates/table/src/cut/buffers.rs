@@ -23,7 +23,7 @@ pub(super) struct Buffers<const W: usize> {
 impl<const W: usize> Buffers<W> {
     pub fn new(plan: &Plan) -> Self {
         let (groups, batch_bytes_max, message) = Default::default();
-        Self { k: plan.k(), has_positions: plan.layout.group_shards() > 1, groups, batch_bytes_max, message }
+        Self { k: plan.k(), has_positions: plan.layout.group_shards > 1, groups, batch_bytes_max, message }
     }
 
     /// Gets ready for a batch of so many k-mers.

@@ -53,7 +53,7 @@ impl Routes {
         let mut of_shard = vec![Route::default(); plan.shards()];
         for shards in shards_of_destination {
             let first = group_weights.len();
-            for members in shards.chunks(plan.layout.group_shards()) {
+            for members in shards.chunks(plan.layout.group_shards) {
                 let group = u16::try_from(group_weights.len()).expect("there are at most 2^16 shards");
                 members.iter().zip(0..).for_each(|(&shard, position)| of_shard[shard] = Route { group, position });
                 group_weights.push(members.iter().map(|&shard| plan.weights[shard]).sum());
