@@ -32,5 +32,5 @@ mod ranges;
 pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
-pub use pages::{Pages, keep_freed_memory};
+pub use pages::{Pages, before_mapping, keep_freed_memory};
 pub use pool::{Pool, Priority, Reservation, note_process_full};

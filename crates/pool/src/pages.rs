@@ -7,6 +7,7 @@
 //! again. So a process with memory to spare can [keep what it frees](keep_freed_memory).
 
 use std::ops::{Deref, DerefMut};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytemuck::Pod;
@@ -24,6 +25,13 @@ const SHARING_MAX: usize = 64 << 10;
 pub(crate) const HEADER_BYTES: usize = 4 << 10;
 
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
+static BEFORE_MAPPING: OnceLock<fn(usize)> = OnceLock::new();
+
+/// Has `make_room` called with the size of each array that this process is about to map. The allocator does not see those,
+/// and would keep the memory that has been freed for them.
+pub fn before_mapping(make_room: fn(usize)) {
+    BEFORE_MAPPING.get_or_init(|| make_room);
+}
 
 /// Says whether the arrays that are used throughout come from the allocator, whatever their size, in this whole process. The
 /// allocator can then give their memory to any later use.
@@ -96,6 +104,7 @@ impl<T: Pod> Pages<T> {
     }
 
     fn mapped(bytes: usize) -> std::io::Result<Self> {
+        BEFORE_MAPPING.get().inspect(|make_room| make_room(bytes));
         if bytes < HUGE_PAGE {
             return Ok(Self::Mapped { map: MmapMut::map_anon(bytes)?, start: 0, bytes });
         }

@@ -71,6 +71,7 @@ fn make_room(bytes: usize) {
 /// if the system does not tell the resident size. Only the first ceiling that is set counts.
 pub fn set_ceiling(bytes: u64) -> bool {
     let Ok(statm) = File::open("/proc/self/statm") else { return false };
+    thresh_pool::before_mapping(make_room);
     let ceiling = Ceiling { statm, bytes, turn: Mutex::new(()) };
     ceiling.resident_bytes().inspect(|_| drop(CEILING.set(ceiling))).is_some()
 }

@@ -24,7 +24,7 @@ const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
 /// Freed memory is returned when less than one byte in this many of a node's memory is left. The margin is for pages that
 /// have been allocated and are touched only later.
-const MEMORY_PER_MARGIN_BYTE: u64 = 10;
+const MEMORY_PER_MARGIN_BYTE: u64 = 8;
 /// The super-k-mers of a batch take about this many times its bytes.
 const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
 /// At most one byte in this many of a node's memory is touched ahead of time.
