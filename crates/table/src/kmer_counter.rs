@@ -93,14 +93,19 @@ impl<const W: usize> KmerCounter<W> {
     ) -> io::Result<Option<&[Solid<W>]>> {
         self.release(pool);
         let mut visit = |solids: &[Solid<W>]| if solids.is_empty() { Ok(()) } else { visit(solids) };
+        let turn = pool.begin_turn();
         let filled = self.instructions.run(
             #[inline(always)]
             || self.fill(records, pool),
         );
         let inserts = match filled {
             Ok(inserts) if self.has_room_for_solids(min_count, pool) => inserts,
-            Ok(_) => return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit),
+            Ok(_) => {
+                drop(turn);
+                return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit);
+            }
             Err(Overflow { offset }) => {
+                drop(turn);
                 let kmers = self.kmers_held() * (records.len() / offset.max(1) + 1);
                 return self.count_in_passes(records, kmers, min_count, pool, tallier, visit);
             }
@@ -225,12 +230,16 @@ impl<const W: usize> KmerCounter<W> {
         let solids = self.sift(0, min_count, &mut Tallier::new()) * passes * 17 / 16;
         // A k-mer has two junctions, and so nearly always touches two of several parts.
         let share = |whole: usize, parts: usize| whole.min((2 * whole).div_ceil(parts));
-        let mut parts = 1;
-        while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
-            parts = 2 * parts + 1;
-        }
-        self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
-        self.table_quota.admits(share(kmers, parts), key_bytes, pool);
+        // The memory is often only in use for another large partition. Waiting for that can spare hundreds of passes.
+        let (_turn, parts) = pool.begin_turn_first(|| {
+            let mut parts = 1;
+            while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
+                parts = 2 * parts + 1;
+            }
+            self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
+            self.table_quota.admits(share(kmers, parts), key_bytes, pool);
+            parts
+        });
         let passes = share(kmers, parts).div_ceil(self.table_quota.keys()).max(1);
 
         let mut solid = 0;
