@@ -16,8 +16,7 @@
 //! # Invariants
 //!
 //! - Spilling never changes content. Every read from disk is checked against a checksum that stays in memory.
-//! - No request waits for memory to be freed, so the pool cannot deadlock. A thread may wait for the [turns](Turn) of
-//!   others to end, but those wait for nothing.
+//! - No request waits for memory to be freed, so the pool cannot deadlock.
 //! - The spill files have no names. They vanish with the process, and nothing has to be cleaned up after a crash.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -34,4 +33,4 @@ pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
 pub use pages::{Pages, before_mapping, keep_freed_memory};
-pub use pool::{Pool, Priority, Reservation, Turn, note_process_full};
+pub use pool::{Pool, Priority, Reservation, note_process_full};

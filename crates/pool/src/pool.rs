@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::Mutex;
 
 use crate::file::{Extent, SpillFiles};
 
@@ -71,15 +71,13 @@ pub struct Pool {
     /// The containers that hold memory, by their [`Queue`]. The last in a list is evicted first.
     evictable: [Mutex<Vec<Weak<dyn Evictable>>>; 4],
     files: SpillFiles,
-    /// Each [`Turn`] shares this.
-    turns: RwLock<()>,
 }
 
 impl Pool {
     /// A pool of `limit` bytes, which spills to files in `spill_dir`.
     pub fn new(limit: u64, spill_dir: impl Into<PathBuf>) -> Arc<Self> {
-        let (reserved, working, evictable, turns) = Default::default();
-        Arc::new(Self { limit, reserved, working, evictable, turns, files: SpillFiles::new(spill_dir.into()) })
+        let (reserved, working, evictable) = Default::default();
+        Arc::new(Self { limit, reserved, working, evictable, files: SpillFiles::new(spill_dir.into()) })
     }
 
     /// A pool that never spills, for tests and tools.
@@ -111,8 +109,18 @@ impl Pool {
     ///
     /// Working memory is granted up to three quarters of the limit, which leaves the rest for [`Pool::reserve`].
     pub fn try_reserve(self: &Arc<Self>, bytes: usize, priority: Priority) -> Option<Reservation> {
+        self.try_reserve_leaving(bytes, priority, self.limit / 4)
+    }
+
+    /// Reserves working memory for a caller that has been refused, and whose work would otherwise take many times as long.
+    /// It may have three quarters of what [`Pool::try_reserve`] leaves.
+    pub fn try_reserve_urgently(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+        self.try_reserve_leaving(bytes, Priority::Working, self.limit / 16)
+    }
+
+    fn try_reserve_leaving(self: &Arc<Self>, bytes: usize, priority: Priority, left: u64) -> Option<Reservation> {
         let reservation = self.count(bytes, priority);
-        if priority == Priority::Working && self.working.load(Relaxed) > self.limit - self.limit / 4 {
+        if priority == Priority::Working && self.working.load(Relaxed) > self.limit - left {
             return None;
         }
         // A disk error counts as a refusal here. It is reported by the next write that cannot be avoided.
@@ -127,19 +135,6 @@ impl Pool {
         let reservation = self.count(bytes, Priority::Working);
         self.evict_below(Priority::Working)?;
         Ok(reservation)
-    }
-
-    /// Begins a piece of work that may take much working memory, and gives it back at its end.
-    pub fn begin_turn(&self) -> Turn<'_> {
-        Turn { _shared: self.turns.read() }
-    }
-
-    /// Begins a turn once no other is under way, and lets `reserve` have the first choice of the memory that they have left.
-    /// It is for a thread that has been refused, and has given back what it held.
-    pub fn begin_turn_first<R>(&self, reserve: impl FnOnce() -> R) -> (Turn<'_>, R) {
-        let alone = self.turns.write();
-        let reserved = reserve();
-        (Turn { _shared: RwLockWriteGuard::downgrade(alone) }, reserved)
     }
 
     /// Counts bytes as reserved before room is made for them, so that no other thread can take that room.
@@ -192,11 +187,6 @@ impl Pool {
     pub(crate) fn spill(&self, bytes: &[u8]) -> io::Result<Extent> {
         self.files.write(bytes)
     }
-}
-
-/// Lasts until it is dropped. A thread may have only one, and must wait for nothing but the disk meanwhile.
-pub struct Turn<'a> {
-    _shared: RwLockReadGuard<'a, ()>,
 }
 
 /// Memory that is set aside in a [`Pool`] until this is dropped.

@@ -93,19 +93,14 @@ impl<const W: usize> KmerCounter<W> {
     ) -> io::Result<Option<&[Solid<W>]>> {
         self.release(pool);
         let mut visit = |solids: &[Solid<W>]| if solids.is_empty() { Ok(()) } else { visit(solids) };
-        let turn = pool.begin_turn();
         let filled = self.instructions.run(
             #[inline(always)]
             || self.fill(records, pool),
         );
         let inserts = match filled {
             Ok(inserts) if self.has_room_for_solids(min_count, pool) => inserts,
-            Ok(_) => {
-                drop(turn);
-                return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit);
-            }
+            Ok(_) => return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit),
             Err(Overflow { offset }) => {
-                drop(turn);
                 let kmers = self.kmers_held() * (records.len() / offset.max(1) + 1);
                 return self.count_in_passes(records, kmers, min_count, pool, tallier, visit);
             }
@@ -219,6 +214,9 @@ impl<const W: usize> KmerCounter<W> {
         mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<Option<&[Solid<W>]>> {
         *self = Self::new();
+        // The records of other threads' shards may fill all that is usually granted, and the smallest table could then
+        // need hundreds of passes.
+        (self.table_quota.is_urgent, self.solids_quota.is_urgent) = (true, true);
         let is_in = |kmer: Kmer<W>, pass, passes| scaled(kmer.digest(), passes) == pass;
         let key_bytes = bytes_per_key::<Kmer<W>>();
 
@@ -230,16 +228,12 @@ impl<const W: usize> KmerCounter<W> {
         let solids = self.sift(0, min_count, &mut Tallier::new()) * passes * 17 / 16;
         // A k-mer has two junctions, and so nearly always touches two of several parts.
         let share = |whole: usize, parts: usize| whole.min((2 * whole).div_ceil(parts));
-        // The memory is often only in use for another large partition. Waiting for that can spare hundreds of passes.
-        let (_turn, parts) = pool.begin_turn_first(|| {
-            let mut parts = 1;
-            while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
-                parts = 2 * parts + 1;
-            }
-            self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
-            self.table_quota.admits(share(kmers, parts), key_bytes, pool);
-            parts
-        });
+        let mut parts = 1;
+        while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
+            parts = 2 * parts + 1;
+        }
+        self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
+        self.table_quota.admits(share(kmers, parts), key_bytes, pool);
         let passes = share(kmers, parts).div_ceil(self.table_quota.keys()).max(1);
 
         let mut solid = 0;
@@ -254,7 +248,7 @@ impl<const W: usize> KmerCounter<W> {
             }
             visit(&self.solids[..solid])?;
         }
-        (self.kmers, self.table_quota) = Default::default();
+        (self.kmers, self.table_quota, self.solids_quota.is_urgent) = Default::default();
         Ok((parts == 1).then(|| &self.solids[..solid]))
     }
 

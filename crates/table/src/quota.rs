@@ -20,6 +20,10 @@ fn own_bytes(pool: &Pool) -> usize {
     (pool.limit() / 3 * 2).clamp(16 << 10, OWN_BYTES_MAX) as usize
 }
 
+fn ask(pool: &Arc<Pool>, bytes: usize, is_urgent: bool) -> Option<Reservation> {
+    if is_urgent { pool.try_reserve_urgently(bytes) } else { pool.try_reserve(bytes, Priority::Working) }
+}
+
 /// Whether these reservations are a part of the pool that other threads may miss.
 fn is_large(reservations: &[Reservation], pool: &Pool) -> bool {
     reservations.iter().map(Reservation::bytes).sum::<u64>() > (pool.limit() / 32).min(KEPT_BYTES_MAX)
@@ -31,6 +35,8 @@ pub struct TableQuota {
     /// Zero or a power of two, like the capacity of the table.
     keys: usize,
     reservations: Vec<Reservation>,
+    /// Whether it may take memory that the pool holds back.
+    pub is_urgent: bool,
 }
 
 impl TableQuota {
@@ -54,7 +60,7 @@ impl TableQuota {
     fn raise(&mut self, keys: usize, key_bytes: usize, pool: &Arc<Pool>) -> bool {
         self.keys = self.keys.max(1 << (own_bytes(pool) / key_bytes).max(2 * STAGE).ilog2());
         while self.keys < keys {
-            let Some(reservation) = pool.try_reserve(self.keys * key_bytes, Priority::Working) else { return false };
+            let Some(reservation) = ask(pool, self.keys * key_bytes, self.is_urgent) else { return false };
             self.reservations.push(reservation);
             self.keys *= 2;
         }
@@ -68,6 +74,8 @@ pub struct ListQuota {
     /// The total of the reservations.
     reserved_bytes: usize,
     reservations: Vec<Reservation>,
+    /// Whether it may take memory that the pool holds back.
+    pub is_urgent: bool,
 }
 
 impl ListQuota {
@@ -75,7 +83,7 @@ impl ListQuota {
     pub fn admits(&mut self, bytes: usize, pool: &Arc<Pool>) -> bool {
         let more = bytes.saturating_sub(own_bytes(pool) + self.reserved_bytes);
         if more > 0 {
-            let Some(reservation) = pool.try_reserve(more, Priority::Working) else { return false };
+            let Some(reservation) = ask(pool, more, self.is_urgent) else { return false };
             self.reservations.push(reservation);
             self.reserved_bytes += more;
         }
