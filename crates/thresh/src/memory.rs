@@ -18,13 +18,16 @@ use crate::machine;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// For a system that does not tell the resident size. This is still long enough for a freed buffer to be reused for the next message or batch.
+/// This is for a node without a ceiling. This is still long enough for a freed buffer to be reused for the next message or batch.
 const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 3;
 /// This is longer than the time from one large phase to the next.
 const LONG_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 60_000;
 /// Freed memory is returned when less than one byte in this many of a node's memory is left. The margin is for pages that
 /// have been allocated and are touched only later.
 const MEMORY_PER_MARGIN_BYTE: u64 = 8;
+/// A node with less than this many times its least possible memory keeps none that is free. Memory that is used again is
+/// resident as a whole, and its pool is too small to make up for that by spilling.
+const KEEPING_SLACK: u64 = 2;
 /// The super-k-mers of a batch take about this many times its bytes.
 const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
 /// At most one byte in this many of a node's memory is touched ahead of time.
@@ -36,7 +39,8 @@ const READING_SLACK: u64 = 16;
 
 /// Watches a node, and tunes the allocator to the room that the node finds it has.
 pub struct AllocatorTuning {
-    memory: u64,
+    /// The resident size up to which it keeps freed memory if it is short.
+    ceiling: Option<u64>,
     room: Mutex<Room>,
     reserve: Mutex<Option<Reserve>>,
 }
@@ -44,7 +48,9 @@ pub struct AllocatorTuning {
 impl AllocatorTuning {
     /// Tunes the allocator at once if the node would otherwise exceed its limit just by reading its input.
     pub fn new(config: &Config) -> Self {
-        let tuning = Self { memory: config.memory, room: Mutex::new(Room::Enough), reserve: Mutex::new(None) };
+        let has_slack = config.memory >= KEEPING_SLACK * config.workload(0).minimum();
+        let ceiling = has_slack.then(|| config.memory - config.memory / MEMORY_PER_MARGIN_BYTE);
+        let tuning = Self { ceiling, room: Mutex::new(Room::Enough), reserve: Mutex::new(None) };
         if is_short(config) {
             tuning.note_room(Room::Short);
         } else {
@@ -72,7 +78,7 @@ impl Observer for AllocatorTuning {
         match *present {
             Room::Short => {
                 disable_huge_pages();
-                let has_ceiling = allocator::set_ceiling(self.memory - self.memory / MEMORY_PER_MARGIN_BYTE);
+                let has_ceiling = self.ceiling.is_some_and(allocator::set_ceiling);
                 set_purge_delay(if has_ceiling {
                     LONG_PURGE_DELAY_MILLISECONDS
                 } else {
