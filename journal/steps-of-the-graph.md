@@ -46,9 +46,18 @@ end is all from labelling the chains on. Every pair of runs gave the same five f
 
 The end got more bytes on 240 nodes of one machine, because the further partners are two hops away there. Separate hosts send directly.
 
+On a quiet machine with 8 nodes, `plant` at 100 Mb and a fresh seed, `e375db7` and `5adb238` ran in turn, three times each, and gave the same files. The later build has that
+morning's other work too. These are the milliseconds of wall time:
+
+| | Before | After | Ratio of the medians |
+|---|---|---|---|
+| The graph | 1,219, 1,169, 1,112 | 797, 653, 792 | 0.68, and 0.62 in CPU time |
+| Spelling and scaffolds | 344, 328, 340 | 268, 258, 272 | 0.79 |
+| Publishing | 211, 151, 170 | 117, 119, 135 | 0.70 |
+
 On 64 hosts, `439e934` had the first three changes and `5cabc4e`, beside other work. Linking, joining and cleaning took 3.3 and 4.1 s, alleles included. At `4640ed9` they took 4.9 s in one run,
-and the alleles about 0.9 more. Spelling took 1.1 and 1.3 s against 1.4, and publishing 0.6 and 0.7 against 0.8. **So the graph's CPU time is halved on few nodes, but its time on hosts fell only by a
-third, and the end by less.** Most of what remains there is the bytes, and 6 to 12 ms for each step.
+and the alleles about 0.9 more. Spelling took 1.1 and 1.3 s against 1.4, and publishing 0.6 and 0.7 against 0.8. **So the aim is missed: the graph takes about a
+third less time, and the end gained less.** Most of what remains there is the bytes, and 6 to 12 ms for each step.
 
 ## The busiest owner
 
