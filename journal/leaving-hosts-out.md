@@ -203,8 +203,8 @@ About 600 of the lines say which job a group runs, which processes belong to it 
 
 ## Seeds that failed
 
-None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of 83,000 more, from seed 500000 and run while the code was changing, 9 failed, and none of the last 24,000.
-A run takes 0.18 s of processor time. All that failed are regression seeds.
+None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of 103,000 more, from seed 500000 and run while the code was changing, 10 failed, one of them among the last 44,000.
+A run takes 0.18 s of processor time. All but that one are regression seeds.
 
 | Seed | Cause | Now |
 |---|---|---|
@@ -236,7 +236,8 @@ exit only if most voters have really just been down, one of them for 12 s (`6cd2
 - In 1 of 100 seeds of `slow_disks_of_all_followers_do_not_unseat_a_fast_leader` (9085), the leader waits 10 s for its disk and is left out by the deadline.
 - The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
   against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.
-- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out.
+- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out. **Seed 700402 still fails** for that
+  at `886537f`: of three hosts that relay, the lossy one is slow towards only one other, and that one is left out.
 - A program that spins for ever counts as computing. It is named each time that half of the pause limit has passed, but neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node with a slow disk once took 34 s to join on 64 hosts. With a warm page cache it takes 2 s, so that was probably the reading of its own program and folders.
