@@ -38,6 +38,8 @@ pub struct Cluster {
     pub pauses: Vec<u32>,
     /// Tells the querier that no more faults will come.
     pub is_calm: Arc<AtomicBool>,
+    /// The nodes for which the job has ended in the latest turn. They may stay a while before they exit.
+    pub just_ended: Vec<Port>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
     idle_turn: Duration,
@@ -49,6 +51,7 @@ pub struct Cluster {
 struct Window {
     place: Option<Place>,
     node: Option<Arc<Node>>,
+    has_just_ended: bool,
     exit: Option<Result<(), String>>,
 }
 
@@ -80,6 +83,7 @@ impl Cluster {
             pauses: vec![0; roles.len()],
             roles,
             is_calm: Arc::default(),
+            just_ended: Vec::new(),
             running: BTreeMap::new(),
             busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
             idle_turn: IDLE_TURN,
@@ -132,7 +136,7 @@ impl Cluster {
                     tokio::spawn(server.clone().accept(stream));
                 }
             });
-            let outcome = node.run(|_| ()).await;
+            let outcome = node.run(|_| window.lock().has_just_ended = true).await;
             window.lock().exit =
                 Some(if matches!(outcome, Outcome::Published(_)) { Ok(()) } else { Err(format!("{outcome:?}")) });
         }
@@ -163,8 +167,10 @@ impl Cluster {
         let from = self.judge.now();
         let until = from + if self.is_busy() { self.busy_turn } else { self.idle_turn };
         let mut exits = Vec::new();
+        self.just_ended.clear();
         for (&port, (process, window)) in self.running.iter_mut().filter(|&(&port, _)| self.pauses[port] == 0) {
             tracing::error_span!("at", port).in_scope(|| process.run(from, until));
+            self.just_ended.extend(std::mem::take(&mut window.lock().has_just_ended).then_some(port));
             exits.extend(window.lock().exit.take().map(|exit| (port, exit)));
         }
         exits.iter().for_each(|&(port, _)| self.kill(port));

@@ -23,6 +23,8 @@ const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 const AFTERMATH: Duration = Duration::from_secs(3);
 /// A node that was out of touch cannot tell voters that stay down for this long from the end of its job, after which it must exit.
 const LONG_OUTAGE: Duration = Duration::from_secs(12);
+/// Such a node asks the voters in turn, so its news of them may be this old.
+const AGE_OF_NEWS: Duration = Duration::from_secs(3);
 const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,6 +54,8 @@ pub struct World {
     last_up: BTreeMap<Port, Duration>,
     /// When most voters were last down, one of them for a [`LONG_OUTAGE`].
     last_outage: Option<Duration>,
+    /// Whether that was so within the [`AGE_OF_NEWS`] before each node last took its job to have ended.
+    ended_in_outage: BTreeMap<Port, bool>,
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
@@ -78,6 +82,7 @@ impl World {
             voters: BTreeSet::new(),
             last_up: BTreeMap::new(),
             last_outage: None,
+            ended_in_outage: BTreeMap::new(),
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: Duration::ZERO,
@@ -249,6 +254,8 @@ impl World {
             2 * down.len() > voters.len() && down.iter().any(|&&up| now >= up + LONG_OUTAGE)
         };
         self.last_outage = self.voters.iter().any(is_out).then_some(now).or(self.last_outage);
+        let is_in_outage = self.last_outage.is_some_and(|last| now < last + AGE_OF_NEWS);
+        self.ended_in_outage.extend(self.cluster.just_ended.iter().map(|&node| (node, is_in_outage)));
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);
@@ -279,9 +286,8 @@ impl World {
         } else if is_node && self.judge.excuse().is_some() {
             self.gone.insert(port);
         } else {
-            // It asks the voters in turn, so its news of them may be 3 s old. It then stays for up to 4 s.
             let seems_to_have_missed_the_end = reason.contains("exited while it was out of touch")
-                && self.last_outage.is_some_and(|last| self.judge.now() < last + Duration::from_secs(3 + 4))
+                && self.ended_in_outage[&port]
                 && self.struck.contains(&self.judge.workload.hosts[port]);
             let may_give_up = !is_node
                 || seems_to_have_missed_the_end
