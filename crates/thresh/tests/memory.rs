@@ -42,6 +42,19 @@ fn too_little_is_refused_before_reading_and_what_is_asked_for_is_enough() {
 }
 
 #[test]
+fn thousands_of_small_batches_of_pairs_are_held_to_the_limit_too() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile wheat --genome-size 2M").join(" ");
+    let team = "--nodes 1 --threads 1 --batch-size 64K";
+    let mebibytes = needed(&sandbox.fail(&format!("assemble -o out {team} --memory 8M {reads}")));
+    sandbox.run(&format!("assemble -o out {team} --memory {mebibytes}M {reads}"));
+    sandbox.run(&format!("reference -o expected -t 2 {reads}"));
+    sandbox.assert_same("out", "expected", team);
+    let peak = sandbox.json("out/run.json")["peak_memory_bytes"].as_u64().unwrap();
+    assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+}
+
+#[test]
 fn threads_and_memory_are_totals_for_the_command() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(1);

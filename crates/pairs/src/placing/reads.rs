@@ -27,6 +27,8 @@ use crate::totals::Totals;
 
 /// A task should have this many questions for each node, since each run of them has a header.
 const QUESTIONS_PER_RUN: usize = 512;
+/// It should have this many in all, since its replies need a write buffer however few they are.
+const QUESTIONS_PER_TASK: usize = 8 << 10;
 /// A thread should have this many tasks all the same, so that all threads finish together.
 const TASKS_PER_THREAD: usize = 8;
 /// The most pairs in a [`PlacedBlock`].
@@ -76,8 +78,9 @@ pub(crate) struct PlacedBatch {
     /// The words of their positions, in the same order.
     positions: SpillCell<Vec<u64>>,
     pairs: usize,
-    /// The inserts of its pairs that lie within one anchor.
-    inserts: InsertSample,
+    /// The inserts of its pairs that lie within one anchor, as an encoded [`InsertSample`]. That is as large for a small
+    /// batch as for any other.
+    inserts: SpillCell<Vec<u8>>,
 }
 
 /// The batches that this node has placed in any team, by their numbers.
@@ -211,7 +214,8 @@ impl PlacedReads {
     ) -> Result<(Self, InsertSample)> {
         let mut new = batches.numbers.to_vec();
         new.retain(|number| !memo.lock().contains_key(number));
-        let (reads, wanted) = (2 * batches.pairs_in(new.len()), QUESTIONS_PER_RUN * team.size());
+        let (reads, wanted) =
+            (2 * batches.pairs_in(new.len()), QUESTIONS_PER_TASK.max(QUESTIONS_PER_RUN * team.size()));
         let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
 
         let tasks = Vec::from_iter(new.chunks(per_task.max(1)));
@@ -238,9 +242,13 @@ impl PlacedReads {
         let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
         totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
-        let lanes = placed.iter().map(|(number, it)| (batches.lane_of(*number), it.inserts.orientation()));
-        let own = placed.iter().map(|(_, it)| it.inserts.clone()).fold(InsertSample::default(), InsertSample::merge);
-        let (inserts, lanes) = team.all_reduce((own, lanes.fold(BTreeMap::new(), add_to_lane)), |some, more| {
+        let (mut own, mut lanes) = (InsertSample::default(), BTreeMap::new());
+        for (number, batch) in &placed {
+            let inserts: InsertSample = postcard::from_bytes(&batch.inserts.read()?).expect("this node encoded it");
+            lanes = add_to_lane(lanes, (batches.lane_of(*number), inserts.orientation()));
+            own = own.merge(inserts);
+        }
+        let (inserts, lanes) = team.all_reduce((own, lanes), |some, more| {
             (some.0.merge(more.0), more.1.into_iter().fold(some.1, add_to_lane))
         })?;
         Ok((Self { batches: placed, lanes_of_mate_pairs: lanes_of_mate_pairs(&lanes) }, inserts))
@@ -338,6 +346,7 @@ impl PlacedBatch {
         starts.iter_mut().zip(are_found).for_each(|(read, is_found)| read.keep_if(1, is_found));
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions[..found].to_vec())?;
+        let inserts = SpillCell::new(postcard::to_stdvec(&inserts).expect("any sample can be encoded"), team.pool())?;
         Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
     }
 
