@@ -117,7 +117,9 @@ fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
     let Config { node, memory, .. } = *context.config();
     if peak_rss_bytes > memory {
         let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
-        tracing::warn!("node {node} took {peak} of memory, though it was given {memory}; try a smaller --batch-size");
+        tracing::warn!(
+            "node {node} took {peak} of memory, though it was given {memory}; raise --memory, or use the default --batch-size"
+        );
     }
     let sources = node_context.sources();
     let replicas = sources.iter().flat_map(|source| node_context.store.replicas(source.id));
