@@ -85,6 +85,36 @@ At `439e934` the job took 27 s on 64 hosts, which makes the bar 64. With a lossy
 In 65 network namespaces of one busy machine, with 1 Gbase, the job then took 11.2 s, and 29.2 and 20.2 s with a host that lost 20% of its packets. That host was
 left out both times. But so it was by `4640ed9`, after which the job took 24.3 s, so these runs do not show the gain.
 
+## All rows again, at `d6e08db`
+
+On 64 hosts with 1.67 Gbases each. The runs are `paced-064-*` in `bench/results/`, and all gave one checksum. Seconds run from the last start to the
+publisher's exit. The lossy host and the one with the slow disk were a 65th, which had no reads.
+
+| Fault | Seconds | Bar |
+|---|---|---|
+| None | 25.0, 26.4, 27.3, 29.3, 27.3, 29.5, and seven more runs; no eviction, and no debt of 2 s | no eviction |
+| None, at `8f81d83`, in turn with the first three | 45.4, 69.1, 85.0, with 0, 2 and 2 faults | |
+| 1 Gbit/s and 0.1% loss for all | 40.0, 42.1, 44.4; no eviction, and one debt of 2 s | no eviction |
+| One host loses 20% of its packets, once | 50.3; named and left out | 64.6 |
+| One disk does 20 operations a second, once | 56.9; named, and left out while publishing. That host began 16 s after the others | 64.6 |
+| One host is frozen for good, at four moments | 34.8, 37.9, 40.2, 41.4; named | 64.6 |
+
+The same hosts then ran eight jobs side by side, each on 8 hosts with 0.67 Gbases apiece and with one kind of fault. Without it they took 7.5 to 11.2 s, and each
+bar follows from the median of that job's own hosts. Every run gave the checksum of the undisturbed ones.
+
+| Fault | Three runs | Bar |
+|---|---|---|
+| One host is stopped for 2 s in every 2.3 | 19.2, 19.3, 19.1; left out | 26.6 |
+| One host loses 20% of its packets, and has a lane | 25.7, 29.1, 30.0; named in all, left out in the last two | 26.6, plus the 4 to 7 s that ingest took with its lane |
+| One disk does 20 operations a second | 24.9, 26.1, 25.1; left out while publishing | 26.2 |
+| One host is frozen for good while cleaning | 16.2, 15.5, 15.2 | 30.4 |
+| The only host with a file fills its state disk | 14.4, 14.0, 13.0; three faults each | a few epochs |
+| Four and four, for 15 s | 24.3, 26.9, 28.8; only the far side is lost | nobody else |
+| One broken link | 19.1, 19.2, 17.2; one end is left out | 30.4 |
+| A host that was cut off exits, after it can ask again | 13.6, 13.5, 13.8 | 15 |
+
+**The slow disk and the lossy host meet their bars on 8 hosts with nothing to spare.** Each is left out near the end of the job, when that gains little.
+
 ## Tests that had been eased, and are put back
 
 While the first design was built, these tests were changed after they had failed. That is against the project's rules.

@@ -90,6 +90,37 @@ publishing cost 1.32 times.
 From 8 hosts to 64, the CPU time for each base grows by only 12%. The rest is waiting: the slowest group of 8 takes 14% longer than the median one, and a team of 64 contains it.
 The full job has not been run again.
 
+## The same at `d6e08db`
+
+This has [paced waves](paced-waves.md), and fewer steps in [the graph](steps-of-the-graph.md) and [the pairs](time-of-the-pairs.md). It ran on a third set of 64 hosts,
+with a fresh seed. The runs are `paced-064-*` in `bench/results/`.
+
+| | `8f81d83` | `d6e08db` | Ratio | Aim |
+|---|---|---|---|---|
+| Undisturbed, in turn | **45.4**, 69.1, 85.0, with 0, 2 and 2 faults | 25.0, 26.4, 27.3, and then 29.3, 27.3, 29.5 | 0.60, the median of six against the best | 0.65 |
+| Bytes a base, by the interfaces | 2.75, 3.31, 4.52 | 1.47 | | |
+| 8 hosts, in eight groups, once each | 32.9 to 40.8, median 37.5 | 17.9 to 21.7, median 19.2 | 64 hosts take 1.42 times as long as 8 now do, and 0.73 times as long as 8 did | 1.25 |
+| One host frozen for good at the end of cleaning | | 41.4, 40.2 | 1.52, 1.47 | 1.25, **missed** |
+| The same in extending, and in publishing | | 34.8, 37.9 | 1.27, 1.39 | |
+| One file instead of `--parts`, with no shared filesystem | | 34.2 | 1.25 | |
+
+| Phase | Seconds of the run of 26.4 s | Bytes a base | Those bytes at 250 MB/s | The median host is busy |
+|---|---|---|---|---|
+| Ingest and sample | 5.0 | 0.25 | 1.7 | 3.6 |
+| Scatter and count | 7.8 | 0.57 | 3.8 | 6.4 |
+| Link, join and clean | 4.0 | 0.15 | 1.0 | 1.3 |
+| Anchor and recruit | 3.2 | 0.34 | 2.3 | 2.0 |
+| Extend | 3.4 | 0.08 | 0.6 | 1.4 |
+| Spell and publish | 2.4 | 0.06 | 0.4 | 0.6 |
+
+**A loss costs no more seconds than it did, but they are now a larger share.** The undisturbed runs just before and after these four took 29.5 and 29.8 s, against which the
+worst ratio is 1.40. The aim leaves under 7 s. A frozen host is silent for 3 s before it may be given up, since sound hosts have had gaps of more than half of that. The new team then takes 6.5 s
+to get back to the end of cleaning: 2.4 to restore the lost shards, and 4.1 to link, join and clean again, which is mostly waiting at steps. A [checkpoint for each pass](default-recovery.md) and a
+sieve for the lost shards have been built. One more checkpoint, after joining, would spare under 2 s of a loss and cost every undisturbed job its bytes, so it was not.
+
+**One link sometimes crawls.** In two of the six runs, extending took 2.5 s longer than usual, and in one of those a single connection moved 0.3 MB/s while all others were idle. Five further runs
+that sampled every socket did not show it again, and took 24.9 to 26.6 s. We do not know the cause.
+
 ## What to try next
 
 - Make a layout from the one before. That has [since been done](steps-of-the-pairs.md).
