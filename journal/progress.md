@@ -45,3 +45,24 @@ the forecast is 7 s too long until it ends, even with 6 s left.
 
 The shares were then set anew from twelve runs on 64 hosts, after the pairs had become faster. Replayed, the greatest error of a run fell from 20% of the whole job
 to 15% in the median, and from 35% to 33% at worst. That of the older run of 16 Gb rose from 7.8% to 9.7%. The worst run wrote one file, which took a third of its time.
+
+## After the phases had become faster
+
+At `d6e08db`, cleaning, anchoring and recruiting together took a fifth of a job, where the shares allowed a third. A run of 26 s on 64 hosts
+said "58% done" after 68% of its time, and "18 s left" with 11 s to go. The shares are now near the mean of three kinds of run of `plant`: on 64 hosts, on 240,
+and on one machine. Counting has 12% where that mean is 13.5%, because it takes 8% on separate hosts and 23% on one machine. The first forecast now waits for 30% of
+the job and not for 20%, which the scatter alone would fill; that halved the worst error on 64 hosts.
+
+The table replays the recorded times of the phases through a model of the forecast, with units done at an even rate. It gives each run's greatest error. The first
+three rows gave the shares, and the last two did not. The new shares have not been watched in a running job.
+
+| Runs | The percentage, in points: before | Now | The time left, in % of the whole job: before | Now |
+|---|---|---|---|---|
+| Six on 64 hosts | 10 to 20 | 3 to 9 | 19 to 44 | 3 to 11 |
+| 16 Gb on 240 hosts (`plant-240-traced.json`) | 8 | 6 | 28 | 9 |
+| One machine, 500 Mb | 18 | 7 | 41 | 15 |
+| The same at 100 Mb, and at 500 Mb on 1,000 nodes | 16, 9 | 8, 9 | 36, 23 | 10, 11 |
+| `wheat` at 500 Mb, which has less to clean and extend | 22 | 11 | 48 | 22 |
+
+The test played the 145 s run of `8f81d83`, whose proportions no present job has: it would now be off by 17 points and by a quarter of the job. So it plays the traced run instead,
+with the same bounds on both errors.

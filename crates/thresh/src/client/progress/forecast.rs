@@ -12,14 +12,14 @@ use thresh_cluster::{Course, Phase};
 
 /// Each phase's usual percentage of the time, as measured with pairs on 1 to 240 hosts. A phase that is not listed
 /// counts as a part of the one before it.
-const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 13.0), ("trim", 1.0), ("sample", 1.0)];
-const COUNTING: [(&str, f64); 4] = [("scatter", 15.0), ("count", 12.0), ("link", 1.0), ("join", 2.0)];
-const CLEANING: [(&str, f64); 1] = [("clean", 13.0)];
-const PAIRING: [(&str, f64); 4] = [("anchor", 13.0), ("recruit", 8.0), ("extend", 14.0), ("spell", 4.0)];
+const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 17.0), ("trim", 1.0), ("sample", 1.0)];
+const COUNTING: [(&str, f64); 4] = [("scatter", 20.0), ("count", 12.0), ("link", 2.0), ("join", 3.0)];
+const CLEANING: [(&str, f64); 1] = [("clean", 9.0)];
+const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend", 13.0), ("spell", 5.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
 
 /// No time is forecast until the pace rests on this much of the job. The scatter alone is a poor guide to the rest.
-const LEAST_TIMED: f64 = 0.2;
+const LEAST_TIMED: f64 = 0.3;
 /// By elapsed time alone, a phase is never taken to be more complete than this, so the figure stands still if the phase
 /// takes too long.
 const MOST_BY_CLOCK: f64 = 0.9;
@@ -156,21 +156,22 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(250);
-    /// Each phase of a run of 16 Gb on 240 hosts, with its seconds and the part of those before it counts any units.
-    /// Those parts, and the times of the four shortest phases, are guesses.
-    const LARGE_RUN: [(&str, f64, Option<f64>); 12] = [
-        ("ingest", 13.8, Some(0.0)),
-        ("trim", 2.0, Some(0.0)),
-        ("sample", 2.0, Some(0.0)),
-        ("scatter", 23.9, Some(0.1)),
-        ("count", 12.3, Some(0.0)),
-        ("join", 5.7, None),
-        ("clean", 19.6, None),
-        ("anchor", 26.6, Some(0.5)),
-        ("recruit", 14.8, Some(0.0)),
-        ("extend", 22.6, None),
-        ("spell", 2.0, None),
-        ("publish", 1.7, Some(0.0)),
+    /// Each phase of `bench/results/plant-240-traced.json`, a run of 16 Gb on 240 hosts, with its seconds and the part of
+    /// those before it counts any units. Those parts are guesses.
+    const LARGE_RUN: [(&str, f64, Option<f64>); 13] = [
+        ("ingest", 10.8, Some(0.0)),
+        ("trim", 0.2, Some(0.0)),
+        ("sample", 0.7, Some(0.0)),
+        ("scatter", 18.2, Some(0.1)),
+        ("count", 7.2, Some(0.0)),
+        ("link", 0.9, None),
+        ("join", 1.7, None),
+        ("clean", 10.6, None),
+        ("anchor", 8.6, Some(0.5)),
+        ("recruit", 3.9, Some(0.0)),
+        ("extend", 9.4, None),
+        ("spell", 5.1, None),
+        ("publish", 2.1, Some(0.0)),
     ];
 
     fn with_pairs() -> Course {
@@ -197,7 +198,7 @@ mod tests {
                 assert!(now - moved < 8.0 && (percent as f64 - 100.0 * now / whole).abs() < 8.0, "{percent}% at {now}");
                 match forecast.time_left().map(|left| left.as_secs_f64()) {
                     Some(left) => assert!((left - (whole - now)).abs() < 0.1 * whole, "{left} s at {now}"),
-                    None => assert!(now < 55.0, "no forecast at {now}"),
+                    None => assert!(now < 37.0, "no forecast at {now}"),
                 }
             }
             began += seconds;
