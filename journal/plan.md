@@ -83,6 +83,20 @@ a change to what the stages send needs the rates in `thresh/src/demand.rs` measu
 [the later layouts shrank](steps-of-the-pairs.md). On four nodes and fresh seeds, `wheat` at 20x, 40x and 80x and `plant` at 40x and 80x then sent within
 3% of the plan.
 
+## Checked again at 4 Gbases
+
+`bench/run plan --nodes 4` at `d6e08db`, on a fresh seed, one run each. Figures are MB for the node that uses most, planned / used. All are within 30%,
+so the model was left as it is. It is a fifth low on disk, since it expects no spills in the memory that it names.
+
+| Input | Memory | Disk | Sent |
+|---|---|---|---|
+| `wheat`, 100 Mb | 894 / 776 | 502 / 630 | 971 / 940 |
+| `wheat`, 50 Mb at 80x | 725 / 629 | 502 / 667 | 772 / 774 |
+| `plant`, 100 Mb | 1,226 / 991 | 523 / 631 | 1,372 / 1,213 |
+| `plant`, 50 Mb at 80x | 905 / 786 | 523 / 641 | 993 / 952 |
+
+On 8 and 32 nodes, `plant` at 100 Mb was planned to send 14% and 12% more than it did.
+
 ## Where it was wrong before that
 
 At 0.5% errors, kept shards are a third larger than at 0.18% (1.01 bytes a base against 0.75, at k=63), and the rest goes

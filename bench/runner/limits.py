@@ -123,6 +123,7 @@ def plan(bench):
         with bench.job() as job:
             run = job.assemble(files, *options, meanwhile=watch_disks)
         used = dict(bases=run.report["bases"], memory_bytes=max(run.each("peak_rss_bytes")), disk_bytes=max(disk))
+        used["sent_bytes"] = max(sum(phases.values()) for phases in run.each("sent_bytes"))
         row = {f"{name}, planned/used": f"{plan[name] / 1e6:.0f}M/{it / 1e6:.0f}M" for name, it in used.items()}
         yield {"input": profile, "nodes": nodes, **row, "least_MB": plan["least_memory_bytes"] / 1e6}
 
