@@ -94,3 +94,25 @@ cleaning, which is about as bad a moment.
 I considered remembering the paths in place of a checkpoint, which costs no bytes. But the lost ends of a later pass are
 known only after the layout before it, so all three layouts would still be repeated. I did not build it. What is left to
 gain is the index, which a new team builds whole for the few batches that it has to place.
+
+## At 500 Mb
+
+After a loss at the end of cleaning, all reads were cut again for a sixteenth of the shards. Since `d484b29`, the first scatter notes which of
+32 classes of shards each read touches, in about four bytes that the pool may drop. A read has few super-k-mers at a large k, so only
+a part of the reads is cut again. Since `f546d2e`, a scatter of a few shards runs no trial, and a team that remembers less than half of the
+first pass of extension recruits once for all ends.
+
+These runs are of `plant` at `d6e08db`, as 16 nodes of two threads on a quiet machine of 32 cores. A node gets SIGKILL and loses its folder.
+Each ratio is against the undisturbed run of its round, and all runs gave the same contigs.
+
+| | Seconds | Ratio |
+|---|---|---|
+| Undisturbed | 19.2, 18.8, 18.9 | |
+| Lost at 90% of cleaning | 22.7, 22.9, 22.1 | **1.18, 1.21, 1.17** |
+| Lost at 90% of anchoring | 21.6 | 1.15 |
+| Lost at 30% of extending | 21.6 | 1.12 |
+| Lost at 50% of spelling | 21.0 | 1.11 |
+
+The medians give 1.20, which is the aim, and no better than the 1.17 and 1.19 of `37693bd`, since the undisturbed job has become a fifth
+faster too. The late loss in cleaning repeats 3.4 s: 0.2 for restoring copies, 0.6 for the scatter, which took 2.5 the first time, 0.4 for counting, and
+2.2 for linking, joining and cleaning. Those three are repeated whole, so they are where to look next.

@@ -116,3 +116,31 @@ These are covered by the overhead and the slack, by measurement and not by const
 a limit it took 10.5, 10.9 and 11.1 s. In `--memory 1600M` it took 21.2, 22.0 and 22.3 s, which is 2.02 times as long, and
 spilled 10.4 GB. Of the 11 s more, anchoring has 3.1, extending 2.8, cleaning 1.8 and counting 1.2. A profile at 50 Mb
 found no single hot spot in spilling. It has not been measured again at 500 Mb.
+
+## At 500 Mb
+
+At `37693bd`, `wheat` at 500 Mb in `--memory 4G` took 2.53 and 2.84 times as long as without a limit, and spilled 25 GB. The aim is 2.
+These changes followed. They were not timed one by one at this size.
+
+| What cost time | The change |
+|---|---|
+| Each page that went back to the system cost a fault when it was needed again | Freed memory is kept until the process nears its limit (`7926644`) |
+| The system lets one thread at a time write to a file | A node has several spill files (`ab388c0`) |
+| A value was read from the disk for each use | It stays while there is room, and is dropped without a write. The index and the recruits spill first (`ab388c0`) |
+| A partition that was refused memory could be counted in hundreds of passes | It may have some of what the pool holds back (`d088add`). Letting it wait (`77e6a4e`) was given up |
+
+Keeping freed memory has a price: it is resident as a whole, and the pool does not count it. So a process that stays near its limit
+spills more (`5dd3351`), and one that is near its minimum keeps none (`015dbef`).
+
+These runs are of `d6e08db` on a quiet machine of 32 cores, as 8 nodes with their state on a disk. The spill files were kept out of
+the page cache as in `bench/run spill`. All six gave the same contigs.
+
+| | Seconds | CPU s | The nodes' peaks together, MiB | Spilled |
+|---|---|---|---|---|
+| No limit | 14.1, 14.9, 14.0 | 365, 384, 355 | 14,410 | |
+| `--memory 4G` | 33.2, 38.1, 30.8 | 483, 497, 460 | 3,560 | 19 GB |
+
+**That is 2.3 times as long, so the aim is still missed.** The limited job takes a third more CPU time, and leaves the cores idle for
+over half of its time. By the medians, extending loses 4.9 s, anchoring 3.4, linking and joining 2.0, and counting 1.0. Each run also
+stalled for 3 to 10 s in a place of its own: in cleaning and publishing, in counting and linking, or in linking and joining. I suspect that
+syncs wait for the spills to be written, but have not shown it.

@@ -61,3 +61,5 @@ another, and lowered its floor. `f4c71ba` raised the floors to the present figur
 
 Those in bold are still below their best. Inbred `plant` would meet 2.5, at 2.1, without the rules for heterozygous stretches
 and for loops. With them it has 2.6, which is three more cuts in its 6 Mb.
+
+At `d6e08db`, the contigs and scaffolds of the real reads of HG002, of wheat and of PAO1, with and without its mate pairs, are byte for byte those of `4640ed9`.
