@@ -70,6 +70,7 @@ pub mod agp;
 pub mod alternates;
 mod clean;
 mod ends;
+pub mod evaluation;
 pub mod format;
 mod no_contigs;
 pub mod pairs;
