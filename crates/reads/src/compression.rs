@@ -14,6 +14,8 @@ pub const MAGIC_BYTES: u64 = 6;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
 /// The size of a buffer that gzip is inflated into. Whenever it is full, its last 32 KiB are moved to the front.
 const INFLATED_BUFFER_BYTES: usize = 256 << 10;
+/// No more than this is inflated at first. Opening a file needs only its first letters, and must not depend on the rest.
+const FIRST_INFLATED_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Codec {
@@ -91,13 +93,15 @@ pub struct Inflater<'a> {
     decoder: Box<Decoder>,
     /// Where the decoder's part of the buffer begins, or `None` between members.
     member_start: Option<usize>,
+    buffer_bytes: usize,
     /// The buffer for [`Text::read`], and its unread part.
     own: (Vec<u8>, Range<usize>),
 }
 
 impl<'a> Inflater<'a> {
     fn new(stream: Box<dyn BufRead + Send + 'a>) -> Self {
-        Self { stream, decoder: Box::new(Decoder::new(Format::Gzip)), member_start: None, own: Default::default() }
+        let decoder = Box::new(Decoder::new(Format::Gzip));
+        Self { stream, decoder, member_start: None, buffer_bytes: FIRST_INFLATED_BYTES, own: Default::default() }
     }
 }
 
@@ -114,7 +118,7 @@ impl Text for Inflater<'_> {
     }
 
     fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, mut unread: Range<usize>) -> Result<Range<usize>, Cause> {
-        buffer.resize(INFLATED_BUFFER_BYTES, 0);
+        buffer.resize(self.buffer_bytes, 0);
         loop {
             let input = match self.stream.fill_buf() {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -140,6 +144,7 @@ impl Text for Inflater<'_> {
             self.stream.consume(progress.consumed);
             self.member_start = (!progress.done).then_some(start);
             if !progress.output.is_empty() {
+                self.buffer_bytes = INFLATED_BUFFER_BYTES;
                 return Ok(unread.start..unread.end + progress.output.len());
             }
         }
@@ -171,6 +176,15 @@ mod tests {
 
     use super::*;
     use crate::window::Window;
+
+    #[test]
+    fn a_gzip_file_is_opened_without_inflating_more_than_its_start() {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(&b">read\nACGT\n".repeat(1000)).and_then(|()| encoder.flush()).unwrap();
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(encoder.get_ref()).and_then(|()| file.write_all(&[0xff; 100])).unwrap();
+        crate::Input::open(file.path()).unwrap();
+    }
 
     /// Members are empty, tiny, or end exactly where the buffer does, and the stream comes in pieces of any size.
     #[test]
