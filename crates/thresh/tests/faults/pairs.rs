@@ -121,13 +121,22 @@ fn a_node_is_lost_before_or_after_the_alleles_are_merged() {
     }
 }
 
-/// The scaffolds are made in the phase that spells, in which a node waits over a hundred times.
+/// The scaffolds are made in the phase that spells. Faults strike at every fifth wait to its end, each kind in turn.
 #[test]
 fn a_node_or_the_power_is_lost_while_mate_pairs_make_the_scaffolds() {
-    for (number, steps) in (15..=90).step_by(15).enumerate() {
+    for (faults, steps) in (5..).step_by(5).enumerate() {
         let mut job = Setup { assembly: Assembly::MatePairs, threads: 2, ..Setup::nodes(4) }.without_stream().start();
-        job.run_until([3], Spot { steps, ..Spot::SPELL });
-        let run = if number % 2 == 0 {
+        job.change(|script| script.holds = [(3, Spot { steps, ..Spot::SPELL })].into());
+        let is_held = eventually("node 3 is held, or has begun to publish", || {
+            job.events().into_iter().filter(|(node, _)| *node == 3).find_map(|(_, event)| match event {
+                Event::Held(at) if at.phase == Spot::SPELL.phase => Some(true),
+                Event::Entered(at) if at.phase == Phase::PUBLISH => Some(false),
+                _ => None,
+            })
+        });
+        let run = if !is_held {
+            job.succeeds()
+        } else if faults % 2 == 0 {
             job.destroy(3);
             job.survives_losing(&[3])
         } else {
@@ -136,5 +145,11 @@ fn a_node_or_the_power_is_lost_while_mate_pairs_make_the_scaffolds() {
             job.succeeds()
         };
         assert!(run.mate_pairs.len() == 1 && run.scaffolds < Some(run.contigs), "the mate pairs joined nothing");
+        if !is_held {
+            return assert!(
+                faults >= 12,
+                "the phase has fewer than {steps} waits, too few for six faults of each kind"
+            );
+        }
     }
 }
