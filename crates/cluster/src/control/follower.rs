@@ -63,6 +63,8 @@ pub(crate) struct Contact {
     version: u64,
     /// See [`JobUpdate::debtor`].
     pub debtor: Option<(usize, f32)>,
+    /// See [`JobUpdate::trouble`].
+    pub trouble: Option<(Duration, u32)>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -216,7 +218,7 @@ impl Follower {
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, debtor: latest.debtor, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, debtor: latest.debtor, trouble: latest.trouble, ..Contact::default() });
                             return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {

@@ -101,6 +101,7 @@ impl Leader {
             state.borrow_and_update().clone(),
             former.last_leader(),
             former.debtor,
+            former.trouble,
         );
         let (effects, mut queue) = mpsc::unbounded_channel();
         *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
@@ -220,6 +221,7 @@ impl Leader {
             };
             let mut latest = job_update.borrow().clone()?;
             (latest.admitted, latest.debtor) = (admitted, term.coordinator.debtor());
+            latest.trouble = term.coordinator.trouble();
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);
             }

@@ -162,10 +162,12 @@ pub(crate) struct Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does, apart from `debtor`.
+    /// Differs whenever the rest does, apart from `debtor` and `trouble`.
     pub version: u64,
     /// The member to which the team is losing the most time, and its debt in seconds, for whoever leads next.
     pub debtor: Option<(usize, f32)>,
+    /// For how long the job has been in trouble, and the position that it must pass to be out of it, for whoever leads next.
+    pub trouble: Option<(Duration, u32)>,
     pub job: u64,
     pub leader: usize,
     /// Where to look if the leader is lost.

@@ -11,7 +11,8 @@
 //! elsewhere. It cannot be told from an endless loop, so the user is told again and again whom the job is waiting for.
 //!
 //! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
-//! further than before or running calmly for a good while.
+//! further than before or running calmly for a good while. A new leader goes on counting that time, since the trouble may be
+//! what keeps changing the leader.
 
 use std::time::Duration;
 
@@ -48,8 +49,14 @@ pub(super) struct Deadline {
 }
 
 impl Deadline {
-    pub fn new(now: Duration) -> Self {
-        Self { client_seen: now, ..Self::default() }
+    /// Takes over the [`Self::trouble`] of an earlier leader.
+    pub fn resume(now: Duration, trouble: Option<(Duration, u32)>) -> Self {
+        let (troubled_since, furthest) = trouble.map(|(lasted, at)| (now.saturating_sub(lasted), at)).unzip();
+        Self { client_seen: now, troubled_since, furthest: furthest.unwrap_or(0), ..Self::default() }
+    }
+
+    pub fn trouble(&self, now: Duration) -> Option<(Duration, u32)> {
+        self.troubled_since.map(|since| (now - since, self.furthest))
     }
 
     pub fn begin_epoch(&mut self) {

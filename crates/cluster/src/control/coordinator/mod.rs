@@ -64,13 +64,14 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     /// Takes over a job. `former` is the node that led before, which has already been silent for a while, and
-    /// `debtor` is what it last said of the debts.
+    /// `debtor` and `trouble` are what it last said of those.
     pub fn new(
         now: Duration,
         config: Arc<Config>,
         state: Arc<JobState>,
         former: Option<usize>,
         debtor: Option<(usize, f32)>,
+        trouble: Option<(Duration, u32)>,
     ) -> Self {
         let former = former.filter(|&node| node != config.node);
         let mut coordinator = Self {
@@ -78,7 +79,7 @@ impl Coordinator {
             liveness: Liveness::new(now, config.spec.peers.len()),
             holdups: Holdups::resume(debtor),
             links: Links::new(state.broken_links.clone()),
-            deadline: Deadline::new(now),
+            deadline: Deadline::resume(now, trouble),
             quarantine: Quarantine::resume(now, &state.quarantine),
             roster: Roster::new(now, config),
             is_proposing: false,

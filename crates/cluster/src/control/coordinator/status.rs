@@ -1,6 +1,7 @@
 //! What the coordinator tells nodes, clients and Raft.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Coordinator;
 use super::admission::refusal;
@@ -19,6 +20,10 @@ impl Coordinator {
 
     pub fn debtor(&self) -> Option<(usize, f32)> {
         self.holdups.debtor()
+    }
+
+    pub fn trouble(&self) -> Option<(Duration, u32)> {
+        self.deadline.trouble(self.roster.now)
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {
@@ -115,6 +120,7 @@ impl Coordinator {
             view: manifest.view.clone(),
             admitted: false,
             debtor: None,
+            trouble: None,
             sources_version,
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),

@@ -65,7 +65,7 @@ struct Leader {
 
 impl Leader {
     fn new() -> Self {
-        let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None, None);
+        let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config()), Arc::default(), None, None, None);
         Self { coordinator, now: Duration::ZERO, warnings: Vec::new(), broken_link: None }
     }
 
@@ -198,6 +198,20 @@ fn a_leader_that_was_stopped_blames_nobody() {
     leader.on(Event::Tick);
     leader.run(2, |_, _| Report::default());
     assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]));
+}
+
+#[test]
+fn a_job_that_keeps_failing_ends_at_the_pause_limit_however_often_its_leader_changes() {
+    let mut leader = Leader::in_first_epoch();
+    let state = State::Broken { accused: Vec::new(), cause: "the disk is full".to_owned() };
+    while leader.failure().is_empty() {
+        assert!(leader.now < PAUSE_LIMIT * 11 / 10, "the job is still in epoch {}", leader.team().0);
+        leader.run(1, |_, _| Report { position: 1, ..Report::default() });
+        leader.run(2, |_, _| Report { position: 1, state: state.clone(), ..Report::default() });
+        let (state, trouble) = (leader.coordinator.roster.state.clone(), leader.coordinator.trouble());
+        leader.coordinator = Coordinator::new(leader.now, Arc::new(config()), state, None, None, trouble);
+    }
+    assert!(leader.now >= PAUSE_LIMIT && leader.failure().contains("the disk is full"), "{}", leader.failure());
 }
 
 #[test]
