@@ -34,7 +34,7 @@ mod superstep;
 
 use std::ops::Range;
 
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Interrupted, Result, Team};
 use thresh_reads::{Batch, InputError, Lane};
 
 pub use crate::resume::AccessPoints;
@@ -73,6 +73,11 @@ pub trait Node: Sync {
     /// Fails if a lane's files have been modified since its task was made. It is called after anything has been read
     /// from them, and before that is used.
     fn ensure_unmodified(&self, lane: usize) -> Result<()>;
+
+    /// Says why this node stops, after it has failed to open one of a lane's files or to read these `bytes` of it.
+    fn interrupt(&self, _lane: usize, error: InputError, _bytes: Range<u64>) -> Interrupted {
+        Interrupted::Local(error.to_string())
+    }
 
     /// Is called whenever this node has read a slice, and whenever the team has passed a batch that it holds already.
     fn note_progress(&self) {}

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use thresh_exchange::{Interrupted, Message, Result, Team};
-use thresh_reads::Input;
 use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
+use thresh_reads::{Cause, Input, InputError};
 
 use crate::batches::{NumberedChunk, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
@@ -73,7 +73,7 @@ impl<'a> Reading<'a> {
             tasks.iter().enumerate().filter(|(lane, task)| task.readers[lane % task.readers.len()] == team.rank())
         {
             for (file, path) in task.files.files().enumerate() {
-                let input = local[lane][file].input(path)?;
+                let input = local[lane][file].input(path).map_err(|error| node.interrupt(lane, error, 0..0))?;
                 described.push(((lane, file), (input.size(), input.is_gzip(), input.is_compressed())));
             }
             node.ensure_unmodified(lane)?;
@@ -138,9 +138,13 @@ impl<'a> Reading<'a> {
         self.lanes[slice.lane].files[slice.file].is_gzip
     }
 
+    fn path(&self, slice: &Slice) -> &str {
+        self.lanes[slice.lane].task.files.files().nth(slice.file).expect("the lane has this file")
+    }
+
     fn input(&self, slice: &Slice) -> Result<&Input> {
-        let path = self.lanes[slice.lane].task.files.files().nth(slice.file).expect("the lane has this file");
-        self.local[slice.lane][slice.file].input(path)
+        let input = self.local[slice.lane][slice.file].input(self.path(slice));
+        input.map_err(|error| self.node.interrupt(slice.lane, error, 0..0))
     }
 
     /// Uncompressed files are left out, because they are read past the page cache where that is faster.
@@ -156,7 +160,8 @@ impl<'a> Reading<'a> {
         let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
         readers.resize_with(readers.len().max(own.len()), SliceReader::default);
         let unreadable = |slice: &Slice, error| {
-            Interrupted::Local(format!("{}: cannot be read: {error}", self.lanes[slice.lane].task.files))
+            let error = InputError { file: self.path(slice).to_owned(), cause: Cause::Unreadable(error) };
+            self.node.interrupt(slice.lane, error, slice.range.clone())
         };
 
         let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
@@ -344,12 +349,12 @@ impl Slice {
 }
 
 impl LocalFile {
-    /// Opens the file when it is first needed. It has been opened before, so a failure now is taken to be this node's.
-    fn input(&self, path: &str) -> Result<&Input> {
+    /// Opens the file when it is first needed.
+    fn input(&self, path: &str) -> Result<&Input, InputError> {
         if let Some(input) = self.input.get() {
             return Ok(input);
         }
-        let input = Input::open(path).map_err(|error| Interrupted::Local(error.to_string()))?;
+        let input = Input::open(path)?;
         Ok(self.input.get_or_init(|| input))
     }
 }

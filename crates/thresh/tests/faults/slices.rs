@@ -4,16 +4,16 @@
 //! slices and the five batches that it saves. Seven consecutive steps therefore find it holding slices that
 //! no other node knows of yet, the histories that others wait for, and reads whose mates are elsewhere.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use thresh_cluster::Phase;
+use thresh_cluster::{Pause, Phase};
 
 use crate::harness::{Assembly, FILE, Job, SAMPLE, STREAM, Setup};
-use crate::rig::Spot;
+use crate::rig::{Event, Spot};
 
 /// About two thirds of the way through the files.
 const LATE: Spot = Spot::new(Phase::INGEST, 36);
@@ -56,6 +56,42 @@ fn slices_that_are_saved_are_not_read_again() {
     }
     job.destroy(2);
     job.survives_losing(&[2]);
+}
+
+fn last_epoch(job: &Job) -> u64 {
+    let epoch = |(_, event)| if let Event::Entered(at) = event { at.epoch } else { 0 };
+    job.events().into_iter().map(epoch).max().unwrap()
+}
+
+/// Damage at its start keeps the file from being opened again, and damage near its end is met by a slice.
+#[test]
+fn a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once() {
+    for eighths in [0, 7] {
+        let mut job = start_on_gzip_files();
+        let epoch = job.run_until([2], Spot::new(Phase::INGEST, 12));
+        let file = File::options().write(true).open(job.path(STREAM)).unwrap();
+        let before = file.metadata().unwrap();
+        file.write_all_at(&[0xff; 8000], before.len() * eighths / 8 + 10).unwrap();
+        file.set_modified(before.modified().unwrap()).unwrap();
+        job.destroy(2);
+        job.fails_saying(&[STREAM]);
+        assert_eq!(last_epoch(&job), epoch + 1);
+    }
+}
+
+/// The loss of a node costs one epoch, and finding that the file cannot be opened again costs another.
+#[test]
+fn a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch() {
+    let mut job = start_on_gzip_files();
+    let epoch = job.run_until([2], LATE);
+    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
+    job.destroy(2);
+    job.await_pause(&format!("{STREAM}: cannot be read: Permission denied"));
+    let is_late = |pause: &Pause| pause.seconds_left + 5 < job.setup.pause_limit;
+    job.await_status("the pause has lasted", |status| status.pause.as_ref().is_some_and(is_late));
+    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o600)).unwrap();
+    job.survives_losing(&[2]);
+    assert_eq!(last_epoch(&job), epoch + 2);
 }
 
 #[test]

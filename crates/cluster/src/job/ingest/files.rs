@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use parking_lot::Mutex;
 use thresh_assembly::TailCache;
@@ -11,6 +12,7 @@ use thresh_slices::AccessPoints;
 
 use super::assign::ReadTask;
 use super::inventory::BatchInventory;
+use super::read_failures::ReadFailures;
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
 use crate::protocol::job_state::Outcome;
@@ -27,6 +29,7 @@ pub(super) struct FileReader<'a> {
     /// This member's inputs, as it saw them when the inventories were taken.
     files: &'a [Declared],
     tails: &'a TailCache,
+    read_failures: &'a ReadFailures,
     writer: BatchWriter<'a>,
 }
 
@@ -37,8 +40,9 @@ impl<'a> FileReader<'a> {
         inventories: &'a [BatchInventory],
         files: &'a [Declared],
         tails: &'a TailCache,
+        read_failures: &'a ReadFailures,
     ) -> Self {
-        Self { context, sources, inventories, files, tails, writer: BatchWriter::new(context) }
+        Self { context, sources, inventories, files, tails, read_failures, writer: BatchWriter::new(context) }
     }
 
     /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one
@@ -87,7 +91,7 @@ impl<'a> FileReader<'a> {
                     context.reporter.withdraw(own_share);
                     unsliceable.insert(source.id);
                 }
-                thresh_slices::Outcome::Refused(error) => return Err(ReadError::from(error).interrupt(context)),
+                thresh_slices::Outcome::Refused(error) => return Err(self.interrupt(index, error, 0..0)),
             }
         }
         Ok(unsliceable)
@@ -96,7 +100,6 @@ impl<'a> FileReader<'a> {
     /// Runs this member's own tasks.
     pub fn read_alone(&self, tasks: &[ReadTask]) -> Result<()> {
         let (context, sources) = (self.context, self.sources);
-        let stop = |error: InputError| ReadError::from(error).interrupt(context);
         let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &task in tasks {
             match task {
@@ -104,7 +107,8 @@ impl<'a> FileReader<'a> {
                 ReadTask::Batch { source, ordinal } => {
                     batches.push((source, ordinal));
                     if let Entry::Vacant(unopened) = inputs.entry(source) {
-                        unopened.insert(Input::open(&sources[source].declared.name).map_err(stop)?);
+                        let input = Input::open(&sources[source].declared.name);
+                        unopened.insert(input.map_err(|error| self.interrupt(source, error, 0..0))?);
                     }
                 }
             }
@@ -115,7 +119,8 @@ impl<'a> FileReader<'a> {
         let inflating = context.config().workload(0).inflating_threads(context.config().memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
         context.team.map(wholes, |source| {
-            read_whole(context, &sources[source], threads, |ordinal, batch| {
+            let stop = |error| self.interrupt(source, error, 0..u64::MAX);
+            read_whole(context, &sources[source], threads, stop, |ordinal, batch| {
                 if !self.inventories[source].holds(ordinal) {
                     return save(source, ordinal, batch);
                 }
@@ -128,7 +133,9 @@ impl<'a> FileReader<'a> {
         context.reporter.expect(batches.len());
         let read_batch = |scratch: &mut Scratch, index: usize| {
             let (source, ordinal) = batches[index];
-            let batch = inputs[&source].read_batch(ordinal, sources[source].declared.batch_size, scratch);
+            let size = sources[source].declared.batch_size;
+            let stop = |error| self.interrupt(source, error, ordinal * size..(ordinal + 1) * size);
+            let batch = inputs[&source].read_batch(ordinal, size, scratch);
             save(source, ordinal, batch.map_err(stop)?)
         };
         context.team.for_each(batches.len(), Scratch::default, read_batch).map(drop)
@@ -147,6 +154,15 @@ impl<'a> FileReader<'a> {
             self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), config.memory);
         }
         Ok(())
+    }
+
+    /// Says why this member stops, after an error in a source. If a read has failed, it was among these `bytes` of its file.
+    fn interrupt(&self, source: usize, error: InputError, bytes: Range<u64>) -> Interrupted {
+        if !error.is_bad_content() {
+            self.read_failures.find(&error.file, bytes, || note_progress(self.context));
+        }
+        // A file that is being replaced may look damaged for a moment.
+        self.ensure_unmodified(source).err().unwrap_or_else(|| end_job_or_epoch(self.context, error))
     }
 
     /// Fails if a source's files have been modified since the inventory was taken, because what has just been read may
@@ -181,10 +197,12 @@ impl thresh_slices::Node for SliceNode<'_> {
         self.reader.ensure_unmodified(self.sliced[lane])
     }
 
-    /// A member may read for long without saving anything, and must show progress all the same.
+    fn interrupt(&self, lane: usize, error: InputError, bytes: Range<u64>) -> Interrupted {
+        self.reader.interrupt(self.sliced[lane], error, bytes)
+    }
+
     fn note_progress(&self) {
-        self.reader.context.reporter.expect(1);
-        self.reader.context.reporter.advance();
+        note_progress(self.reader.context);
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
@@ -192,21 +210,28 @@ impl thresh_slices::Node for SliceNode<'_> {
     }
 }
 
-/// Reads a source from its start, and calls `take` with every batch.
+/// A member may read for long without saving anything, and must show progress all the same.
+fn note_progress(context: &EpochContext) {
+    context.reporter.expect(1);
+    context.reporter.advance();
+}
+
+/// Reads a source from its start, and calls `take` with every batch, or `stop` with what is wrong.
 fn read_whole(
     context: &EpochContext,
     source: &Source,
     threads: usize,
+    stop: impl FnOnce(InputError) -> Interrupted,
     take: impl Fn(u64, Batch) -> Result<()> + Sync,
 ) -> Result<()> {
     context.reporter.expect(estimate_batches(source) as usize);
     let take = |ordinal, batch| context.team.check().and_then(|()| take(ordinal, batch)).map_err(ReadError::Team);
-    let on_rereading = || {
-        context.reporter.expect(1);
-        context.reporter.advance();
-    };
+    let on_rereading = || note_progress(context);
     let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
-    read.map(drop).map_err(|error| error.interrupt(context))
+    read.map(drop).map_err(|error| match error {
+        ReadError::Input(error) => stop(error),
+        ReadError::Team(cause) => cause,
+    })
 }
 
 /// Guesses a source's number of batches from the size of its files. Only the progress bar uses this.
@@ -232,20 +257,15 @@ enum ReadError {
     Team(Interrupted),
 }
 
-impl ReadError {
-    /// Ends the job if the input is at fault. Any other failure only ends the epoch, since another node may succeed.
-    fn interrupt(self, context: &EpochContext) -> Interrupted {
-        match self {
-            ReadError::Input(error) if error.is_bad_content() => {
-                // `BadInput` has the job's state removed, which must not happen to a stream's acknowledged reads.
-                let has_streams = context.node.sources().iter().any(Source::is_stream);
-                let outcome = if has_streams { Outcome::Refused } else { Outcome::BadInput };
-                context.fail(outcome(error.to_string()))
-            }
-            ReadError::Input(error) => Interrupted::Local(error.to_string()),
-            ReadError::Team(cause) => cause,
-        }
+/// Ends the job if the input is at fault. Any other failure only ends the epoch, since another node may succeed.
+fn end_job_or_epoch(context: &EpochContext, error: InputError) -> Interrupted {
+    if !error.is_bad_content() {
+        return Interrupted::Local(error.to_string());
     }
+    // `BadInput` has the job's state removed, which must not happen to a stream's acknowledged reads.
+    let has_streams = context.node.sources().iter().any(Source::is_stream);
+    let outcome = if has_streams { Outcome::Refused } else { Outcome::BadInput };
+    context.fail(outcome(error.to_string()))
 }
 
 /// Reads a source's files as they are now, and returns the checksum of those batches that the team holds. If the team
@@ -256,7 +276,8 @@ pub(super) fn checksum_of(
     inventory: &BatchInventory,
 ) -> Result<SourceChecksum> {
     let checksum = Mutex::new(SourceChecksum::default());
-    read_whole(context, source, context.team.threads(), |ordinal, batch| {
+    let stop = |error| end_job_or_epoch(context, error);
+    read_whole(context, source, context.team.threads(), stop, |ordinal, batch| {
         if inventory.holds(ordinal) || inventory.is_complete() {
             checksum.lock().add(ordinal, batch.digest());
         }

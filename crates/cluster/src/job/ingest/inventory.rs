@@ -26,6 +26,8 @@ pub(super) struct BatchInventory {
     lacks_digests: bool,
     /// The ranks that can read the file.
     readers: FixedBitSet,
+    /// Why some member that sees the file cannot read it.
+    pub read_error: Option<String>,
     /// The file's times of modification that differ from the one that the job began with, each with the lowest rank
     /// that sees it.
     pub new_times: BTreeMap<Duration, usize>,
@@ -49,6 +51,7 @@ impl BatchInventory {
             has_digests,
             lacks_digests: !has_digests,
             readers: seen_time.map(|_| rank).into_iter().collect(),
+            read_error: None,
             new_times: seen_time.filter(is_new).map(|modified| (modified, rank)).into_iter().collect(),
         }
     }
@@ -63,6 +66,7 @@ impl BatchInventory {
             closed: self.closed.and(other.closed),
             has_digests: self.has_digests || other.has_digests,
             lacks_digests: self.lacks_digests || other.lacks_digests,
+            read_error: self.read_error.or(other.read_error),
             new_times: other.new_times,
             ..self
         }
@@ -122,8 +126,9 @@ impl BatchInventory {
         } else {
             "let a node read the file, as it was when the job began"
         };
+        let error = self.read_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
         Some(format!(
-            "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}"
+            "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}{error}"
         ))
     }
 }

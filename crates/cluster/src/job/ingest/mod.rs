@@ -9,6 +9,7 @@
 mod assign;
 mod files;
 mod inventory;
+mod read_failures;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use thresh_slices::AccessPoints;
 use self::assign::{Assignment, Members};
 use self::files::FileReader;
 use self::inventory::BatchInventory;
+use self::read_failures::ReadFailures;
 use crate::config::Location;
 use crate::job::batch_writer::BatchWriter;
 use crate::job::context::EpochContext;
@@ -66,19 +68,22 @@ type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
 pub(super) struct FileCache {
     unchanged: Unchanged,
     access_points: AccessPoints,
+    read_failures: ReadFailures,
 }
 
 /// Returns once every source is complete, however long that takes. The whole team must call this.
 pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
     context.enter(0, Phase::INGEST);
     let (mut files, mut is_accepting, mut is_checked) = (context.config().inputs.clone(), false, false);
-    let threads = context.team.all_reduce(context.team.threads(), usize::min)?;
+    let own = (context.team.threads(), cache.read_failures.places());
+    let (threads, failed_places) = context.team.all_reduce(own, |a, b| (a.0.min(b.0), &a.1 | &b.1))?;
+    cache.read_failures.extend(failed_places);
     let members = Members { count: context.team.size(), threads, suppliers: context.suppliers() };
     let (team, store, job) = (&*context.team, &*context.node.store, context.node.job_update.borrow().job);
     let mut unsliceable = BTreeSet::new();
     loop {
         let sources = context.node.sources();
-        let (replicas, inventories) = take_inventory(team, store, job, &sources, &mut files)?;
+        let (replicas, inventories) = take_inventory(team, store, job, &sources, &mut files, &cache.read_failures)?;
         if share_digests(team, store, &sources, &inventories)? {
             continue;
         }
@@ -110,7 +115,7 @@ pub(super) fn ingest(context: &EpochContext, cache: &mut FileCache, tails: &Tail
         let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
         if !assignment.is_empty() {
             context.reporter.set_state(State::Working);
-            let reader = FileReader::new(context, &sources, &inventories, &files, tails);
+            let reader = FileReader::new(context, &sources, &inventories, &files, tails, &cache.read_failures);
             unsliceable.extend(reader.read_together(&assignment.sliced, &mut cache.access_points)?);
             reader.read_alone(&assignment.tasks[context.team.rank()])?;
             reader.finish()?;
@@ -128,6 +133,7 @@ fn take_inventory(
     job: u64,
     sources: &[Source],
     files: &mut [Declared],
+    read_failures: &ReadFailures,
 ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
     let mut seen = BTreeMap::new();
     for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
@@ -141,7 +147,12 @@ fn take_inventory(
     for source in sources {
         let has_digests = store.select_versions(source).is_some();
         let held = store.replicas(source.id);
-        own.push(BatchInventory::of(source, &held, has_digests, team.rank(), seen.get(&source.id).copied()));
+        let seen_time = seen.get(&source.id).copied();
+        let read_error = seen_time.and_then(|_| read_failures.try_again(&source.declared.files()).err());
+        let seen_time = seen_time.filter(|_| read_error.is_none());
+        let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), seen_time);
+        inventory.read_error = read_error.map(|error| error.to_string());
+        own.push(inventory);
         replicas.extend(held);
     }
     let all = team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;

@@ -57,8 +57,19 @@ impl Rig {
 #[ignore = "not a test, but the entry point of the nodes that the tests start"]
 fn node() {
     if std::env::var_os(VARIABLE).is_some() {
+        #[cfg(target_os = "linux")]
+        obey_permissions();
         thresh::main(RIG.args.iter().map(Into::into), hook);
     }
+}
+
+/// Keeps this thread, and those that it starts, from reading files that forbid it, even if the tests are run by root.
+#[cfg(target_os = "linux")]
+fn obey_permissions() {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    let mut sets = capabilities(None).unwrap();
+    sets.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+    set_capabilities(None, sets).unwrap();
 }
 
 fn hook(sound: Platform) -> Platform {
